@@ -269,12 +269,19 @@ class ClusterIT {
     JsonNode hadoop = product.run("cluster", "env", cluster).json().get("HADOOP_CONF_DIR");
     product.environment.put("HADOOP_CONF_DIR", hadoop.asText());
     product.run("backup", store, "hdfs://deltaforge/restored").json();
+    String line = "{\"id\": \"%d\", \"text\": \"word\"}".formatted(++batches);
+    Path late = Files.writeString(folder.resolve("late.jsonl"), line);
+    product.run("submit", before.server(), late, "--id", "late").json();
     describeStore("restored");
     before.kill("server-2");
 
     // The other two servers were missed, and run on.
     System.setProperty("deltaforge.home", product.lib("core").resolve("../..").toString());
     ClusterFolder restored = ClusterFolder.open(cluster);
+    Program second = Program.of(restored, restored.topology().of(Role.SERVER).get(1));
+    assertThatThrownBy(() -> second.prepare(new LocalDisks(restored)))
+        .hasMessageContaining("accepted batches after");
+    product.run("submit", "hdfs://deltaforge/restored", late, "--id", "late").json();
     Program.of(restored, restored.topology().of(Role.SERVER).get(1))
         .prepare(new LocalDisks(restored));
 

@@ -6,6 +6,7 @@ import dev.deltaforge.launcher.description.Topology;
 import dev.deltaforge.launcher.process.Probe;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,14 @@ import java.util.Optional;
  */
 public final class CurrentStore {
   private static final String CLAIMS = "/.served-stores";
+
+  /** Is in a claim until its store is known to lack no batch that came during its restore. */
+  private static final String UNCHECKED = "/unchecked";
+
+  /** Throws unless a server may start on a store that has replaced the one at {@code old}. */
+  interface Check {
+    void against(String old) throws IOException, InterruptedException;
+  }
 
   private record Claim(long number, String path) {
     static Claim parse(String name) {
@@ -49,30 +58,39 @@ public final class CurrentStore {
   }
 
   /** Makes the store at {@code path} the current one, or throws if a later one has replaced it. */
-  void claim(String path) throws IOException {
+  void claim(String path, Check check) throws IOException, InterruptedException {
     long number =
         numberOf(path)
             .orElseThrow(() -> new IOException("the store " + path + " to be copied whole"));
     Claim mine = new Claim(number, path);
+    boolean isNew = claims().stream().noneMatch(other -> other.number() == number);
     // The claim comes before the listing, so of two at once, at least one sees the other.
-    ask("PUT", mine.folder() + "?op=MKDIRS");
+    ask("PUT", mine.folder() + (isNew ? UNCHECKED : "") + "?op=MKDIRS");
     for (Claim other : claims()) {
       // The same store, before it was renamed.
       if (other.number() == number && !other.equals(mine)) {
-        ask("DELETE", other.folder() + "?op=DELETE");
+        ask("DELETE", other.folder() + "?op=DELETE&recursive=true");
       }
     }
     List<Claim> claims = claims();
     if (claims.isEmpty() || !claims.get(0).path().equals(path)) {
       throw new IOException(replaced(path, claims.isEmpty() ? "another" : claims.get(0).path()));
     }
+    List<String> replaced = new ArrayList<>();
     for (Claim earlier : claims) {
       // A new copy may have taken the name of a store that was deleted.
       if (!earlier.path().equals(path)
           && numberOf(earlier.path()).equals(Optional.of(earlier.number()))) {
         ask("PUT", earlier.path() + "/logs?op=SETQUOTA&namespacequota=1");
         ask("DELETE", earlier.path() + "/logs/served?op=DELETE");
+        replaced.add(earlier.path());
       }
+    }
+    if (ask("GET", mine.folder() + UNCHECKED + "?op=GETFILESTATUS").isPresent()) {
+      if (!replaced.isEmpty()) {
+        check.against(replaced.get(0));
+      }
+      ask("DELETE", mine.folder() + UNCHECKED + "?op=DELETE");
     }
   }
 

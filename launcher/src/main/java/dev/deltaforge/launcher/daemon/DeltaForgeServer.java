@@ -11,6 +11,7 @@ import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Description;
 import dev.deltaforge.launcher.description.DiskFiles;
 import dev.deltaforge.launcher.description.Role;
+import dev.deltaforge.launcher.description.Topology;
 import dev.deltaforge.launcher.process.JavaCommand;
 import dev.deltaforge.launcher.process.Probe;
 import dev.deltaforge.launcher.settings.HadoopSettings;
@@ -28,6 +29,7 @@ public final class DeltaForgeServer extends Program {
 
   private static final String DRAFT = ".draft";
   private static final int BAD_USAGE = 2;
+  private static final int LEFT_BEHIND = 3;
 
   public DeltaForgeServer(ClusterFolder cluster, Daemon daemon) {
     super(cluster, daemon);
@@ -43,7 +45,7 @@ public final class DeltaForgeServer extends Program {
     if (!hasStore(nameNode)) {
       makeStore(nameNode);
     }
-    new CurrentStore(nameNode).claim(cluster.topology().storePath());
+    new CurrentStore(nameNode).claim(cluster.topology().storePath(), this::refuseIfLeftBehind);
     DiskFiles.write(servedStoreFile(), cluster.topology().storePath());
     DiskFiles.delete(cluster.scratch(daemon).resolve("shuffle"));
     JavaCommand serve =
@@ -160,15 +162,37 @@ public final class DeltaForgeServer extends Program {
     Probe.answer(hdfs(nameNode, "PUT", path + DRAFT + rename));
   }
 
+  /** A server that is stopped for a restore is started again, and so may have accepted more. */
+  private void refuseIfLeftBehind(String oldPath) throws IOException, InterruptedException {
+    String restored = cluster.topology().storeUrl();
+    String old = "hdfs://" + Topology.NAME_SERVICE + oldPath;
+    int outcome = java().arguments("dev.deltaforge.cli.LeftBehind", restored, old).run();
+    if (outcome == LEFT_BEHIND) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          %s accepted batches after %s was begun, which that lacks. The log names them. The old \
+          store accepts no more. Submit them to the new one, in their order and under their ids, \
+          and the servers will start. To do without them, `backup` the new one to a further name, \
+          and serve that."""
+              .formatted(old, restored));
+    } else if (outcome != 0) {
+      throw new IOException("the batches of " + old + " to be readable");
+    }
+  }
+
   private JavaCommand deltaforge(String command, String store) {
+    return java().arguments("dev.deltaforge.cli.Main", command, store);
+  }
+
+  private JavaCommand java() {
     Path scratch = cluster.scratch(daemon);
     return JavaCommand.onSpark(cluster, daemon)
         .environment("HADOOP_CONF_DIR", cluster.conf(daemon))
         .environment("SPARK_CONF_DIR", cluster.conf(daemon))
         .environment("SPARK_LOCAL_IP", daemon.host())
         .environment("SPARK_LOCAL_DIRS", scratch.resolve("shuffle"))
-        .environment("DELTAFORGE_CACHE_DIR", scratch.resolve("cache"))
-        .arguments("dev.deltaforge.cli.Main", command, store);
+        .environment("DELTAFORGE_CACHE_DIR", scratch.resolve("cache"));
   }
 
   static HttpURLConnection hdfs(Daemon nameNode, String method, String request) throws IOException {

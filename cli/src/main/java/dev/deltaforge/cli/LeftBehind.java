@@ -1,0 +1,85 @@
+package dev.deltaforge.cli;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.BatchSummary;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.FileStatus;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.model.Batch;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the batches that a store accepted while its replacement was being restored, and that this
+ * lacks. The launcher runs it before the first server starts on a restored store, once the old one
+ * accepts nothing more. Earlier batches are the operator's to choose, who may want to be rid of
+ * one.
+ */
+public final class LeftBehind {
+  private static final Logger LOG = LoggerFactory.getLogger(LeftBehind.class);
+
+  /** The launcher knows this exit code. */
+  private static final int FOUND = 3;
+
+  private static final int NEWEST = 100_000;
+  private static final Set<String> WITH_LINES =
+      Set.of(Batch.Kind.CHANGES.toString(), Batch.Kind.SNAPSHOT.toString());
+
+  private LeftBehind() {}
+
+  /** Takes the locations of the restored store and of the old one. */
+  public static void main(String[] locations) {
+    List<String> ids = List.of();
+    try (Store restored = Store.open(Storage.at(locations[0]));
+        Store old = Store.open(Storage.at(locations[1]))) {
+      ids = find(restored, old, beginningOf(restored));
+    } catch (DeltaForgeException e) {
+      if (e.code() == ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+      // That may well be why it is replaced.
+      LOG.warn("The batches of {} cannot be compared. {}", locations[1], e.getMessage());
+    }
+    if (!ids.isEmpty()) {
+      LOG.error("{} lacks these batches of {}, oldest first: {}", locations[0], locations[1], ids);
+    }
+    System.exit(ids.isEmpty() ? 0 : FOUND);
+  }
+
+  /** Returns their ids, oldest first. */
+  static List<String> find(Store restored, Store old, Instant since) {
+    List<String> ids = new ArrayList<>();
+    boolean nextIsLate = false;
+    for (BatchSummary batch : old.listBatches(Long.MAX_VALUE, NEWEST).batches()) {
+      // Clean-up forgets the times of the oldest. Those may be late too, if the next one is.
+      boolean isLate = batch.received() == null ? nextIsLate : batch.received().isAfter(since);
+      if (isLate && restored.acceptedAs(batch.id()).isEmpty()) {
+        if (WITH_LINES.contains(batch.kind())) {
+          ids.add(batch.id());
+        }
+      } else if (batch.received() == null) {
+        break;
+      }
+      nextIsLate = isLate;
+    }
+    Collections.reverse(ids);
+    return ids;
+  }
+
+  /** A backup begins by making these folders, and some of them it never touches again. */
+  static Instant beginningOf(Store store) {
+    return Instant.EPOCH.plusNanos(
+        Folders.DATA.stream()
+            .flatMap(folder -> store.storage().status(folder).stream())
+            .mapToLong(FileStatus::modifiedNanos)
+            .min()
+            .orElse(0));
+  }
+}

@@ -1,0 +1,35 @@
+package dev.deltaforge.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.Upload;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.model.Batch;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LeftBehindTest {
+  @Test
+  void onlyWhatCameDuringTheRestoreAndWasNotSentAgainIsLeftBehind(@TempDir Path folder) {
+    try (Store old = Store.create(new LocalStorage(folder.resolve("old")), 1)) {
+      old.copyTo(new LocalStorage(folder.resolve("restored")));
+      Store restored = Store.open(new LocalStorage(folder.resolve("restored")));
+      Instant began = LeftBehind.beginningOf(restored);
+      accept(old, "unwanted", began.minusSeconds(1));
+      List.of("first", "sent-again", "last").forEach(id -> accept(old, id, began.plusSeconds(1)));
+      accept(restored, "sent-again", began.plusSeconds(2));
+
+      assertThat(LeftBehind.find(restored, old, began)).containsExactly("first", "last");
+    }
+  }
+
+  private static void accept(Store store, String id, Instant received) {
+    try (Upload upload = store.upload()) {
+      upload.accept(new Batch(id, "pages", id, false, received, List.of()));
+    }
+  }
+}
