@@ -151,7 +151,7 @@ final class LocalWorkflow implements Workflow {
     for (int attempt = 1; !stopsOthers(failure.get()); attempt++) {
       running.incrementAndGet();
       try {
-        Context context = new Context(stage.number(), task.shard(), failure);
+        Context context = new Context(stage.number(), task.shard(), attempt > 1, failure);
         R result =
             supervise(
                 new TaskSupervisor(recordBudget, context::checkWanted, reporter, giveUp),
@@ -228,11 +228,13 @@ final class LocalWorkflow implements Workflow {
   private final class Context implements TaskContext {
     private final int stage;
     private final int shard;
+    private final boolean isRetry;
     private final AtomicReference<Throwable> failure;
     private final List<SentBlock> sent = new ArrayList<>();
     private boolean hasBegun;
 
-    Context(int stage, int shard, AtomicReference<Throwable> failure) {
+    Context(int stage, int shard, boolean isRetry, AtomicReference<Throwable> failure) {
+      this.isRetry = isRetry;
       this.failure = failure;
       this.stage = stage;
       this.shard = shard;
@@ -268,6 +270,11 @@ final class LocalWorkflow implements Workflow {
     @Override
     public List<ShuffleBlock> inbox() {
       return blocksOf(stage).byShard().getOrDefault(shard, List.of());
+    }
+
+    @Override
+    public boolean isRetry() {
+      return isRetry;
     }
 
     @Override

@@ -3,6 +3,8 @@ package dev.deltaforge.engine.operator;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.watch.TaskMonitor;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -11,8 +13,11 @@ import java.util.function.Consumer;
  *
  * <p>An exception that is collected may leave a static buffer half full for whichever call comes
  * next. That may be in another task, and before anybody has heard of the exception, so no call is
- * above suspicion. A row whose type cannot be saved may hold a stream that a call uses up, and is
- * tried once. For one thread.
+ * above suspicion. The first call also tells whether the function throws, so the second can pass
+ * each result on at once, as {@code flatMap} does.
+ *
+ * <p>A row whose type cannot be saved may hold a stream that a call uses up. It is tried once, and
+ * its results are held back until the function has returned. For one thread.
  */
 public final class CheckedAttempts<S, T> implements BiConsumer<S, Consumer<T>> {
   private static final ClassValue<Boolean> IS_DATA =
@@ -31,7 +36,6 @@ public final class CheckedAttempts<S, T> implements BiConsumer<S, Consumer<T>> {
   private final Node.FlatMap<S, T> map;
   private final TaskMonitor monitor = TaskMonitor.current();
   private final SharedArrays arrays = new SharedArrays();
-  private long firstSketch;
 
   private CheckedAttempts(Node.FlatMap<S, T> map) {
     this.map = map;
@@ -44,44 +48,82 @@ public final class CheckedAttempts<S, T> implements BiConsumer<S, Consumer<T>> {
 
   @Override
   public void accept(S row, Consumer<T> out) {
-    boolean repeats = row != null && IS_DATA.get(row.getClass());
-    if (repeats) {
-      rehearse(row);
+    Call call = row != null && IS_DATA.get(row.getClass()) ? twice(row, out) : once(row, out);
+    if (call.threw()) {
+      monitor.noteCollected();
+      out.accept(call.end);
     }
-    map.function()
-        .accept(
-            row,
-            attempt -> {
-              if (repeats && sketchOf(attempt) != firstSketch) {
-                monitor.noteCutShort();
-                throw OperatorFailures.triesDifferently(
-                    map.name().substring(Node.Attempt.PREFIX.length()));
-              } else if (((Node.Attempt) attempt).threw()) {
-                monitor.noteCollected();
-              }
-              out.accept(attempt);
-            });
   }
 
-  /** Keeps none of the results, which may fill much of the heap. */
-  private void rehearse(S row) {
+  private Call twice(S row, Consumer<T> out) {
+    Call first;
     arrays.note(row);
     long start = TaskMonitor.cpuNanos();
     try {
-      map.function().accept(row, attempt -> firstSketch = sketchOf(attempt));
+      first = call(row, result -> {});
       monitor.excuseSince(start);
     } finally {
       arrays.restore();
     }
     monitor.checkWithinFunction();
+    Call second = call(row, first.threw() ? result -> {} : out);
+    if (first.threw() != second.threw() || (!first.threw() && first.sketch != second.sketch)) {
+      monitor.noteCutShort();
+      throw OperatorFailures.triesDifferently(resultName());
+    }
+    return second;
   }
 
-  private static long sketchOf(Object made) {
-    Node.Attempt attempt = (Node.Attempt) made;
-    long sum = attempt.threw() ? 1 : 0;
-    for (Object result : attempt.results()) {
-      sum += RowSketch.of(result);
+  private Call once(S row, Consumer<T> out) {
+    List<T> held = new ArrayList<>();
+    Call only = call(row, held::add);
+    if (!only.threw()) {
+      if (held.stream().mapToLong(CheckedAttempts::sketchOf).sum() != only.sketch) {
+        throw OperatorFailures.changesHeldResult(resultName());
+      }
+      held.forEach(out);
     }
-    return sum;
+    return only;
+  }
+
+  private Call call(S row, Consumer<T> results) {
+    Call call = new Call(results);
+    map.function().accept(row, call);
+    return call;
+  }
+
+  private String resultName() {
+    return map.name().substring(Node.Attempt.PREFIX.length());
+  }
+
+  private static long sketchOf(Object result) {
+    return RowSketch.of(((Node.Attempt) result).results().get(0));
+  }
+
+  /** One call of the function. */
+  private final class Call implements Node.Attempt.Eager<T> {
+    private final Consumer<T> results;
+    private long sketch;
+    private T end;
+
+    Call(Consumer<T> results) {
+      this.results = results;
+    }
+
+    @Override
+    public void acceptResult(T result) {
+      monitor.checkWithinFunction();
+      sketch += sketchOf(result);
+      results.accept(result);
+    }
+
+    @Override
+    public void accept(T last) {
+      end = last;
+    }
+
+    boolean threw() {
+      return ((Node.Attempt) end).threw();
+    }
   }
 }

@@ -157,6 +157,17 @@ public final class OperatorFailures {
             .formatted(map));
   }
 
+  /** Says that a function under {@code tryFlatMap} refilled a result that had to wait. */
+  static DeltaForgeException changesHeldResult(String map) {
+    return new DeltaForgeException(
+        ErrorCode.USER_CODE,
+        """
+        The job's map to %s changed a result after passing it on. Nothing was published, and the \
+        batches stay pending. tryFlatMap holds back the results of a row whose type cannot be \
+        saved, so give each a copy of the list or array."""
+            .formatted(map));
+  }
+
   /** Says that a costly map was never called for a value that a row now has. */
   public static DeltaForgeException noSavedAnswer(String step) {
     return new DeltaForgeException(

@@ -124,6 +124,10 @@ record StageTask(
         SegmentReader reader = new SegmentReader(store, cacheOf(context));
         TaskFiles files = new TaskFiles(target, destination, shard(), segmentBytes);
         Spool spool = new Spool(context.scratch(), new AtomicLong(memory / 8))) {
+      if (hasExternalEffects() && context.isRetry()) {
+        // If clean-up has taken the run's folder, each retry would pay for the calls again.
+        files.checkFolder();
+      }
       List<Addition> copies = deferredWrites.saveReceived(files);
       ShuffleReader shuffleReader =
           new ShuffleReader(deferredWrites.rowBlocks(), shard(), memory, spool, spills);

@@ -44,6 +44,14 @@ public final class TaskFiles implements AutoCloseable {
     return destination.isDryRun();
   }
 
+  /** Throws unless a file can be saved. It leaves one that nobody names, as a lost attempt does. */
+  public void checkFolder() {
+    try (NewFile probe = files.create(destination.inputFolder() + "/probe-" + name + ".seg")) {
+      probe.write(new byte[1], 0, 1);
+      probe.finish();
+    }
+  }
+
   /** Starts to write rows that will be added to {@code set}. */
   public SetWriter writer(String set) {
     return new SetWriter(

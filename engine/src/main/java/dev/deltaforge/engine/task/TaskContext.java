@@ -26,6 +26,11 @@ public interface TaskContext {
   /** Returns the blocks sent to this task, in any order. */
   List<ShuffleBlock> inbox();
 
+  /** Returns whether the runner has started this task before. */
+  default boolean isRetry() {
+    return false;
+  }
+
   /** Throws if nobody waits for this attempt any more. Any thread may ask. */
   void checkWanted();
 

@@ -2,6 +2,7 @@ package dev.deltaforge.spark.runner;
 
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
+import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.engine.task.WorkflowStatus;
@@ -10,6 +11,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.protocol.TaskCounts;
 import dev.deltaforge.spark.placement.ExecutorRegistry;
+import dev.deltaforge.spark.shuffle.BlockCounts;
 import dev.deltaforge.spark.shuffle.Checksummed;
 import dev.deltaforge.spark.shuffle.Routing;
 import dev.deltaforge.spark.shuffle.ShufflePlanner;
@@ -51,6 +53,7 @@ final class SparkWorkflow implements Workflow {
   private final boolean isLarge;
   private final Routing routing;
   private final ShufflePlanner planner;
+  private final BlockCounts sent;
   private final String group = UUID.randomUUID().toString();
   private final AttemptTracker attempts = new AttemptTracker(group);
   private final Instant opened = Instant.now();
@@ -74,6 +77,7 @@ final class SparkWorkflow implements Workflow {
     this.job = JobName.of(job);
     this.shards = shards;
     this.reads = reads;
+    sent = new BlockCounts(shards);
     spark = application.spark();
     ExecutorRegistry registry = application.registry();
     isLarge = registry.isLarge(shards);
@@ -158,10 +162,12 @@ final class SparkWorkflow implements Workflow {
         () -> {
           checkWanted();
           application.registry().checkReleases();
-          finished.forEach(earlier -> throwFailure(earlier, true));
-          throwFailure(outcomes, false);
+          finished.forEach(earlier -> throwFailure(earlier.value(), true));
+          List<Checksummed<Outcome<R>>> soFar = outcomes.value();
+          throwIfBlocksWereMissed(stage.number(), soFar);
+          throwFailure(soFar, false);
         });
-    throwFailure(outcomes, true);
+    throwFailure(outcomes.value(), true);
     jobs++;
     finished.add(outcomes);
 
@@ -173,6 +179,7 @@ final class SparkWorkflow implements Workflow {
               .formatted(stage.name()));
     }
     blocks += firsts.values().stream().mapToLong(Outcome.Done::blocks).sum();
+    firsts.values().forEach(done -> sent.add(done.counts()));
     planner.sent(
         output, stage.sendsTo(), firsts.values().stream().map(Outcome.Done::sent).toList());
     return stage.tasks().stream().map(task -> firsts.get(task.shard()).result()).toList();
@@ -265,11 +272,23 @@ final class SparkWorkflow implements Workflow {
     return firsts;
   }
 
+  /** The job's code gets a task's rows before the audit does, and may throw for lack of some. */
+  private <R> void throwIfBlocksWereMissed(int stage, List<Checksummed<Outcome<R>>> outcomes) {
+    for (Checksummed<Outcome<R>> outcome : outcomes) {
+      if (outcome.get() instanceof Outcome.Failed<R> failed
+          && failed.failure().code().blame() == ErrorCode.Blame.JOB
+          && !(failed.failure() instanceof PoisonRecordException)
+          && !sent.agreesWith(stage, failed.shard(), failed.received())) {
+        throw LostBlockException.suspected(failed.failure());
+      }
+    }
+  }
+
   /** Poison records wait for the stage to end, so that one run names all of them. */
   private static void throwFailure(
-      CollectionAccumulator<? extends Checksummed<? extends Outcome<?>>> outcomes, boolean ended) {
+      List<? extends Checksummed<? extends Outcome<?>>> outcomes, boolean ended) {
     PoisonRecordException all = null;
-    for (Checksummed<? extends Outcome<?>> outcome : outcomes.value()) {
+    for (Checksummed<? extends Outcome<?>> outcome : outcomes) {
       if (outcome.get() instanceof Outcome.Failed<?> failed) {
         if (!(failed.failure() instanceof PoisonRecordException poison)) {
           throw failed.failure();

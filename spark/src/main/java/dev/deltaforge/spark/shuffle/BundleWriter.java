@@ -22,12 +22,14 @@ public final class BundleWriter {
   private final Frames[] open;
   private final BitSet reached = new BitSet();
   private final NavigableMap<Integer, List<ShuffleBlock>> sealed = new TreeMap<>();
+  private final BlockCounts counts;
   private long blocks;
 
   public BundleWriter(int ownShard, List<Integer> stages, int shards, Spool spool) {
     this.ownShard = ownShard;
     this.shards = shards;
     this.spool = spool;
+    counts = new BlockCounts(shards);
     layout = new ShuffleLayout(stages, shards);
     open = new Frames[layout.destinations() * shards];
   }
@@ -40,9 +42,14 @@ public final class BundleWriter {
     }
     open[address].add(block);
     blocks++;
+    counts.count(stage, shard);
     if (open[address].size() >= FULL_BUNDLE_BYTES) {
       seal(address);
     }
+  }
+
+  public synchronized BlockCounts counts() {
+    return counts;
   }
 
   /** Returns how many blocks were sent. */

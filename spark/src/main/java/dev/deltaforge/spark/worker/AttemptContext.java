@@ -48,6 +48,11 @@ record AttemptContext(
   }
 
   @Override
+  public boolean isRetry() {
+    return spark.attemptNumber() > 0;
+  }
+
+  @Override
   public void checkWanted() {
     SparkCalls.endIfKilled(spark);
   }

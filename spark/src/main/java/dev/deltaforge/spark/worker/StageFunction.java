@@ -53,9 +53,9 @@ public record StageFunction<R extends Serializable>(
     ExecutorResources resources = ExecutorResources.current();
     Spool sent = resources.spool();
     spark.addTaskCompletionListener((TaskCompletionListener) ended -> sent.close());
+    List<ShuffleBlock> inbox = new ArrayList<>();
     try (Spool received = resources.spool()) {
       faults.inject(FaultInjection.Moment.BEFORE_WORK, spark);
-      List<ShuffleBlock> inbox = new ArrayList<>();
       bundles.forEachRemaining(
           bundle -> Bundles.unpack(bundle, block -> inbox.add(received.add(block))));
       record Ran<T>(T result, BundleWriter writer) {}
@@ -77,7 +77,11 @@ public record StageFunction<R extends Serializable>(
       outcomes.add(
           new Checksummed<>(
               new Outcome.Done<>(
-                  task.shard(), result, writer.blocks(), new Sent(destinations, twoHops))));
+                  task.shard(),
+                  result,
+                  writer.blocks(),
+                  writer.counts(),
+                  new Sent(destinations, twoHops))));
       return writer.bundles(twoHops);
     } catch (DeltaForgeException e) {
       // To kill an attempt, Spark interrupts it, and what it throws then means nothing.
@@ -86,7 +90,7 @@ public record StageFunction<R extends Serializable>(
       if (failure.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
         throw failure;
       }
-      outcomes.add(new Checksummed<>(new Outcome.Failed<>(failure)));
+      outcomes.add(new Checksummed<>(new Outcome.Failed<>(task.shard(), inbox.size(), failure)));
       return Collections.emptyIterator();
     }
   }

@@ -14,7 +14,10 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
@@ -28,7 +31,13 @@ import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.testkit.engine.NondeterministicService.Reply;
 import dev.deltaforge.testkit.engine.Scoring.Scored;
 import dev.deltaforge.testkit.engine.Scoring.Word;
+import dev.deltaforge.zset.io.FileIO;
+import dev.deltaforge.zset.io.NewFile;
+import dev.deltaforge.zset.io.OpenFile;
 import java.io.IOException;
+import java.io.Serializable;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,6 +84,42 @@ class CostlyMapsTest {
 
     assertThat(service.takeAsked()).isEmpty();
     assertThat(answers()).isEqualTo(first);
+  }
+
+  @Test
+  void theRetryOfATaskThatCannotSaveItsAnswersMakesNoCall() {
+    store = Drivers.newStore(folder, 7);
+    FileIO withoutFolder =
+        new FileIO() {
+          @Override
+          public NewFile create(String path) {
+            throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "No folder for " + path);
+          }
+
+          @Override
+          public OpenFile open(String path) {
+            return store.storage().open(path);
+          }
+        };
+    var retrying =
+        new InterceptingRunner.Interceptor() {
+          @Override
+          public <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context) {
+            InvocationHandler retry =
+                (proxy, method, arguments) ->
+                    method.getName().equals("files")
+                        ? withoutFolder
+                        : method.invoke(context, arguments);
+            Object changed =
+                Proxy.newProxyInstance(
+                    TaskContext.class.getClassLoader(), new Class<?>[] {TaskContext.class}, retry);
+            return task.run(task.hasExternalEffects() ? (TaskContext) changed : context);
+          }
+        };
+    driver = new JobDriver(new Scoring(map), store, new InterceptingRunner(runner(1), retrying));
+
+    assertThatThrownBy(() -> publish(note(1, "a b"))).hasMessageContaining("No folder");
+    assertThat(service.takeAsked()).containsExactlyInAnyOrder("a", "b");
   }
 
   @Test

@@ -26,7 +26,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -269,6 +271,29 @@ class JobMistakesTest {
                           .results();
                     }))
         .hasMessageContaining("buffer dirty");
+  }
+
+  @Test
+  void aTriedFunctionMayRefillAResultUnlessItsRowCannotBeSaved() {
+    record Window(List<Integer> numbers) {}
+    BiConsumer<Object, Consumer<Window>> slide =
+        (row, out) -> {
+          List<Integer> window = new ArrayList<>(List.of(0));
+          for (int n = 1; n <= 3; n++) {
+            window.set(0, n);
+            out.accept(new Window(window));
+          }
+        };
+    Function<Rows<?>, Rows<Note>> windows =
+        rows ->
+            rows.tryFlatMap(Window.class, slide)
+                .results()
+                .map(Note.class, it -> new Note(it.numbers().toString()));
+
+    assertThat(notes(1, windows::apply)).containsExactly("[1]", "[2]", "[3]");
+    assertThatThrownBy(
+            () -> notes(1, sales -> windows.apply(sales.map(Object.class, sale -> new Object()))))
+        .hasMessageContaining("changed a result");
   }
 
   @Test

@@ -47,6 +47,7 @@ import java.util.stream.Stream;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
@@ -604,6 +605,27 @@ class SparkRunnerTest {
       synthetic.run(1);
 
       assertThat(synthetic.counts().retried()).isPositive();
+    }
+  }
+
+  @ParameterizedTest(name = "vanishes={0}")
+  @ValueSource(booleans = {false, true})
+  void theJobIsBlamedOnlyIfItsTaskGotAllBlocks(boolean vanishes) {
+    start("shuffle.driverBytes=0");
+    try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, 1)) {
+      workflow.run(new Stage<>(0, "send", List.of(1), List.of(new Unsteady(0, false))));
+      if (vanishes) {
+        // Spark does not fetch what it takes to be empty.
+        var tracker = (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
+        MapStatus sent = tracker.shuffleStatuses().apply(0).mapStatuses()[0];
+        tracker.registerMapOutput(
+            0, 0, MapStatus.apply(sent.location(), new long[64], sent.mapId(), 0));
+      }
+      Throwing task = new Throwing(() -> new DeltaForgeException(ErrorCode.USER_CODE, "No row."));
+
+      assertThatThrownBy(() -> workflow.run(new Stage<>(1, "read", List.of(), List.of(task))))
+          .hasFieldOrPropertyWithValue(
+              "code", vanishes ? ErrorCode.UNAVAILABLE : ErrorCode.USER_CODE);
     }
   }
 
