@@ -4,6 +4,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.operator.GroupCursor;
+import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.state.TaskFiles;
@@ -185,8 +186,19 @@ public final class InputDifference implements Serializable {
   /** Writes the difference as rows to add to the set. It needs no key, and so no job. */
   public Copy copy(SegmentReader reader, TaskContext context, TaskFiles files) {
     Difference difference = new Difference(reader, from, to);
-    BlobReader bodies = bodies(reader, context);
     Copy copy = new Copy(set);
+    if (SetNames.isCaptures(set)) {
+      // These rows have no bodies.
+      SetWriter out = files.writer(set);
+      for (int partition = first; partition <= last; partition++) {
+        for (Cursor rows = select(difference, partition, context); rows.next(); ) {
+          out.add(rows.row(), rows.length(), rows.weight());
+        }
+      }
+      copy.segments.addAll(out.finish());
+      return copy;
+    }
+    BlobReader bodies = bodies(reader, context);
     // A copied body gives its row another place in the order, so retractions are written apart.
     SetWriter added = files.writer(set);
     SetWriter retracted = files.writer(set);

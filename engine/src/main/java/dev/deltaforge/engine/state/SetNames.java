@@ -48,6 +48,10 @@ public final class SetNames {
     return CAPTURES + input;
   }
 
+  public static boolean isCaptures(String set) {
+    return set.startsWith(CAPTURES);
+  }
+
   /** Returns whether the set holds an input's {@link #fingerprints}. */
   public static boolean isFingerprints(String set) {
     return set.startsWith(FINGERPRINTS);
@@ -58,7 +62,7 @@ public final class SetNames {
    * answers, from which all other sets can be computed again.
    */
   public static boolean isSourceOfTruth(String set) {
-    return isInput(set) || set.startsWith(CAPTURES) || AnswerSets.includes(set);
+    return isInput(set) || isCaptures(set) || AnswerSets.includes(set);
   }
 
   /** Returns whether the set holds an input's records, whether current or quarantined. */

@@ -33,6 +33,8 @@ public final class JobReads {
   public static final int MOST = 4_096;
 
   private static final int MOST_PROGRAMS = 256;
+  private static final String WORKING_FOLDER =
+      new File("").getAbsolutePath().replaceFirst("/?$", "/");
 
   private static final Pattern OF_THIS_MACHINE =
       Pattern.compile(
@@ -75,6 +77,11 @@ public final class JobReads {
   private volatile SharedCode shared = SharedCode.UNKNOWN;
   private volatile int ofDefine;
   private volatile boolean isDefined;
+
+  // How it has named files below the working folder.
+  private volatile boolean namesAbsolutely;
+  private volatile boolean namesRelatively;
+  private final AtomicInteger foldersUp = new AtomicInteger();
 
   /** The latest programs that it has started, which write files unseen. */
   private final Deque<Program> programs = new ConcurrentLinkedDeque<>();
@@ -229,6 +236,10 @@ public final class JobReads {
 
   void noteAllVariables(Class<?> caller, JobClasses job) {
     if (!takersOfVariables.contains(caller.getName()) && sharingWithSteps() != Sharing.NONE) {
+      if (VariableLookUps.areAllIn(caller)) {
+        takersOfVariables.add(caller.getName());
+        return;
+      }
       List<String> strings = VariablePatterns.stringsOf(caller.getClassLoader(), caller.getName());
       VariablePatterns.of(strings, job.ownStrings())
           .forEach(it -> keep(new JobRead(Kind.POSSIBLE_SETTING, it, !isDefined)));
@@ -257,8 +268,46 @@ public final class JobReads {
     }
   }
 
+  /**
+   * Takes a path that the JDK has made absolute. The next run may start in another folder, so it is
+   * kept as the job has named its other files there, and both ways if it has used both.
+   */
+  void noteResolved(String name, boolean mayStayOpen) {
+    String relative = relativeTo(name);
+    if (relative != null && (namesRelatively || !namesAbsolutely)) {
+      noteAsItIs(Kind.FILE, relative, mayStayOpen);
+    }
+    if (relative == null || namesAbsolutely) {
+      noteAsItIs(Kind.FILE, name, mayStayOpen);
+    }
+  }
+
+  /** Returns null unless it lies in the working folder, or as far above as the job has gone. */
+  private String relativeTo(String name) {
+    File top = new File(WORKING_FOLDER);
+    for (int up = 0; up <= foldersUp.get() && top.getParentFile() != null; up++) {
+      if (name.startsWith(top + "/") && !OF_THIS_MACHINE.matcher(name).matches()) {
+        return "../".repeat(up) + name.substring(top.getPath().length() + 1);
+      }
+      top = top.getParentFile();
+    }
+    return null;
+  }
+
   /** {@code mayStayOpen} says that steps may go on to read a file that {@code define} opens. */
   void noteFile(Kind kind, String name, boolean mayStayOpen) {
+    if (kind == Kind.FILE && name.startsWith(WORKING_FOLDER)) {
+      namesAbsolutely = true;
+    } else if (kind == Kind.FILE && !name.startsWith("/")) {
+      namesRelatively = true;
+      while (name.startsWith("../".repeat(foldersUp.get() + 1))) {
+        foldersUp.incrementAndGet();
+      }
+    }
+    noteAsItIs(kind, name, mayStayOpen);
+  }
+
+  private void noteAsItIs(Kind kind, String name, boolean mayStayOpen) {
     if (kind == Kind.ABSENCE && (known.size() >= MOST / 2 || new File(name).exists())) {
       return;
     }

@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.sql.Connection;
+import java.sql.Driver;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -183,14 +185,28 @@ public final class ReadHooks {
 
   private static boolean listingCounts(Class<?> caller, JobClasses job, String folder) {
     return job.isOwn(caller)
-        || !(LOGGING.matcher(caller.getName()).lookingAt() || FolderWalk.isOfLibraries(folder));
+        || !(LOGGING.matcher(caller.getName()).lookingAt()
+            || FolderWalk.isOfLibraries(folder)
+            || isInDatabase());
+  }
+
+  /** An embedded one looks for its old temporary files beside its own. */
+  private static boolean isInDatabase() {
+    return STACK.walk(
+        frames ->
+            frames
+                .map(StackWalker.StackFrame::getDeclaringClass)
+                .anyMatch(
+                    it ->
+                        Driver.class.isAssignableFrom(it)
+                            || Connection.class.isAssignableFrom(it)));
   }
 
   /** Says that the JDK opens a file because of a call that this class has made. */
   static void opensFor(Class<?> caller, URL url) {
     if (caller.getClassLoader() instanceof JobClasses job
         && !LOGGING.matcher(caller.getName()).lookingAt()) {
-      fileOf(url).ifPresent(it -> job.settings().reads().noteFile(Kind.FILE, it, false));
+      fileOf(url).ifPresent(it -> job.settings().reads().noteResolved(it, false));
     }
   }
 
@@ -198,7 +214,7 @@ public final class ReadHooks {
   private static void noteClassPath(JobReads reads, File place, int depth) {
     File[] inside = depth > 0 ? place.listFiles() : null;
     if (inside == null) {
-      reads.noteFile(Kind.FILE, place.getPath(), true);
+      reads.noteResolved(place.getPath(), true);
     } else if (!FolderWalk.isLeftOut(place.toPath())) {
       for (File file : inside) {
         if (file.isDirectory() || CODE_OR_TEXTS.matcher(file.getName()).matches()) {

@@ -27,7 +27,10 @@ public final class VariablePatterns {
       Pattern.compile("(?<!\\w)([A-Za-z]\\w*_(?!\\w)|[A-Z][A-Z0-9_]{2,}(?=\\x01|\\.[*+]))");
 
   private static final Pattern PART = Pattern.compile("(?<!\\w)_[A-Z][A-Z0-9_]+");
-  private static final Pattern FIRST_WORD = Pattern.compile("[A-Z][A-Z0-9_]*[A-Z0-9]");
+
+  /** Schedulers begin the names of their variables with the words that are left out. */
+  private static final Pattern FIRST_WORD =
+      Pattern.compile("(?!(CI|BUILD|JOB|RUN|NODE|POD|GIT\\w*)$)[A-Z][A-Z0-9_]*[A-Z0-9]");
 
   /** Shells, terminals and service managers set these, so a pattern meets them only by chance. */
   private static final Pattern OF_A_SESSION =

@@ -18,6 +18,7 @@ import dev.deltaforge.formats.json.Payload;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.parse.ParsedFile.Revisits;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.State;
@@ -111,9 +112,12 @@ record RevisitGuard(Store store, String input, Shape.Struct key, ParsedFile batc
   private List<String> staleAmong(Map<ByteBuffer, Revisit> round, Version head) {
     Map<ByteBuffer, Page> pages = new HashMap<>();
     round.forEach((bytes, revisit) -> pages.put(bytes, new Page(routed(bytes), revisit)));
-    PendingRollback rollback =
-        PendingRollback.of(store.batches(head.inputVersion(), store.accepted()));
-    PendingInput pending = PendingInput.of(rollback.later());
+    List<Batch> batches = store.batches(head.inputVersion(), store.accepted());
+    PendingRollback rollback = PendingRollback.of(batches);
+    PendingInput pending = PendingInput.of(rollback.later(), rollback.undoneAmong(batches));
+    for (Map<String, List<Part>> undone : List.of(pending.rolledBack(), pending.superseded())) {
+      undone.getOrDefault(input, List.of()).forEach(part -> readUndone(part, pages, head));
+    }
     for (Part part : pending.parts().getOrDefault(input, List.of())) {
       replay(part, -part.lines(), pages);
     }
@@ -158,6 +162,24 @@ record RevisitGuard(Store store, String input, Shape.Struct key, ParsedFile batc
     }
   }
 
+  /** Its pages are gone, but the crawler knows their payloads. A run passes over damage too. */
+  private void readUndone(Part part, Map<ByteBuffer, Page> pages, Version head) {
+    try (SegmentReader reader = new SegmentReader(store.storage())) {
+      for (Cursor line = reader.cursor(part.index()); line.next(); ) {
+        int keyEnd = keyEnd(line, HEADER);
+        Page page = pages.get(ByteBuffer.wrap(line.row(), HEADER, keyEnd - HEADER));
+        if (page != null && line.length() > keyEnd + FINGERPRINT) {
+          page.undone.add(Capture.of(line, keyEnd));
+        }
+      }
+    } catch (DamagedFileException e) {
+      if (store.head().number() != head.number()) {
+        // A run and clean-up may have taken it away.
+        throw e;
+      }
+    }
+  }
+
   private int keyEnd(Cursor row, int keyStart) {
     RowReader in = new RowReader().reset(row.row(), keyStart);
     key.skip(in);
@@ -175,6 +197,15 @@ record RevisitGuard(Store store, String input, Shape.Struct key, ParsedFile batc
     return ByteBuffer.wrap(Arrays.copyOfRange(row.row(), from, to));
   }
 
+  /** A payload, and the fingerprint of the record that it gave. */
+  private record Capture(ByteBuffer given, Payload payload) {
+    /** Takes a row that has both after its key. */
+    static Capture of(Cursor row, int keyEnd) {
+      return new Capture(
+          copyOf(row, keyEnd, keyEnd + FINGERPRINT), Payload.endOf(row.row(), row.length()));
+    }
+  }
+
   /** What is found out about the key of one revisit. */
   private static final class Page {
     private static final long UNKNOWN = Long.MAX_VALUE;
@@ -184,6 +215,9 @@ record RevisitGuard(Store store, String input, Shape.Struct key, ParsedFile batc
 
     /** The fingerprints of the records that the revisit's payload has given. */
     private final Set<ByteBuffer> named = new HashSet<>(2);
+
+    /** Those of pending lines that a snapshot or a rollback has undone. */
+    private final List<Capture> undone = new ArrayList<>(0);
 
     private boolean hasLine;
     private boolean isReplacedLater;
@@ -208,7 +242,7 @@ record RevisitGuard(Store store, String input, Shape.Struct key, ParsedFile batc
       hasLine = true;
       isReplacedLater = number >= revisit.linesBefore();
       if (line.length() > keyEnd + FINGERPRINT) {
-        noteCapture(line, keyEnd);
+        note(Capture.of(line, keyEnd));
       }
     }
 
@@ -216,7 +250,7 @@ record RevisitGuard(Store store, String input, Shape.Struct key, ParsedFile batc
       int keyEnd = routedKey.length;
       Cursor capture = captures.select(routedKey, keyEnd);
       boolean isCaptured = capture.next();
-      if (isReplacedLater || !(isCaptured || hasLine)) {
+      if (isReplacedLater || (!isCaptured && !hasLine && undone.isEmpty())) {
         return false;
       }
       for (ZSetCursor kept : List.of(live, quarantined)) {
@@ -225,17 +259,17 @@ record RevisitGuard(Store store, String input, Shape.Struct key, ParsedFile batc
         }
       }
       for (; isCaptured; isCaptured = capture.next()) {
-        noteCapture(capture, keyEnd);
+        note(Capture.of(capture, keyEnd));
       }
+      undone.forEach(this::note);
       return named.isEmpty()
           ? firstFetchedSecond != UNKNOWN && revisit.payload().fetchedSecond() < firstFetchedSecond
           : !named.contains(fingerprint);
     }
 
-    /** Takes a row that has a fingerprint and a payload after its key. */
-    private void noteCapture(Cursor row, int keyEnd) {
-      ByteBuffer given = copyOf(row, keyEnd, keyEnd + FINGERPRINT);
-      Payload payload = Payload.endOf(row.row(), row.length());
+    private void note(Capture capture) {
+      ByteBuffer given = capture.given();
+      Payload payload = capture.payload();
       if (payload.hash() == revisit.payload().hash()) {
         named.add(given);
       } else if (given.equals(fingerprint)

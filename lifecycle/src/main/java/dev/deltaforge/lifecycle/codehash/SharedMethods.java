@@ -30,11 +30,13 @@ final class SharedMethods {
       Pattern.compile(
           "java/util/[^.]*\\.(put|add|set$|compute|merge|replace$|load|offer|push|compareAndSet"
               + "|updateAndGet|getAndUpdate|lazySet|complete$|run$)"
-              + "|java/lang/(ThreadLocal\\.[gs]et|ClassValue\\.get)");
+              + "|(?!java/)[^.]*\\.put|java/lang/(ThreadLocal\\.[gs]et|ClassValue\\.get)");
 
-  private static final Pattern CONTAINER =
+  /** The types of fields in which no job keeps what it has read. */
+  private static final Pattern HOLDS_NOTHING =
       Pattern.compile(
-          "Ljava/(util/[\\w/]*(List|Set|Map|Collection|Queue|Deque|Properties|Atomic\\w+)|lang/StringBu\\w+);");
+          "\\w|Ljava/(lang/(String|Integer|Long|Double|Boolean|Class|Object|System\\$Logger);|io/File;"
+              + "|(nio/(file|charset)|net|time|text|math|util/(regex|logging|concurrent/locks))/.*|util/Locale;)");
 
   /** Stands for an object that a method is given. */
   private static final Member GIVEN = new Member("", "", "");
@@ -102,10 +104,14 @@ final class SharedMethods {
   private boolean readsWhatChanges(CodeLocation method) {
     return fieldsOf(method, Opcodes.GETSTATIC, Opcodes.GETFIELD)
         .anyMatch(
-            field ->
-                assigned.contains(field)
-                    || (jars.isOwn(field.owner())
-                        && CONTAINER.matcher(field.descriptor()).matches()));
+            field -> assigned.contains(field) || (jars.isOwn(field.owner()) && mayHoldData(field)));
+  }
+
+  private static boolean mayHoldData(Member field) {
+    String type = field.descriptor();
+    return !field.name().startsWith("$")
+        && !HOLDS_NOTHING.matcher(type).matches()
+        && !Libraries.isClosed(type.substring(1, type.length() - 1));
   }
 
   private static Stream<Member> fieldsOf(CodeLocation method, int opcode, int other) {

@@ -71,7 +71,8 @@ public record RollbackPhase(Store store, Runner runner, JobCode job, ProgressTra
     State published = store.state(start.base().number());
     State from = keepsTheSame(published, state) ? published : state;
     State to = QuarantineUpgrade.applyTo(store.state(version), runner, job, tracker, destination);
-    List<InputDifference> differences = differences(from, state, to);
+    List<InputDifference> differences =
+        differences(from, state, to, version > start.base().number());
     Restored restored = write(differences, version, destination);
     StateEdit edit = new StateEdit(state);
     List<Batch> batches = new ArrayList<>();
@@ -79,18 +80,22 @@ public record RollbackPhase(Store store, Runner runner, JobCode job, ProgressTra
     for (InputDifference difference : differences) {
       String set = difference.set();
       RestoreTask.Written all = RestoreTask.Written.sum(set, restored.written());
-      check(set, to.contentDigest(set), from.contentDigest(set).plus(all.read()));
+      State before = SetNames.isCaptures(set) ? state : from;
+      check(set, to.contentDigest(set), before.contentDigest(set).plus(all.read()));
       all.copy().applyTo(edit);
       if (difference.input() != null) {
         batches.add(new Batch("", difference.input(), "", false, Instant.EPOCH, all.parts()));
       }
-      if (rollback.later().stream().noneMatch(batch -> isOf(batch.input(), set))) {
+      if (SetNames.isInput(set)
+          && rollback.later().stream().noneMatch(batch -> isOf(batch.input(), set))) {
         expected.put(set, to.contentDigest(set));
       }
     }
     dropFingerprintsOfUndeclaredInputs(state, edit);
     batches.addAll(rollback.later());
-    RunResult outcome = rest.apply(start.with(edit.finish()).with(batches));
+    RunResult outcome =
+        rest.apply(
+            start.with(edit.finish()).with(batches).undoing(rollback.undoneAmong(start.batches())));
     expected.forEach((set, digest) -> check(set, digest, outcome.state().contentDigest(set)));
     return restored.cost().map(outcome::after).orElse(outcome);
   }
@@ -123,15 +128,17 @@ public record RollbackPhase(Store store, Runner runner, JobCode job, ProgressTra
 
   /**
    * The difference of an undeclared set is added to {@code compacted} as it is, so it must retract
-   * the pointers of that state, which may not be those that were published.
+   * the pointers of that state, which may not be those that were published. A build that catches up
+   * with a later version gets its captures too, while a rollback removes none.
    */
-  private List<InputDifference> differences(State from, State compacted, State to) {
+  private List<InputDifference> differences(
+      State from, State compacted, State to, boolean isForward) {
     Map<String, InputLayout> declared = new HashMap<>();
     job.graph()
         .storedInputs()
         .forEach(input -> declared.put(SetNames.records(input.name()), input));
     return Stream.concat(from.sets().keySet().stream(), to.sets().keySet().stream())
-        .filter(SetNames::isInput)
+        .filter(set -> SetNames.isInput(set) || (isForward && SetNames.isCaptures(set)))
         .distinct()
         .sorted()
         .map(

@@ -457,6 +457,7 @@ class RedeployTest {
         "static final Map<String, String> ALL = new java.util.concurrent.ConcurrentHashMap<>(); static String text() { return ALL.computeIfAbsent(\"en\", it -> LOAD); }",
         "static class Lazy { String text; synchronized String get() { return text == null ? text = LOAD : text; } } static final Lazy ONE = new Lazy(); static String text() { return ONE.get(); }",
         "static final List<String> ALL = new ArrayList<>(); static synchronized String text() { if (ALL.isEmpty()) LOAD.lines().forEach(ALL::add); return ALL.get(0); }",
+        "static final String[] ONE = {null}; static void keep(String it) { ONE[0] = it; } static synchronized String text() { if (ONE[0] == null) keep(LOAD); return ONE[0]; }",
         "static String text; static void keep(String it) { text = it; } static synchronized String text() { if (text == null) keep(LOAD); return text; }",
         "static String text; static synchronized String text() { if (text == null) text = java.util.concurrent.CompletableFuture.supplyAsync(() -> LOAD, it -> new Thread(it).start()).join(); return text; }",
         "static class Lazy { static final String TEXT = LOAD; } static String text() { return Lazy.TEXT; }"
@@ -581,19 +582,62 @@ class RedeployTest {
     assertThat(words.words()).contains("[{\"word\":\"1-fox\",\"count\":3}]");
   }
 
+  @Test
+  void aDatabaseMayListItsFolder() throws IOException {
+    Path data = Files.createDirectory(folder.resolve("data"));
+    String library =
+        """
+        package org.library;
+        public abstract class Db implements java.sql.Driver {
+          public static String open(String name) { new java.io.File(name).list(); return "same"; }
+        }""";
+    String job = SOURCE.formatted("org.library.Db.open(\"" + data + "\")");
+    jar = JobJars.of(folder, "mine.jar", Map.of("Mine.java", job, "Db.java", library), List.of());
+    deployer().deployTo(store);
+    words.tick();
+    Files.createFile(data.resolve("export"));
+
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  /** A test cannot change its working folder either. */
+  @Test
+  void aFileThatAParserFindsInTheWorkingFolderKeepsItsRelativeName() throws IOException {
+    buildReading(
+        "return javax.xml.parsers.DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(new java.io.File(\"pom.xml\")).getXmlVersion();");
+
+    assertThat(readsOfARun()).containsExactly("the file pom.xml");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "return System.getenv().getOrDefault(\"RATE_EUR\", \"1\");",
+        "var all = System.getenv(); return all.containsKey(\"RATE_\" + prefix) + all.get(\"RATE_EUR\");"
+      })
+  void toLookOneVariableUpIsNotToTakeThemAll(String body) throws IOException {
+    buildReading(body);
+
+    assertThat(readsOfARun())
+        .anyMatch(it -> it.endsWith("RATE_EUR"))
+        .noneMatch(it -> it.endsWith("*"));
+  }
+
+  private List<String> readsOfARun() {
+    List<JobCode> ran = new ArrayList<>();
+    words.submit("notes", "fox");
+    words.publishOn(ran::add);
+    return ((JobClasses) ran.get(0).graph().loader())
+        .settings().reads().hashes(false).keySet().stream().map(JobRead::toString).toList();
+  }
+
   /** A test cannot change its process's variables, so it asks what would be compared. */
   @Test
   void theVariablesThatAStepPicksByAPrefixAreCompared() throws IOException {
     buildReading(
         "return \"\" + System.getenv().keySet().stream().filter(it -> it.startsWith(\"RATE_\")).count();");
-    List<JobCode> ran = new ArrayList<>();
-    words.submit("notes", "fox");
 
-    words.publishOn(ran::add);
-
-    assertThat(((JobClasses) ran.get(0).graph().loader()).settings().reads().hashes(false).keySet())
-        .extracting(JobRead::toString)
-        .contains("one of the environment variables RATE_*");
+    assertThat(readsOfARun()).contains("one of the environment variables RATE_*");
   }
 
   @Test

@@ -83,6 +83,28 @@ public record PendingScan(String input, Shape key, int detector, int captures) i
                         + " quarantine. If the damage lasts, release them all, and run again.");
           }
         });
+    InputConfig.of(context).undone().forEach(part -> sendCaptures(part, context));
+  }
+
+  /** A snapshot or a rollback is also the way past a damaged batch, so damage stops nothing. */
+  private void sendCaptures(Part part, OperatorContext context) {
+    RowReader in = new RowReader();
+    RowWriter out = new RowWriter();
+    try {
+      for (Cursor line = context.reader().cursor(part.index()); line.next(); ) {
+        key.skip(in.reset(line.row(), PartLayout.HEADER));
+        if (in.position() + PartLayout.FINGERPRINT < line.length()) {
+          OperatorContext.begin(out).writeBytes(line.row(), PartLayout.HEADER, in.position());
+          context.route(out, out.length());
+          out.writeBytes(line.row(), in.position(), line.length());
+          context.send(captures, out, 1);
+        }
+      }
+    } catch (DamagedFileException e) {
+      if (!e.path().equals(part.index().file())) {
+        throw e;
+      }
+    }
   }
 
   private void sendBare(byte[] marked, OperatorContext context) {
