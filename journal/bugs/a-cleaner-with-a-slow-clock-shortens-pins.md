@@ -10,4 +10,4 @@
 
 **Test.** `VersionsTest.aCleanerWithASlowClockShortensNoPin`.
 
-**Cost.** One more look at the storage in a clean-up that finds a pin. A cleaner that is far ahead still ends pins early.
+**Cost.** One more look at the storage in a clean-up that finds a pin. A cleaner that is far ahead needed [another fix](a-cleaner-with-a-fast-clock-ends-a-pin.md).

@@ -1,11 +1,13 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.protocol.CleanUp;
 import dev.deltaforge.store.clean.DraftSweep;
 import dev.deltaforge.store.clean.IdSweep;
 import dev.deltaforge.store.clean.LeaseReleaser;
 import dev.deltaforge.store.clean.ReservedSpace;
 import dev.deltaforge.store.clean.UploadSweep;
+import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
@@ -20,7 +22,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 
 /**
  * One clean-up, in four steps: commit which versions have expired and which are full versions,
@@ -33,10 +37,13 @@ final class Cleaner {
   /** A rollback writes no files, so its request is short. */
   private static final Duration ABANDON_ROLLBACK_AFTER = Duration.ofMinutes(1);
 
+  private static final Duration TOLERATED_LEAD = Duration.ofSeconds(30);
+
   private final Storage storage;
   private final StoreLogs logs;
   private final OpenDrafts open;
   private final Clock clock;
+  private final Duration ahead;
   private final Instant now;
   private int deleted;
 
@@ -45,7 +52,33 @@ final class Cleaner {
     this.storage = storage;
     this.logs = logs;
     this.clock = clock;
-    this.now = clock.instant();
+    this.ahead = clock.equals(Clock.systemUTC()) ? leadOverTheStorage() : Duration.ZERO;
+    this.now = clock.instant().minus(ahead);
+  }
+
+  /**
+   * Returns how far the clock is ahead of the storage's, so that nothing is given up before its
+   * time has passed by both. A recent entry proves that it is not, and otherwise a new file tells.
+   */
+  private Duration leadOverTheStorage() {
+    Instant own = clock.instant();
+    Instant written = logs.versions().lastWrittenAt().orElse(Instant.EPOCH);
+    // The first is a storage that keeps no times.
+    if (written.equals(Instant.EPOCH) || written.plus(TOLERATED_LEAD).isAfter(own)) {
+      return Duration.ZERO;
+    }
+    String probe = Folders.LOGS + "/.clock-" + UUID.randomUUID();
+    try {
+      storage.putIfAbsent(probe, new byte[0]);
+      Optional<FileStatus> made = storage.status(probe);
+      storage.delete(List.of(probe));
+      return made.map(it -> Duration.between(Instant.EPOCH.plusNanos(it.modifiedNanos()), own))
+          .filter(lead -> lead.compareTo(TOLERATED_LEAD) > 0)
+          .orElse(Duration.ZERO);
+    } catch (DeltaForgeException e) {
+      // Clean-up must work on a full disk, and reports any other failure by itself.
+      return Duration.ZERO;
+    }
   }
 
   CleanUp clean(RetentionOptions options) {
@@ -76,10 +109,12 @@ final class Cleaner {
                           ? now
                           : logs.retentionState().writtenAt().orElse(now);
                   // By an earlier time, a lease that was taken since would seem a fast clock's.
+                  Instant own = clock.instant();
+                  Instant latest = own.isAfter(written) ? own : written;
                   return retentionState
                       .lapsing(released)
                       .expiringBefore(
-                          stands ? wanted : 0, clock.instant(), written, head.inputVersion())
+                          stands ? wanted : 0, own.minus(ahead), latest, head.inputVersion())
                       .sparingFullVersions(head.number(), this::hasDelta, logs.versions()::after);
                 });
     releaser.forget(released);

@@ -64,7 +64,10 @@ public final class Store implements AutoCloseable {
     return open(storage, Clock.systemUTC());
   }
 
-  /** Opens a store with a clock for its leases. No promise depends on that clock being right. */
+  /**
+   * Opens a store with a clock for its leases. No promise depends on that clock being right.
+   * Clean-up compares only the system's clock with the storage's.
+   */
   public static Store open(Storage storage, Clock clock) {
     return new Store(storage, StoreLogs.open(storage), clock);
   }

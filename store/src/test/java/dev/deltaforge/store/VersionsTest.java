@@ -20,12 +20,16 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.faults.Disk;
 import dev.deltaforge.store.faults.FaultyStorage;
+import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Segment;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.DayOfWeek;
@@ -339,6 +343,37 @@ class VersionsTest {
     Store.open(new LocalStorage(folder), slow).clean(1);
 
     assertThat(local.clean(1).oldestKept()).isEqualTo(1);
+  }
+
+  /** Everything but the cleaner, which has the system's clock, is an hour earlier. */
+  @Test
+  void aCleanerWithAFastClockEndsNoPin(@TempDir Path folder) {
+    Duration hour = Duration.ofHours(1);
+    Storage local = new LocalStorage(folder);
+    InvocationHandler earlier =
+        (proxy, method, arguments) ->
+            method.getName().equals("status")
+                ? local
+                    .status((String) arguments[0])
+                    .map(
+                        it ->
+                            new FileStatus(
+                                it.kind(),
+                                it.bytes(),
+                                it.id(),
+                                it.modifiedNanos() - hour.toNanos()))
+                : method.invoke(local, arguments);
+    Storage storage =
+        (Storage)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Storage.class}, earlier);
+    advance(Store.create(local, 1), "a", 2);
+    Store.open(storage, Clock.offset(Clock.systemUTC(), hour.negated()))
+        .kept()
+        .pin(1, Duration.ofMinutes(30));
+
+    assertThat(Store.open(storage).clean(1).oldestKept()).isEqualTo(1);
+    assertThat(Store.open(local).clean(1).oldestKept()).isEqualTo(2);
   }
 
   @Test

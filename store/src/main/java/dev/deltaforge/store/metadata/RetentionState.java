@@ -162,12 +162,12 @@ public record RetentionState(
    * Ends the leases that have run out and the rollback leases that a published input version has
    * passed, and moves the fence as near {@code wanted} as it may go.
    *
-   * @param written when the storage got this record. If {@code now} is earlier, its clock is slow.
+   * @param latest a time by which all leases had been taken, even if {@code now} is a slow clock's
    */
   public RetentionState expiringBefore(
-      long wanted, Instant now, Instant written, long publishedInput) {
+      long wanted, Instant now, Instant latest, long publishedInput) {
     Map<String, Lease> live = new HashMap<>(pins);
-    live.replaceAll((name, lease) -> lease.asSeenAt(now.isBefore(written) ? written : now));
+    live.replaceAll((name, lease) -> lease.asSeenAt(latest));
     Map<String, RollbackLease> needed = new HashMap<>(holds);
     needed.values().removeIf(lease -> lease.lastPlace <= publishedInput);
     long allowed =

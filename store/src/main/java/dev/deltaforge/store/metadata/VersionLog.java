@@ -64,6 +64,11 @@ public final class VersionLog {
     return last(log::head);
   }
 
+  /** Returns when the last version was written, by the storage's clock. */
+  public Optional<Instant> lastWrittenAt() {
+    return log.writtenAt(log.peek());
+  }
+
   /** As {@link #head}. See {@link CommitLog#headUnshared}. */
   public Version headUnshared() {
     return last(log::headUnshared);
