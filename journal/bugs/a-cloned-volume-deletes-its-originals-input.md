@@ -6,10 +6,10 @@
 
 **Cause.** A clone has its original's inodes and times, which were all that the linked folder knew its store by.
 
-**Fix.** The folder is also marked with the last entries of the logs of versions and of batches (`LogMark`). Before each change, a store whose log is behind a mark refuses, until the operator makes `take-over-links`.
+**Fix.** The folder is also marked with the last entry of each log (`LogMark`). At first those were only the logs of versions and batches, and an independent attack showed that a clone then ignored a later pin (`a-clones-clean-up-deletes-its-originals-input`). Before each change, a store whose log is behind a mark refuses, until the operator makes `take-over-links`.
 An entry is marked only after it is durable, so a crash can leave the mark behind but never ahead, and the next process brings it up to date.
 
-**Test.** `PlainCopyTest.aCloneThatIsBehindItsLinkedFolderChangesNothing`.
+**Test.** `PlainCopyTest.aCloneThatIsBehindItsLinkedFolderChangesNothing` and `norDoesOneThatLacksAPin`.
 
 **Cost.** Only for stores with a linked folder: a few listings before each change, and two syncs after each commit; not measured. Such a store needs the `touch` after its disk was rolled back, too.
-A clone that lacks nothing is bit for bit the store on a disk that was moved, so nothing can refuse it. If it goes on first, it is the store from then on, and the original is refused. Earlier builds neither renew nor heed the marks.
+A clone that lacks nothing is bit for bit the store on a disk that was moved, so nothing can refuse it. If it goes on first, it is the store from then on, and the original is refused, and may have lost files (`a-clone-that-goes-on-first-deletes-its-originals-input`, which stays open). Earlier builds neither renew nor heed the marks.

@@ -20,5 +20,5 @@ The hold is no part of the argument for safety: the run still checks the places 
 
 **Tests.** `QuarantineTest.theLogNamesEachPoisonRecordThatCameDuringTheRun` and `soHasOneWhoseAttemptsAreFollowedByThoseOfAnotherProcess`, whose producer may now be held back; `UploadHoldTest`.
 
-**Cost.** Each upload lists the store's top folder. If batches arrive during a run that quarantines, they are run once more, and uploads wait meanwhile, for 90 s at most. After a kill, the hold lasts until the next such run, or until one upload has waited it out.
-A run fails after ten rounds if the hold does not help: if uploads go through an earlier release, if the newest batches alone take over 90 s, or if they can only be run in full. Versions that were published with one batch for several records stay as they are, and a pending one does nothing, like any of a run that did not publish.
+**Cost.** Each upload lists the store's top folder. If batches arrive during a run that quarantines, they are run once more, and uploads wait meanwhile, [however long that takes](a-stream-of-slow-poison-records-is-never-published.md). After a kill, the hold lasts until the next such run, or until one upload has waited it out.
+A run fails after ten rounds if the hold does not help: if uploads go through an earlier release, or if they can only be run in full. Versions that were published with one batch for several records stay as they are, and a pending one does nothing, like any of a run that did not publish.

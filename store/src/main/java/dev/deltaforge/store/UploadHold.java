@@ -11,34 +11,48 @@ import java.util.regex.Pattern;
 /**
  * Lets a run have the uploads of all processes wait, so that its own batches come next in the log.
  *
- * <p>A hold is an empty file at the store's top, {@code hold-SECONDS-ID}. An upload that has waited
- * for so many seconds deletes it, so no clock matters. Nothing is promised: an upload may have
- * looked just before, or come from an earlier release. Thread-safe.
+ * <p>A hold is an empty file at the store's top, {@code hold-SECONDS-ID.COUNT}. Its holder renews
+ * it by renaming it to the next count. An upload that sees no renewal for so many seconds deletes
+ * it, so no clock matters. Nothing is promised: an upload may have looked just before, or come from
+ * an earlier release. Thread-safe.
  */
 public final class UploadHold {
-  private static final Pattern NAME = Pattern.compile("hold-[0-9]{1,6}-[-0-9a-f]{36}");
+  private static final Pattern NAME = Pattern.compile("hold-[0-9]{1,6}-[-0-9a-f]{36}\\.[0-9]+");
   private static final Duration POLL = Duration.ofMillis(50);
+  private static final int RENEWALS_PER_LEASE = 5;
 
   private final Storage storage;
+
+  /** The hold that this process renews, without its count; or null. */
+  private volatile String own;
 
   UploadHold(Storage storage) {
     this.storage = storage;
   }
 
   /**
-   * Has uploads wait until the hold is {@linkplain #lift lifted}, but no longer than this. A hold
-   * that is in place stays as it is.
+   * Has uploads wait until the hold is {@linkplain #lift lifted}, or this process has stood still
+   * for {@code lease}. A hold that is in place stays as it is.
    */
-  public void place(Duration longest) {
+  public void place(Duration lease) {
     if (holds().isEmpty()) {
-      storage.putIfAbsent("hold-" + longest.toSeconds() + "-" + UUID.randomUUID(), new byte[0]);
+      String hold = "hold-" + lease.toSeconds() + "-" + UUID.randomUUID() + ".";
+      storage.putIfAbsent(hold + 0, new byte[0]);
+      own = hold;
+      Thread renewer = new Thread(() -> keepRenewing(hold, lease), "deltaforge-upload-hold");
+      renewer.setDaemon(true);
+      renewer.start();
     }
   }
 
   /** Lifts all holds, also those of runs that have died. This never fails. */
   public void lift() {
+    own = null;
     try {
-      delete(holds());
+      // The second time for one that was just being renewed.
+      if (delete(holds())) {
+        delete(holds());
+      }
     } catch (DeltaForgeException ignored) {
       // They run out.
     }
@@ -46,25 +60,43 @@ public final class UploadHold {
 
   /** Waits for the holds that there are now, and for no later one. */
   void pass() {
-    List<String> holds = holds();
-    long start = System.nanoTime();
-    for (String hold : holds) {
-      awaitEnd(hold, start + Duration.ofSeconds(Long.parseLong(hold.split("-", 3)[1])).toNanos());
+    holds().forEach(this::awaitEnd);
+  }
+
+  private void keepRenewing(String hold, Duration lease) {
+    for (long count = 1; hold.equals(own); count++) {
+      LockSupport.parkNanos(lease.toNanos() / RENEWALS_PER_LEASE);
+      try {
+        for (String name : hold.equals(own) ? named(hold) : List.<String>of()) {
+          storage.move(name, hold + count);
+        }
+      } catch (DeltaForgeException ignored) {
+        // The next renewal may be in time.
+      }
     }
   }
 
   /** Only one thread at a time polls the storage. */
-  private synchronized void awaitEnd(String hold, long deadlineNanos) {
-    while (!Thread.currentThread().isInterrupted() && storage.size(hold).isPresent()) {
-      if (System.nanoTime() - deadlineNanos >= 0) {
-        delete(List.of(hold));
+  private synchronized void awaitEnd(String first) {
+    String hold = first.substring(0, first.indexOf('.') + 1);
+    long lease = Duration.ofSeconds(Long.parseLong(hold.split("-", 3)[1])).toNanos();
+    List<String> seen = List.of();
+    long since = 0;
+    for (List<String> now;
+        !Thread.currentThread().isInterrupted() && !(now = named(hold)).isEmpty();
+        seen = now) {
+      if (!now.equals(seen)) {
+        since = System.nanoTime();
+      } else if (System.nanoTime() - since >= lease) {
+        delete(now);
         return;
       }
       LockSupport.parkNanos(POLL.toNanos());
     }
   }
 
-  private void delete(List<String> holds) {
+  /** Returns whether there were any. */
+  private boolean delete(List<String> holds) {
     try {
       if (!holds.isEmpty()) {
         storage.delete(holds);
@@ -72,6 +104,11 @@ public final class UploadHold {
     } catch (DeltaForgeException ignored) {
       // The next run or upload tries again.
     }
+    return !holds.isEmpty();
+  }
+
+  private List<String> named(String hold) {
+    return holds().stream().filter(name -> name.startsWith(hold)).toList();
   }
 
   private List<String> holds() {

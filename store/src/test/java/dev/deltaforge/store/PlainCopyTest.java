@@ -13,6 +13,7 @@ import dev.deltaforge.store.model.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -163,6 +164,16 @@ class PlainCopyTest {
     open(store).clean(100);
     assertThat(store.resolve("take-over-links")).doesNotExist();
     open(store).clean(100);
+  }
+
+  @Test
+  void norDoesOneThatLacksAPin() throws Exception {
+    Path store = storeWithLinkedInput();
+    advance(open(store), "monday", 2);
+    open(store).kept().pin(1, Duration.ofHours(1));
+    run("sh", "-c", "cd \"$0\"/logs/upkeep/0 && rm $(ls | sort -n | tail -1)", store);
+
+    assertThatThrownBy(() -> open(store).clean(1)).hasMessageContaining("take-over-links");
   }
 
   @Test

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.store.io.LocalStorage;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class UploadHoldTest {
@@ -26,11 +28,24 @@ class UploadHoldTest {
 
   @Test
   void whoeverHasWaitedItOutRemovesIt() {
-    hold().place(Duration.ofSeconds(1));
+    new LocalStorage(folder).putIfAbsent("hold-1-" + UUID.randomUUID() + ".0", new byte[0]);
 
     hold().pass();
 
     assertThat(new LocalStorage(folder).list("")).noneMatch(name -> name.startsWith("hold-"));
+  }
+
+  @Test
+  @Timeout(60)
+  void aLivingHolderRenewsIt() throws InterruptedException {
+    UploadHold hold = hold();
+    hold.place(Duration.ofSeconds(1));
+
+    while (new LocalStorage(folder)
+        .list("").stream().noneMatch(name -> name.matches("hold-.*\\.[1-9][0-9]*"))) {
+      Thread.sleep(20);
+    }
+    hold.lift();
   }
 
   private UploadHold hold() {

@@ -19,7 +19,6 @@ import dev.deltaforge.store.model.Version;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,10 +60,9 @@ public final class AutoQuarantine {
   private static final Duration BRIEF = Duration.ofSeconds(5);
 
   private static final int STEPS_WITHOUT_HOLD = 2;
-  private static final Duration LEAST_HOLD = Duration.ofSeconds(15);
 
-  /** A client gives up after two minutes. */
-  private static final Duration LONGEST_HOLD = Duration.ofSeconds(90);
+  /** How long uploads go on waiting for a run that has died. */
+  private static final Duration LEASE = Duration.ofSeconds(15);
 
   private final Store store;
   private final Version head;
@@ -126,8 +124,7 @@ public final class AutoQuarantine {
     try {
       for (int step = 0; ; step++) {
         if (last.successTook.compareTo(BRIEF) < 0 || step >= STEPS_WITHOUT_HOLD) {
-          Duration longest = LEAST_HOLD.plus(last.took.multipliedBy(2));
-          store.holdOnUploads().place(Collections.min(List.of(longest, LONGEST_HOLD)));
+          store.holdOnUploads().place(LEASE);
         }
         long end = store.accepted();
         Attempts attempts = search(store.batches(tried, end));
@@ -151,12 +148,12 @@ public final class AutoQuarantine {
   private Attempts search(List<Batch> batches) {
     Attempts attempts =
         new Attempts(batches, ModeChoice.before(head, batches, start.job(), Mode.INCREMENTAL));
+    attempts.mayTurnFull = false;
     try {
       attempts.withSecondChances();
-    } catch (PoisonRecordException e) {
-      throw e;
     } catch (DeltaForgeException e) {
-      if (e.code() == ErrorCode.CANCELLED && !(e instanceof RunReads.Changed)) {
+      if (attempts.failed.size() > policy.limit()
+          || (e.code() == ErrorCode.CANCELLED && !(e instanceof RunReads.Changed))) {
         throw e;
       }
       LOG.debug("The run on all batches will show whether this failure matters.", e);
@@ -239,9 +236,11 @@ public final class AutoQuarantine {
     private final List<Batch> quarantines = new ArrayList<>();
     private final Map<List<String>, FailedRecord> failed = new LinkedHashMap<>();
     private ModeChoice choice;
-    private Duration took = Duration.ZERO;
 
-    /** The part of that time which depends on how much has arrived, and not on its poison. */
+    /** Uploads may be waiting for a search, so it must not turn into a full run. */
+    private boolean mayTurnFull = true;
+
+    /** This depends on how much has arrived, and not on its poison. */
     private Duration successTook = Duration.ZERO;
 
     Attempts(List<Batch> logged, ModeChoice choice) {
@@ -334,8 +333,6 @@ public final class AutoQuarantine {
             || !switchToFullRunFor("a record that no longer maps to the same rows")) {
           throw e;
         }
-      } finally {
-        took = took.plusNanos(System.nanoTime() - begin);
       }
       return Optional.empty();
     }
@@ -360,7 +357,7 @@ public final class AutoQuarantine {
      * without mapping it.
      */
     private boolean switchToFullRunFor(String record) {
-      if (choice.isFull() || !(policy.quarantines() || isQuarantinePending())) {
+      if (!mayTurnFull || choice.isFull() || !(policy.quarantines() || isQuarantinePending())) {
         return false;
       }
       choice = ModeChoice.full("an incremental run could not retract " + record);

@@ -23,8 +23,8 @@ import java.util.stream.Stream;
  * @param log holds folders of entries. Each folder is named after its first entry
  */
 record LogMark(Path folder, Path log) {
-  /** The logs that name files. */
-  static final List<String> LOGS = List.of("versions", "batches");
+  /** All logs, since each has a say in what must be kept. */
+  static final List<String> LOGS = List.of("versions", "batches", "upkeep", "deployment");
 
   /** Returns whether the log lacks the marked entry, and any later one. */
   boolean isAhead() throws IOException {

@@ -141,7 +141,7 @@ final class Ownership {
           throw new DeltaForgeException(
               ErrorCode.BAD_USAGE,
               """
-              %s is a link to a folder whose store has %s that this one lacks, so nothing was \
+              %s is a link to a folder whose store has entries in logs/%s that this one lacks, so nothing was \
               changed. This seems to be a clone of that store's volume, or a disk that was rolled \
               back. Copy a store with `backup` or `cp -aL`. If no other store needs that folder, \
               run `touch %s` and repeat."""
