@@ -9,3 +9,5 @@
 **Fix.** Plain loops. The stack still bounds a chain, [which `define` now checks](a-chain-of-a-thousand-maps-overflows-the-stack.md).
 
 **Test.** `LargeShapesTest.sixHundredFiltersInARowFitTheStack`.
+
+**Cost.** No format changed. Time was not measured apart from [all fixes together](../cost-of-the-fixes.md).

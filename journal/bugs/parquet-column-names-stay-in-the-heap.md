@@ -9,3 +9,5 @@
 **Fix.** The library converts only the schema. Chunks are read from the footer's own structures.
 
 **Test.** `ParquetTest.theLibraryKeepsNoNameOfAColumn`.
+
+**Cost.** No format changed. Time was not measured apart from [all fixes together](../cost-of-the-fixes.md).

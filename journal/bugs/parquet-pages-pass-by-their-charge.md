@@ -9,3 +9,5 @@
 **Fix.** The first two are refused, and statistics are dropped as a header is read.
 
 **Test.** `ParquetHeadersTest`, `ParquetTest.aRepeatedColumnOfNoValuesIsRefused`.
+
+**Cost.** No format changed. Time was not measured apart from [all fixes together](../cost-of-the-fixes.md).
