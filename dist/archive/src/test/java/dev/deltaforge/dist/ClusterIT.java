@@ -323,6 +323,10 @@ class ClusterIT {
     String rename =
         "/webhdfs/v1/restored?op=RENAME&user.name=deltaforge&destination=/with-a-new-name";
     Probe.answer(Probe.request(nameNode, "PUT", rename));
+    // No empty store is made in its place.
+    Program first = Program.of(restored, restored.topology().of(Role.SERVER).get(0));
+    assertThatThrownBy(() -> first.prepare(new LocalDisks(restored)))
+        .hasMessageContaining("/restored, which the cluster has served and which is gone");
     describeStore("with-a-new-name");
     ClusterFolder renamed = ClusterFolder.open(cluster);
     Program.of(renamed, renamed.topology().of(Role.SERVER).get(1)).prepare(new LocalDisks(renamed));

@@ -52,9 +52,14 @@ public final class CurrentStore {
     nameNode = activeNameNode;
   }
 
+  /** Returns the current store's path in HDFS, if the cluster has ever served one. */
+  Optional<String> path() throws IOException {
+    return claims().stream().findFirst().map(Claim::path);
+  }
+
   /** Returns the current store's path in HDFS, if there is one and it is not {@code path}. */
   public Optional<String> otherThan(String path) throws IOException {
-    return claims().stream().findFirst().map(Claim::path).filter(it -> !it.equals(path));
+    return path().filter(it -> !it.equals(path));
   }
 
   /** Makes the store at {@code path} the current one, or throws if a later one has replaced it. */

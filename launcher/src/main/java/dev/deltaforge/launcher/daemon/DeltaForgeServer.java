@@ -127,8 +127,15 @@ public final class DeltaForgeServer extends Program {
   /** The store is made under another name and then renamed, so one that exists is whole. */
   private void makeStore(Daemon nameNode) throws IOException, InterruptedException {
     String path = cluster.topology().storePath();
-    // An empty store under a mistyped name would replace the real one.
-    Optional<String> current = new CurrentStore(nameNode).otherThan(path);
+    // An empty store would replace the real one, whether that is missing or its name is mistyped.
+    Optional<String> current = new CurrentStore(nameNode).path();
+    if (current.equals(Optional.of(path))) {
+      throw new IOException(
+          """
+          the store %s, which the cluster has served and which is gone. Put it back, restore it \
+          with `backup`, or start afresh with `init`"""
+              .formatted(path));
+    }
     if (current.isPresent()) {
       throw new IOException(
           "a store at %s. The cluster's is %s: correct cluster.toml, or make the other with `backup` or `init`"
