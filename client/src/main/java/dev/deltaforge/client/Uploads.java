@@ -20,6 +20,10 @@ import java.util.stream.IntStream;
 /** Sends files as one batch: each is staged by itself, and one last request accepts them all. */
 final class Uploads {
   private static final int AT_ONCE = 16;
+  private static final int MOST_STAGINGS = 3;
+
+  /** How servers of all releases refuse receipts that a deployment has made obsolete. */
+  private static final String STAGE_AGAIN = "Send its files again";
 
   private final Failover servers;
 
@@ -47,7 +51,16 @@ final class Uploads {
             .<Supplier<String>>mapToObj(
                 i -> () -> stage(batch.input(), batch.id(), files.get(i), i))
             .toList();
-    return accept(batch, Parallel.call(AT_ONCE, uploads));
+    for (int tries = 1; ; tries++) {
+      List<String> receipts = Parallel.call(AT_ONCE, uploads);
+      try {
+        return accept(batch, receipts);
+      } catch (ErrorResponseException e) {
+        if (tries == MOST_STAGINGS || !e.getMessage().contains(STAGE_AGAIN)) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** The batch's id may be null. */

@@ -75,6 +75,26 @@ class ClientTest {
   }
 
   @Test
+  void filesThatADeploymentHasOvertakenAreStagedAgain(@TempDir Path folder) throws IOException {
+    String overtaken = "{\"code\": \"bad_usage\", \"detail\": \"Send its files again.\"}";
+    var statuses = List.of(400, 200).iterator();
+    HttpHandler server =
+        call -> {
+          if (call.getRequestURI().getPath().endsWith("/files")) {
+            reply(call, 200, "{\"receipt\": \"r\"}");
+          } else {
+            reply(call, statuses.next(), statuses.hasNext() ? overtaken : ACCEPTED);
+          }
+        };
+    Path file = Files.writeString(folder.resolve("a.jsonl"), "{}");
+
+    Submitted accepted = client(serve(server)).submit(NewBatch.of("crawl"), List.of(file, file));
+
+    assertThat(accepted.inputVersion()).isEqualTo(7);
+    assertThat(requests).hasSize(6);
+  }
+
+  @Test
   void overloadIsRetriedAndBadInputIsNot() throws IOException {
     String overloaded = "{\"code\": \"overloaded\", \"detail\": \"Busy.\"}";
     String bad = "{\"code\": \"bad_input\", \"detail\": \"Line 3.\"}";

@@ -152,7 +152,8 @@ record BatchIngestion(
         && (lines.gaps().otherUrlRevisits() > 0 || !lines.revisits().isEmpty())
         && store.acceptedAs(submission.id()).isEmpty()) {
       lines.gaps().checkNoOtherUrlRevisits();
-      new RevisitGuard(store, input.name(), input.keyShape(), lines).check();
+      upload.require(
+          new FreshRevisits(new RevisitGuard(store, input.name(), input.keyShape(), lines)));
     }
     // Every other refusal comes before this, which may seal the schemas for good.
     int version = checkSchemas(files, check);

@@ -48,8 +48,7 @@ import java.util.concurrent.Semaphore;
  * passes if the page's own is unknown too, or if it was fetched after that: a failed fetch leaves a
  * page as it is.
  *
- * <p>A revisit changes nothing, so the check need not hold until the commit: a batch that overtakes
- * this one may as well have come after it.
+ * <p>{@link FreshRevisits} makes the check hold until the commit.
  */
 record RevisitGuard(Store store, String input, Shape.Struct key, ParsedFile batch) {
   /** Revisits are checked in rounds of about this much memory, and so many rounds at a time. */
@@ -85,6 +84,35 @@ record RevisitGuard(Store store, String input, Shape.Struct key, ParsedFile batc
       // This runs again if it failed while a run and clean-up took the files away.
       SkippedRecords.checkNoneStale(store.atHead(head -> staleAmong(round, head)));
     }
+  }
+
+  /** Keeps only hashes of the parts' keys, so it may wrongly say yes, but hardly ever. */
+  boolean revisitsAKeyOf(List<Part> parts) {
+    Set<Long> hashes = new HashSet<>();
+    try (SegmentReader reader = new SegmentReader(store.storage())) {
+      for (Part part : parts) {
+        for (Cursor line = reader.cursor(part.index()); line.next(); ) {
+          hashes.add(hashOfKey(line, HEADER));
+        }
+      }
+      for (Revisits some : batch.revisits()) {
+        for (Cursor rows = reader.cursor(some.rows()); rows.next(); ) {
+          if (hashes.contains(hashOfKey(rows, HEADER + Integer.BYTES))) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /** FNV-1a. */
+  private long hashOfKey(Cursor row, int keyStart) {
+    long hash = 0xcbf29ce484222325L;
+    for (int i = keyStart, end = keyEnd(row, keyStart); i < end; i++) {
+      hash = (hash ^ (row.row()[i] & 0xff)) * 0x100000001b3L;
+    }
+    return hash;
   }
 
   /** Returns about how much memory they take. */

@@ -12,9 +12,16 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -81,6 +88,45 @@ class RevisitTest {
 
     assertStale(revisit(URL, "a", 1));
     assertStale(revisit(URL + 2, "a", 1));
+  }
+
+  @Test
+  void theCheckHoldsUntilTheCommit() throws IOException {
+    send(response(URL, "a", "open", 1));
+    mode = null;
+    site.file("revisit.warc", revisit(URL, "a", 1));
+
+    submitOvertakenBy(response(URL + 2, "b", "closed", 2));
+    assertThat(site.store.accepted()).isEqualTo(3);
+
+    assertThatThrownBy(() -> submitOvertakenBy(response(URL, "b", "closed", 3)))
+        .hasMessageContaining("--skip-revisits");
+    assertThat(site.store.accepted()).isEqualTo(4);
+  }
+
+  /** Another process gets its records in just before this one writes to the log. */
+  private void submitOvertakenBy(String records) {
+    Storage disk = new LocalStorage(folder.resolve("store"));
+    var isFirst = new AtomicBoolean(true);
+    InvocationHandler stalling =
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("putIfAbsent")
+              && arguments[0].toString().startsWith("logs/batches/")
+              && isFirst.getAndSet(false)) {
+            send(records);
+          }
+          try {
+            return method.invoke(disk, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    Object storage =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {Storage.class}, stalling);
+    try (Site slow = new Site(folder, Store.open((Storage) storage), Site.PAGES, "url")) {
+      slow.submit("revisit.warc");
+    }
   }
 
   @ParameterizedTest

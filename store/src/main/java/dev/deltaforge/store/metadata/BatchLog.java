@@ -101,7 +101,7 @@ public final class BatchLog implements AutoCloseable {
         ErrorCode.UNAVAILABLE,
         """
         Cannot accept batch '%s': other batches kept changing its input while it was checked. \
-        Send it again, with --confirm if it needs no check."""
+        Send it again, with --confirm or --skip-revisits if it needs no check."""
             .formatted(batch.id()));
   }
 
