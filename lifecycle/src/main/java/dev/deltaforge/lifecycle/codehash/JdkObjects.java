@@ -8,15 +8,20 @@ import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.security.Key;
 import java.text.DateFormat;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.TemporalAccessor;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -30,8 +35,13 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collector;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.w3c.dom.NamedNodeMap;
+import org.w3c.dom.Node;
+import org.w3c.dom.NodeList;
 
 /**
  * Says what the JDK's objects consist of. Most are read field by field, like any other object. The
@@ -129,8 +139,39 @@ final class JdkObjects {
     } else if (value instanceof DateFormat format) {
       // The hash of the JDK's one subclass is that of its pattern.
       return List.of(format.hashCode(), format.getTimeZone().getID(), format.isLenient());
+    } else if (value instanceof Node node) {
+      return textsOf(node);
+    } else if (value instanceof NodeList nodes) {
+      return IntStream.range(0, nodes.getLength()).mapToObj(nodes::item).toList();
+    } else if (value instanceof Collector<?, ?, ?> it) {
+      return Arrays.asList(it.supplier(), it.accumulator(), it.combiner(), it.finisher());
+    } else if (value.getClass().isHidden() && JdkInternals.areReadable()) {
+      // A lambda's fields are what it captured. Which lambda it is stays unknown.
+      return Arrays.stream(value.getClass().getDeclaredFields())
+          .filter(field -> !Modifier.isStatic(field.getModifiers()))
+          .sorted(Comparator.comparing(Field::getName))
+          .map(field -> JdkInternals.valueOf(field, value))
+          .toList();
     }
     return value instanceof CharSequence ? List.of(value.toString()) : List.of();
+  }
+
+  /** Lists a DOM node and all below it. Their fields differ with what has been read of them. */
+  private static List<Object> textsOf(Node root) {
+    List<Object> texts = new ArrayList<>();
+    Deque<Node> unread = new ArrayDeque<>(List.of(root));
+    while (!unread.isEmpty()) {
+      Node node = unread.remove();
+      NamedNodeMap attributes = node.getAttributes();
+      for (int i = 0; attributes != null && i < attributes.getLength(); i++) {
+        unread.add(attributes.item(i));
+      }
+      for (Node child = node.getFirstChild(); child != null; child = child.getNextSibling()) {
+        unread.add(child);
+      }
+      Collections.addAll(texts, node.getNodeName(), node.getNodeValue(), unread.size());
+    }
+    return texts;
   }
 
   private static List<Object> fieldsOf(Object value, String... names) {
@@ -151,6 +192,7 @@ final class JdkObjects {
     Function<Object, Object> function = Function.identity();
     BiFunction<Object, Object, Object> pairFunction = Objects::equals;
     Consumer<Object> consumer = unused -> {};
+    Pattern pattern = Pattern.compile("");
     return Stream.of(
             function,
             UnaryOperator.identity(),
@@ -164,7 +206,9 @@ final class JdkObjects {
             Predicate.isEqual(""),
             pairTest.negate(),
             pairTest.and(pairTest),
-            pairTest.or(pairTest))
+            pairTest.or(pairTest),
+            pattern.asPredicate(),
+            pattern.asMatchPredicate())
         .<Class<?>>map(Object::getClass)
         .toList();
   }

@@ -3,6 +3,8 @@ package dev.deltaforge.lifecycle.codehash;
 import static java.lang.String.CASE_INSENSITIVE_ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.StringReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,10 +12,20 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.parsers.ParserConfigurationException;
 import org.junit.jupiter.api.Test;
+import org.w3c.dom.Document;
+import org.xml.sax.InputSource;
+import org.xml.sax.SAXException;
 
 /** A signature shares its walker with the plan's hash, but none of that hash's blind spots. */
 class ObjectWalkTest {
@@ -59,6 +71,47 @@ class ObjectWalkTest {
 
     assertThat(List.copyOf(one.keySet())).isNotEqualTo(List.copyOf(other.keySet()));
     assertThat(hashOf(one)).isEqualTo(hashOf(other));
+  }
+
+  /** A service may have given the text, and then nothing but the object shows its change. */
+  @Test
+  void aRunSeesTheTextThatAnObjectOfTheJdksWasMadeFrom() {
+    List<Function<String, Object>> makers =
+        List.of(
+            text -> Pattern.compile(text).asPredicate(),
+            text -> Pattern.compile(text).asMatchPredicate(),
+            text -> Collectors.joining(text),
+            text -> Collectors.filtering(Predicate.isEqual(text), Collectors.toList()),
+            text -> parse("<hosts><host>%s</host></hosts>".formatted(text)),
+            text -> parse("<hosts><host name='%s'/></hosts>".formatted(text)).getFirstChild(),
+            text ->
+                parse("<hosts><host>%s</host></hosts>".formatted(text))
+                    .getElementsByTagName("host"));
+
+    assertThat(makers)
+        .allSatisfy(
+            maker ->
+                assertThat(hashInRuns(maker.apply("a")))
+                    .isEqualTo(hashInRuns(maker.apply("a")))
+                    .isNotEqualTo(hashInRuns(maker.apply("b"))));
+  }
+
+  private static Document parse(String xml) {
+    try {
+      return DocumentBuilderFactory.newDefaultInstance()
+          .newDocumentBuilder()
+          .parse(new InputSource(new StringReader(xml)));
+    } catch (IOException | ParserConfigurationException | SAXException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static long hashInRuns(Object value) {
+    ObjectWalk walk =
+        ObjectWalk.inAnyProcess(
+            ClassLoader.getSystemClassLoader(), Objects::hashCode, type -> false);
+    walk.add(value);
+    return walk.hash();
   }
 
   private static Map<String, Integer> oneBucket(String... keys) {
