@@ -14,6 +14,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Jobs
 
+- Seen: a costly map's function that loads a file for a step through a setter of its own can still mix rows.
 - Seen: a job whose `define` keeps a port or a file's lock cannot be inspected, so each change rebuilds all of its steps.
 - Seen: a file that only an input's check reads can cause a full run on a server. `verify` on a server warns of a file that has not changed since the last run.
 - On Spark a costly map may be paid for twice, though one answer counts. Read: the interrupt of a speculation's loser makes a calling task beside it drop its answers, and a speculative attempt that starts just as the first ends may call before it is killed.

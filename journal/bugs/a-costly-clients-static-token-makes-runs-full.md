@@ -1,13 +1,13 @@
-# A costly client's static token made runs full
+# A costly client's static token makes runs full (open)
 
 **Found by** an independent trial of the fixes around what a job reads, which brought it.
 
-**How it showed.** A class that only a costly map used read a token in its static initializer. Each renewal made the next run a full one.
+**How it showed.** A class that only a costly map uses reads a token in its static initializer. Each renewal makes the next run a full one.
 
-**Cause.** Every read in an initializer [counted](a-costly-map-hides-a-file-that-a-step-shares.md), since a step might share its value.
+**Cause.** Every read in an initializer [counts](a-costly-map-hides-a-file-that-a-step-shares.md), since a step may share its value.
 
-**Fix.** It does not count if the bytecode shows that no step reaches the class, or a static field that its initializer may change. If a step uses reflection or Jackson, or holds an object that cannot be inspected, that cannot be shown, and it counts as before.
+**Fix.** Open. To leave out the initializers that no step reaches was tried, and undone: [it mixed rows](a-costly-maps-initializer-that-fills-a-shared-map-mixes-rows.md), since a value can get to a step through any object that both hold.
 
-**Test.** `RedeployTest.aTokenThatNoStepCanGetIsNoReasonToRebuild`, and the script.
+**Test.** The script is expected to fail.
 
-**Cost.** None beyond [that of the inspection](a-file-that-a-costly-map-loads-lazily-mixes-rows.md).
+**Cost.** A full run after each renewal, unless the function itself reads the token.

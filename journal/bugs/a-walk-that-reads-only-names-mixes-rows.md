@@ -10,4 +10,4 @@
 
 **Test.** `RedeployTest.aFileThatAStepIsSeenToReadMixesNoRows`, which has its case of an empty subfolder again, `aJobMayWalkAllOfACheckoutThatHoldsItsStore`, and the script.
 
-**Cost.** A new name anywhere in a walked tree causes a full run, even if the job filters it out. Each task lists those folders.
+**Cost.** A new name anywhere in a walked tree causes a full run, even if the job filters it out. Each task lists those folders, and a walk of over 4,096 makes every run a full one. The format of saved state is raised, since older state has no record of these reads.

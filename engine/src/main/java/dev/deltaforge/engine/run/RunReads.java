@@ -197,7 +197,9 @@ public final class RunReads {
       all.keySet()
           .removeIf(
               read ->
-                  read.kind() == JobRead.Kind.ABSENCE || read.kind() == JobRead.Kind.WRITABLE_FILE);
+                  read.kind() == JobRead.Kind.ABSENCE
+                      || read.kind() == JobRead.Kind.POSSIBLE_FILE
+                      || read.kind() == JobRead.Kind.WRITABLE_FILE);
     }
     if (all.isEmpty()) {
       return next;

@@ -44,12 +44,16 @@ public record JobRead(Kind kind, String name, boolean byDefine) implements Seria
     SETTING,
     /** One that {@code define} reads, or a library by a literal name, perhaps only to log it. */
     POSSIBLE_SETTING,
-    TOO_MANY
+    TOO_MANY,
+    /** A file that a costly map's function reads, perhaps only for itself. */
+    POSSIBLE_FILE
   }
 
   /** Returns whether a sound job's workers may have different values. */
   public boolean mayVary() {
-    return kind == Kind.WRITABLE_FILE || kind == Kind.POSSIBLE_SETTING;
+    return kind == Kind.WRITABLE_FILE
+        || kind == Kind.POSSIBLE_FILE
+        || kind == Kind.POSSIBLE_SETTING;
   }
 
   /** Returns a file that these values have both as absent and with a content. */
@@ -62,13 +66,13 @@ public record JobRead(Kind kind, String name, boolean byDefine) implements Seria
   }
 
   boolean isOfContent() {
-    return kind == Kind.FILE || kind == Kind.WRITABLE_FILE;
+    return kind == Kind.FILE || kind == Kind.WRITABLE_FILE || kind == Kind.POSSIBLE_FILE;
   }
 
   /** Hashes its present value in this process. */
   long hash() {
     return switch (kind) {
-      case FILE, WRITABLE_FILE -> FileHashes.of(name);
+      case FILE, WRITABLE_FILE, POSSIBLE_FILE -> FileHashes.of(name);
       case LISTING -> {
         String[] names = new File(name).list();
         yield names == null
@@ -100,7 +104,7 @@ public record JobRead(Kind kind, String name, boolean byDefine) implements Seria
   @Override
   public String toString() {
     return switch (kind) {
-      case FILE, WRITABLE_FILE, ABSENCE -> "the file " + name;
+      case FILE, WRITABLE_FILE, POSSIBLE_FILE, ABSENCE -> "the file " + name;
       case LISTING -> "the folder " + name;
       case SETTING, POSSIBLE_SETTING ->
           name.equals(ALL_OPTIONS)

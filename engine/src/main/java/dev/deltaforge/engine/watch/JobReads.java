@@ -322,9 +322,14 @@ public final class JobReads {
     if (!remember(WRITTEN, name)) {
       remember(REWRITTEN, name);
     }
-    for (Kind kind : List.of(Kind.FILE, Kind.WRITABLE_FILE, Kind.ABSENCE)) {
+    for (Kind kind :
+        List.of(Kind.FILE, Kind.WRITABLE_FILE, Kind.POSSIBLE_FILE, Kind.ABSENCE, Kind.LISTING)) {
       known.remove(new JobRead(kind, name, true));
       known.remove(new JobRead(kind, name, false));
+    }
+    String parent = new File(name).getParent();
+    if (parent != null) {
+      known.remove(new JobRead(Kind.LISTING, parent, false));
     }
   }
 
@@ -348,6 +353,11 @@ public final class JobReads {
       keep(read);
     } else if (sharing == Sharing.NONE) {
       return;
+    } else if (sharing == Sharing.LIKELY && read.kind() == Kind.FILE) {
+      // One for each value must leave room for the reads of steps.
+      if (known.size() - ofDefine < MOST / 4) {
+        keep(new JobRead(Kind.POSSIBLE_FILE, read.name(), false));
+      }
     } else if (read.isOfContent()) {
       keep(new JobRead(Kind.WRITABLE_FILE, read.name(), false));
     } else if (read.kind() == Kind.SETTING || read.kind() == Kind.POSSIBLE_SETTING) {

@@ -68,7 +68,13 @@ public final class ReadHooks {
         }
         case READS -> read.ifPresent(it -> reads.noteFile(Kind.FILE, it, false));
         case WRITES -> file.ifPresent(reads::noteWritten);
-        case CREATES -> file.filter(it -> !new File(it).exists()).ifPresent(reads::noteWritten);
+        case CREATES ->
+            // It may make the folders above too.
+            Stream.iterate(
+                    file.map(File::new).orElse(null),
+                    it -> it != null && !it.exists(),
+                    File::getParentFile)
+                .forEach(it -> reads.noteWritten(it.getPath()));
         case COPIES -> {
           read.ifPresent(it -> reads.noteFile(Kind.FILE, it, false));
           fileOf(second).ifPresent(reads::noteWritten);

@@ -23,6 +23,9 @@ public final class SharedCode implements Serializable {
   /** With no facts, only a static initializer is suspected. */
   public static final SharedCode UNKNOWN = new SharedCode(List.of());
 
+  /** That of a job which cannot be inspected, and so may share all that it reads. */
+  public static final SharedCode ANY = new SharedCode(List.of(0L));
+
   private static final StackWalker STACK = StackWalker.getInstance(Option.RETAIN_CLASS_REFERENCE);
 
   /** What holds for a method. */
@@ -35,8 +38,8 @@ public final class SharedCode implements Serializable {
     CACHES,
     /** It sets what a step reads: a static field, or as an initializer all of its class. */
     LEAVES,
-    /** It is an initializer that no step depends on. */
-    UNSHARED;
+    /** A step can call it, and it looks at a field in which another method may keep something. */
+    LOOKS;
 
     /** Takes the binary name of the method's class. */
     public long about(String className, String method) {
@@ -47,6 +50,7 @@ public final class SharedCode implements Serializable {
   enum Sharing {
     NONE,
     POSSIBLE,
+    LIKELY,
     SHOWN
   }
 
@@ -69,7 +73,7 @@ public final class SharedCode implements Serializable {
    * only code that a step can have it run.
    */
   Sharing ofThisCall(boolean isHelper) {
-    Sharing sharing = Sharing.NONE;
+    Sharing sharing = Arrays.equals(facts, ANY.facts) ? Sharing.LIKELY : Sharing.NONE;
     // One cache's class may serve a step's loader and the function's, which are not the same.
     boolean stepsComeHere = true;
     boolean hasOwnLoader = false;
@@ -81,13 +85,16 @@ public final class SharedCode implements Serializable {
         if (holds(Fact.LEAVES, frame) || (stepsComeHere && keeps)) {
           return Sharing.SHOWN;
         }
+        if (stepsComeHere && holds(Fact.LOOKS, frame)) {
+          sharing = Sharing.LIKELY;
+        }
         hasOwnLoader |= job.isOwn(type);
       }
-      if (frame.getMethodName().equals("<clinit>") && !holds(Fact.UNSHARED, frame)) {
+      if (frame.getMethodName().equals("<clinit>") && sharing == Sharing.NONE) {
         sharing = Sharing.POSSIBLE;
       }
     }
-    return isHelper && hasOwnLoader && stepsComeHere ? Sharing.SHOWN : sharing;
+    return isHelper && hasOwnLoader && stepsComeHere ? Sharing.LIKELY : sharing;
   }
 
   private boolean holds(Fact fact, StackFrame frame) {

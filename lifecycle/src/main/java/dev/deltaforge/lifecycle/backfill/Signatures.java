@@ -92,7 +92,7 @@ public final class Signatures {
 
   /** The shared code is no part of {@link Found}, whose hash must stay as it is for a job. */
   private record Inspection(Found found, SharedCode shared) {
-    static final Inspection NONE = new Inspection(Found.NOTHING, SharedCode.UNKNOWN);
+    static final Inspection NONE = new Inspection(Found.NOTHING, SharedCode.ANY);
   }
 
   public static Found of(JobCode job) {

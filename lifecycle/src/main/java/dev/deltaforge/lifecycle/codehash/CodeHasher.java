@@ -102,10 +102,6 @@ public final class CodeHasher {
       costly.attempt(costly::addRoots);
       SharedMethods shared = new SharedMethods(jars, steps.reachable, costly.reachable);
       shared.addThoseThatKeep(costly.isKnownWhole());
-      steps.attempt(() -> steps.addInitializersAmong(costly.reachable.initialized()));
-      if (steps.isKnownWhole()) {
-        shared.addUnsharedInitializers();
-      }
       return shared.code();
     }
   }

@@ -74,12 +74,6 @@ final class SharedMethods {
     }
   }
 
-  void addUnsharedInitializers() {
-    costly.methods().stream()
-        .filter(it -> it.selector().equals(INITIALIZER) && !steps.reaches(it.file(), INITIALIZER))
-        .forEach(it -> add(Fact.UNSHARED, it));
-  }
-
   private void addOfStep(CodeLocation method) {
     boolean isOwn = jars.isOwn(method.file().name());
     if (method.selector().equals(INITIALIZER)) {
@@ -89,8 +83,10 @@ final class SharedMethods {
       add(Fact.REACHED, method);
     }
     Set<Member> targets = targetsOf(method);
-    if (!targets.isEmpty() || (isOwn && readsWhatChanges(method))) {
+    if (!targets.isEmpty()) {
       add(!isOwn && targets.equals(Set.of(GIVEN)) ? Fact.CACHES : Fact.KEEPS, method);
+    } else if (isOwn && readsWhatChanges(method)) {
+      add(Fact.LOOKS, method);
     }
   }
 
@@ -104,7 +100,22 @@ final class SharedMethods {
   private boolean readsWhatChanges(CodeLocation method) {
     return fieldsOf(method, Opcodes.GETSTATIC, Opcodes.GETFIELD)
         .anyMatch(
-            field -> assigned.contains(field) || (jars.isOwn(field.owner()) && mayHoldData(field)));
+            field ->
+                assigned.contains(field)
+                    || (jars.isOwn(field.owner()) && mayHoldData(field) && !isConstant(field)));
+  }
+
+  /** Returns whether it is given an immutable collection as its class is initialized. */
+  private boolean isConstant(Member field) {
+    return jars.find(field.owner()).filter(file -> file.selectors().contains(INITIALIZER)).stream()
+        .flatMap(file -> Arrays.stream(file.body(INITIALIZER).code().instructions.toArray()))
+        .anyMatch(
+            it ->
+                it.getOpcode() == Opcodes.PUTSTATIC
+                    && fieldOf(it).equals(field)
+                    && it.getPrevious() instanceof MethodInsnNode call
+                    && (call.owner + "." + call.name)
+                        .matches("java/util/(Map|List|Set)\\.(of|copyOf).*"));
   }
 
   private static boolean mayHoldData(Member field) {

@@ -477,7 +477,6 @@ class RedeployTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "static class Service { static final String TOKEN = LOAD; } static String token() { return Service.TOKEN; }",
         "static String token; static synchronized String token() { if (token == null) token = LOAD; return token; }",
         "static String token() { return parsed(FILE).get(0); }",
         "static class Service { static final Memo TOKEN = new Memo(() -> LOAD); } static String token() { return Service.TOKEN.get(); }"
@@ -501,6 +500,62 @@ class RedeployTest {
 
       assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
     }
+  }
+
+  @Test
+  void norDoesOneThatAnInitializerOfTheFunctionsPassesOn() throws IOException {
+    buildAsking(
+        "static final Map<String, String> ALL = new java.util.concurrent.ConcurrentHashMap<>();"
+            + "static class Model { static final String TEXT = LOAD; static String ask() { ALL.put(\"en\", TEXT); return \"\"; } }",
+        "Model.ask()",
+        "ALL.get(\"en\")");
+    write("new");
+    restart();
+    words.submit("notes", "fox");
+
+    assertThat(words.publish(Mode.INCREMENTAL).reason()).contains("which the job reads, changed");
+  }
+
+  @Test
+  void norDoesOneOfAJobThatCannotBeInspected() throws IOException {
+    buildAsking(
+        "static String text; static synchronized String text() { if (text == null) text = LOAD; return text; }"
+            + "static Object lock; public Mine() throws Exception { lock = new java.io.FileOutputStream(FILE + \".lock\").getChannel().lock(); }",
+        "text()",
+        "text()");
+    write("new");
+
+    words.tick();
+
+    assertThat(words.words()).contains("[{\"word\":\"new\",\"count\":2}]");
+  }
+
+  @Test
+  void aHelperThatLooksAtAConstantKeepsNothing() throws IOException {
+    buildAsking(
+        "static final Map<String, Path> PATHS = Map.of(\"token\", FILE);"
+            + "static String file(String name) { return PATHS.containsKey(name) ? read(PATHS.get(name)) : name; }",
+        "file(\"token\")",
+        "file(\"word\")");
+    write("new");
+    restart();
+
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  @Test
+  void aJobMayListAndDeleteTheFoldersThatItMakes() throws IOException {
+    buildReading(
+        """
+        for (int i = 0; i < 3000; i++) {
+          var top = new java.io.File(FILE + ".scratch/" + i);
+          new java.io.File(top, "out/pages").mkdirs();
+          top.list();
+          for (String below : List.of("out/pages", "out", "")) new java.io.File(top, below).delete();
+        }
+        return "same";""");
+
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
   }
 
   private void buildAsking(String members, String answer, String word) throws IOException {
