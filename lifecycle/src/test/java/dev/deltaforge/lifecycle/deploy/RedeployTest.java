@@ -533,8 +533,8 @@ class RedeployTest {
   @Test
   void aHelperThatLooksAtAConstantKeepsNothing() throws IOException {
     buildAsking(
-        "static final Map<String, Path> PATHS = Map.of(\"token\", FILE);"
-            + "static String file(String name) { return PATHS.containsKey(name) ? read(PATHS.get(name)) : name; }",
+        "static final Map<String, String> NAMES = Map.of(\"token\", \"PREFIX\");"
+            + "static String file(String name) { return NAMES.containsKey(name) ? read(FILE.resolveSibling(NAMES.get(name).toLowerCase(Locale.ROOT))) : name; }",
         "file(\"token\")",
         "file(\"word\")");
     write("new");
