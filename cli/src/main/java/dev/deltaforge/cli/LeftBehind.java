@@ -4,15 +4,18 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.BatchSummary;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Batch;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +31,7 @@ public final class LeftBehind {
   /** The launcher knows this exit code. */
   private static final int FOUND = 3;
 
+  private static final Duration TIME_FOR_LATE_DATANODES = Duration.ofSeconds(15);
   private static final int NEWEST = 100_000;
   private static final Set<String> WITH_LINES =
       Set.of(Batch.Kind.CHANGES.toString(), Batch.Kind.SNAPSHOT.toString());
@@ -41,7 +45,7 @@ public final class LeftBehind {
         Store old = Store.open(Storage.at(locations[1]))) {
       ids = find(restored, old, beginningOf(restored));
     } catch (DeltaForgeException e) {
-      if (e.code() == ErrorCode.UNAVAILABLE) {
+      if (e.code() == ErrorCode.UNAVAILABLE && !hasLostItsLogs(locations[1], locations[0])) {
         throw e;
       }
       // That may well be why it is replaced.
@@ -57,7 +61,7 @@ public final class LeftBehind {
   static List<String> find(Store restored, Store old, Instant since) {
     List<String> ids = new ArrayList<>();
     boolean nextIsLate = false;
-    for (BatchSummary batch : old.listBatches(Long.MAX_VALUE, NEWEST).batches()) {
+    for (BatchSummary batch : newestFirst(old)) {
       // Clean-up forgets the times of the oldest. Those may be late too, if the next one is.
       boolean isLate = batch.received() == null ? nextIsLate : batch.received().isAfter(since);
       if (isLate && restored.acceptedAs(batch.id()).isEmpty()) {
@@ -71,6 +75,44 @@ public final class LeftBehind {
     }
     Collections.reverse(ids);
     return ids;
+  }
+
+  private static List<BatchSummary> newestFirst(Store old) {
+    try {
+      return old.listBatches(Long.MAX_VALUE, NEWEST).batches();
+    } catch (DeltaForgeException e) {
+      LOG.warn("Only the log of batches is compared. {}", e.getMessage());
+      List<BatchSummary> batches = new ArrayList<>();
+      for (Batch it : old.loggedBatches()) {
+        String kind = it.kind().toString();
+        batches.add(
+            new BatchSummary(0, it.id(), kind, null, null, true, null, it.received(), null));
+      }
+      Collections.reverse(batches);
+      return batches;
+    }
+  }
+
+  /** HDFS calls a file without any replica unavailable, however long its disks have been gone. */
+  private static boolean hasLostItsLogs(String old, String restored) {
+    LockSupport.parkNanos(TIME_FOR_LATE_DATANODES.toNanos());
+    try (Storage lost = Storage.at(old);
+        Storage sound = Storage.at(restored)) {
+      return lacksReplicas(lost) && !lacksReplicas(sound);
+    }
+  }
+
+  private static boolean lacksReplicas(Storage storage) {
+    List<FilePosition> files = new ArrayList<>();
+    storage.walk(
+        Folders.LOGS,
+        path -> !Folders.nameOf(path).startsWith("."),
+        (path, status) -> {
+          if (status.kind() == FileStatus.Kind.FILE && status.bytes() > 0) {
+            files.add(new FilePosition(path, 0));
+          }
+        });
+    return storage.holders(files).stream().anyMatch(Set::isEmpty);
   }
 
   /** A backup begins by making these folders, and some of them it never touches again. */

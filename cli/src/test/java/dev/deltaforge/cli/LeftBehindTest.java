@@ -6,6 +6,8 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.model.Batch;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -25,6 +27,21 @@ class LeftBehindTest {
 
       assertThat(LeftBehind.find(restored, old, began)).containsExactly("first", "last");
     }
+  }
+
+  @Test
+  void theOldStoresVersionsMayBeDamaged(@TempDir Path folder) throws IOException {
+    Store old = Store.create(new LocalStorage(folder.resolve("old")), 1);
+    old.copyTo(new LocalStorage(folder.resolve("restored")));
+    accept(old, "late", Instant.now());
+    Files.write(folder.resolve("old/logs/versions/0/0"), new byte[8]);
+
+    assertThat(
+            LeftBehind.find(
+                Store.open(new LocalStorage(folder.resolve("restored"))),
+                Store.open(new LocalStorage(folder.resolve("old"))),
+                Instant.EPOCH))
+        .containsExactly("late");
   }
 
   private static void accept(Store store, String id, Instant received) {

@@ -214,6 +214,11 @@ public final class Store implements AutoCloseable {
     return new BatchHistory(this, logs).list(0, before - 1, limit);
   }
 
+  /** Returns the batches whose entries clean-up has left, oldest first. It reads no version. */
+  public List<Batch> loggedBatches() {
+    return logs.batches().stillLogged(0, accepted());
+  }
+
   /** A clock that is behind must not put every upload behind the fence. */
   long uploadNumber() {
     return Math.max(clock.millis(), logs.batches().knownUploadFence());

@@ -184,7 +184,9 @@ public final class DeltaForgeServer extends Program {
           and serve that."""
               .formatted(old, restored));
     } else if (outcome != 0) {
-      throw new IOException("the batches of " + old + " to be readable");
+      throw new IOException(
+          "the batches of %s to be readable. To do without them, `backup` %s to a further name, and serve that"
+              .formatted(old, restored));
     }
   }
 
