@@ -446,8 +446,6 @@ class QuarantineTest {
     assertThatThrownBy(() -> runWithLimit(2)).hasMessageContaining("No record was quarantined");
     assertThat(store.batches(3, 4).get(0).kind()).isEqualTo(Batch.Kind.QUARANTINE);
 
-    long accepted = store.accepted();
-
     onMap = item -> new Item(item.id(), Math.abs(item.value()));
     RunReport report =
         isDeployed
@@ -458,7 +456,7 @@ class QuarantineTest {
                     Progress.IGNORED)
             : runWithLimit(2);
 
-    assertThat(report.inputVersion()).isEqualTo(accepted);
+    assertThat(report.inputVersion()).isEqualTo(6);
     assertThat(report.quarantinedRecords()).isZero();
     assertThat(report.records()).isEqualTo(23);
   }
