@@ -11,4 +11,4 @@
 
 **Test.** `JobMistakesTest.aChangeToALargeArrayThatALaterRowUndoesIsSeenByNoOtherRow` and `aChangeToAHugeArrayIsSeenByNoOtherRowHoweverLateItComes`.
 
-**Cost.** A row that shares a large value pays for copying and comparing up to 64 KB, for each consumer but the last. It pays for the whole value in a stretch with a refill, and if rows take turns among more than 8 MB of values.
+**Cost.** A row that shares a large value pays for copying and comparing up to 64 KB, for each consumer but the last: 2 million rows that share 60 KB and have two consumers went from 0.32 s of CPU to 26.7 s, in one run on a busy machine. It pays for the whole value in a stretch with a refill, and if rows take turns among more than 8 MB of values.

@@ -1,13 +1,13 @@
-# `tryFlatMap` gave every row the last contents of a refilled list
+# `tryFlatMap` gives every row the last contents of a refilled list (open)
 
 **Found by** an independent trial of the core.
 
-**How it showed.** A function slid one list over a text's words, and passed it on at each place. `flatMap` published the pairs, and `tryFlatMap` the last pair three times.
+**How it shows.** A function slides one list over a text's words, and passes it on at each place. `flatMap` publishes the pairs, and `tryFlatMap` the last pair three times.
 
-**Cause.** The results were held back until the function had returned, so that one which throws half-way leaves none.
+**Cause.** The results are held back until the function has returned, so that one which throws half-way leaves none.
 
-**Fix.** [The first of its two calls](trymap-after-a-reducer-leaves-a-buffer-in-the-next-row.md) tells whether the function throws, so the second passes each result on at once. A row whose type cannot be saved is tried only once. Its results are still held back, and the run stops if their `RowSketch` has changed by then. That misses a change beyond the first 1,024 bytes or elements, or inside an object that is no record.
+**The attempt that failed.** `d5982e04` used [a first call](trymap-after-a-reducer-leaves-a-buffer-in-the-next-row.md) to learn whether the function throws, and passed the results of a second on at once. Later maps then [spoiled its scratch buffer](a-later-map-spoils-the-scratch-buffer-of-try-flat-map.md), and [old stores mixed both kinds of rows](an-upgrade-mixes-the-rows-of-try-flat-map.md). It was undone.
 
-**Test.** `JobMistakesTest.aTriedFunctionMayRefillAResultUnlessItsRowCannotBeSaved`.
+**Why it is open.** A job that passes a list on and then completes it gets the right rows today. To copy each result would change them, and to stop when a held result has changed would refuse that job.
 
-**Cost.** Later maps now run inside the function's call, as they do with `flatMap`.
+**Test.** The script of this name, as an expected failure.

@@ -6,7 +6,7 @@
 
 **Cause.** The classes stay after an exception that fails no task.
 
-**Fix.** The task's next record is mapped twice. The run stops if the rows differ. This is a part of a fix. To load the job afresh for each exception would make a sound job with many bad rows unusable. To call the function twice on one row would break a sound one that consumes its argument, and rows between maps cannot be compared. Only an input record can be decoded again and has a hash of its rows, so other rows [needed another fix](trymap-after-a-reducer-leaves-a-buffer-in-the-next-row.md).
+**Fix.** The task's next record is mapped twice. The run stops if the rows differ. This is a part of a fix. To load the job afresh for each exception would make a sound job with many bad rows unusable. To call the function twice on one row would break a sound one that consumes its argument, and rows between maps cannot be compared. Only an input record can be decoded again and has a hash of its rows, so `trymap-after-a-reducer-leaves-a-buffer-in-the-next-row` stays open.
 
 **Test.** `JobMistakesTest.aBufferThatACollectedExceptionLeftDirtyStopsTheRun`.
 

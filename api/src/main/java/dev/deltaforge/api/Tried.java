@@ -27,7 +27,7 @@ public final class Tried<T, U> {
   private final Node<Outcome<T, U>> outcomes;
   private final Class<U> result;
 
-  /** The exception is null after a success, and only a failure needs its row. */
+  /** The exception is null after a success. */
   private record Outcome<T, U>(T row, List<U> results, String exception) implements Node.Attempt {
     @Override
     public boolean threw() {
@@ -41,7 +41,7 @@ public final class Tried<T, U> {
         new Node.FlatMap<T, Outcome<T, U>>(
             Node.Attempt.PREFIX + result.getSimpleName(),
             rows,
-            (row, out) -> out.accept(attempt(function, row, out)));
+            (row, out) -> out.accept(attempt(function, row)));
   }
 
   /** Returns what was made of the rows for which the function did not throw. */
@@ -71,11 +71,9 @@ public final class Tried<T, U> {
 
   /**
    * Collects the results before passing them on. So a function that throws half-way leaves none,
-   * and an exception from a later step is not taken for this one's. An eager consumer sees to both
-   * by itself.
+   * and an exception from a later step is not taken for this one's.
    */
-  private static <T, U> Outcome<T, U> attempt(
-      BiConsumer<? super T, Consumer<U>> function, T row, Consumer<Outcome<T, U>> out) {
+  private static <T, U> Outcome<T, U> attempt(BiConsumer<? super T, Consumer<U>> function, T row) {
     List<U> results = new ArrayList<>();
     Thread own = Thread.currentThread();
     AtomicBoolean strayed = new AtomicBoolean();
@@ -84,12 +82,10 @@ public final class Tried<T, U> {
       function.accept(
           row,
           result -> {
-            if (Thread.currentThread() != own) {
-              strayed.set(true);
-            } else if (out instanceof Node.Attempt.Eager<Outcome<T, U>> eager) {
-              eager.acceptResult(new Outcome<>(null, Collections.singletonList(result), null));
-            } else {
+            if (Thread.currentThread() == own) {
               results.add(result);
+            } else {
+              strayed.set(true);
             }
           });
       outcome = new Outcome<>(row, results, null);

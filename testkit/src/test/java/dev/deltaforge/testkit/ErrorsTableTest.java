@@ -56,9 +56,7 @@ class ErrorsTableTest {
       Line second = new Line(2, "x");
       driver.submit("lines", List.of(upsert(new Line(1, "1 x")), upsert(second)));
       driver.run(Mode.AUTO);
-      assertThat(calls)
-          .as("the two tables share one call and its check for each record")
-          .hasValue(4);
+      assertThat(calls).as("the two tables share one call for each record").hasValue(2);
       assertThat(driver.rows("values", Value.class)).isEmpty();
       assertThat(driver.rows("errors", Problem.class))
           .containsExactly(new Problem(1, UNREADABLE), new Problem(2, UNREADABLE));

@@ -58,17 +58,6 @@ public sealed interface Node<T> {
     String PREFIX = "tried ";
 
     boolean threw();
-
-    List<?> results();
-
-    /**
-     * A consumer of such a map that takes each result at once, as an attempt of its own, since the
-     * function may go on to refill what that holds. The last attempt, which says whether the
-     * function threw, then has no results.
-     */
-    interface Eager<T> extends Consumer<T> {
-      void acceptResult(T attempt);
-    }
   }
 
   /** One saved answer for each distinct value of the rows, by the value's key. */

@@ -146,28 +146,6 @@ public final class OperatorFailures {
         "the job is non-deterministic, as this record gave different rows twice in a row. An exception that tryMap collected may have left a buffer dirty: reset it before use");
   }
 
-  /** Says that a function under {@code tryMap} gave different results for one row. */
-  static DeltaForgeException triesDifferently(String map) {
-    return new DeltaForgeException(
-        ErrorCode.NON_DETERMINISTIC,
-        """
-        The job is non-deterministic: its map to %s gave different results for one row twice in a \
-        row. Nothing was published, and the batches stay pending. An exception that tryMap \
-        collected may have left a buffer dirty: reset it before use."""
-            .formatted(map));
-  }
-
-  /** Says that a function under {@code tryFlatMap} refilled a result that had to wait. */
-  static DeltaForgeException changesHeldResult(String map) {
-    return new DeltaForgeException(
-        ErrorCode.USER_CODE,
-        """
-        The job's map to %s changed a result after passing it on. Nothing was published, and the \
-        batches stay pending. tryFlatMap holds back the results of a row whose type cannot be \
-        saved, so give each a copy of the list or array."""
-            .formatted(map));
-  }
-
   /** Says that a costly map was never called for a value that a row now has. */
   public static DeltaForgeException noSavedAnswer(String step) {
     return new DeltaForgeException(

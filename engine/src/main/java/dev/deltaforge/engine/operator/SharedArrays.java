@@ -347,13 +347,13 @@ public final class SharedArrays {
   }
 
   /** Takes the JDK's unmodifiable ones too. To walk one of the job's own would run its code. */
-  static boolean isPlain(Object collection) {
+  private static boolean isPlain(Object collection) {
     Class<?> type = collection.getClass();
     return MODIFIABLE.contains(type)
         || (type.getClassLoader() == null && !Modifier.isPublic(type.getModifiers()));
   }
 
-  static Object read(Field field, Object record) {
+  private static Object read(Field field, Object record) {
     try {
       return field.get(record);
     } catch (IllegalAccessException e) {

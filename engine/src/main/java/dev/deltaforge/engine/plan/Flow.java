@@ -2,12 +2,12 @@ package dev.deltaforge.engine.plan;
 
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.operator.CallbackGuard;
-import dev.deltaforge.engine.operator.CheckedAttempts;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.OperatorFailures;
 import dev.deltaforge.engine.operator.SharedArrays;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.topk.TopKFilter;
+import dev.deltaforge.engine.watch.TaskMonitor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -50,8 +50,20 @@ final class Flow<T> implements Sink.Factory<T> {
   <R> void throughMap(Node.FlatMap<T, R> map, Flow<R> next) {
     boolean collects = map.name().startsWith(Node.Attempt.PREFIX);
     into(
-        context -> new MapSink<>(collects ? CheckedAttempts.of(map) : map, next.open(context)),
+        context ->
+            new MapSink<>(
+                map, collects ? notingExceptions(next.open(context)) : next.open(context)),
         next);
+  }
+
+  private static <R> Sink<R> notingExceptions(Sink<R> next) {
+    TaskMonitor monitor = TaskMonitor.current();
+    return (attempt, weight) -> {
+      if (((Node.Attempt) attempt).threw()) {
+        monitor.noteCollected();
+      }
+      next.accept(attempt, weight);
+    };
   }
 
   /** Adds a consumer that sends rows to channels. */

@@ -26,9 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -240,60 +238,26 @@ class JobMistakesTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"behind a reducer", "within a record", "from another task"})
-  void soDoesOneThatNoNextRecordShows(String where) {
-    StringBuffer buffer = new StringBuffer(where.equals("from another task") ? "left" : "");
-    Function<Note, Note> copy =
-        note -> {
-          synchronized (buffer) {
-            String text = buffer.append(note.text()).toString();
-            if (note.text().equals("bad")) {
-              throw new IllegalArgumentException();
-            }
-            buffer.setLength(0);
-            return new Note(text);
-          }
-        };
-    List<Note> parts =
-        IntStream.range(0, 200)
-            .mapToObj(n -> new Note(n == 0 && buffer.isEmpty() ? "bad" : "good" + n))
-            .toList();
-
-    assertThatThrownBy(
-            () ->
-                notes(
-                    1,
-                    sales -> {
-                      Rows<Note> all = sales.flatMap(Note.class, (sale, out) -> parts.forEach(out));
-                      return (where.equals("behind a reducer") ? all.distinct() : all)
-                          .tryMap(Note.class, copy)
-                          .results();
-                    }))
-        .hasMessageContaining("buffer dirty");
-  }
-
   @Test
-  void aTriedFunctionMayRefillAResultUnlessItsRowCannotBeSaved() {
-    record Window(List<Integer> numbers) {}
-    BiConsumer<Object, Consumer<Window>> slide =
-        (row, out) -> {
-          List<Integer> window = new ArrayList<>(List.of(0));
-          for (int n = 1; n <= 3; n++) {
-            window.set(0, n);
-            out.accept(new Window(window));
-          }
-        };
-    Function<Rows<?>, Rows<Note>> windows =
-        rows ->
-            rows.tryFlatMap(Window.class, slide)
-                .results()
-                .map(Note.class, it -> new Note(it.numbers().toString()));
+  void aTriedFunctionIsCalledOnceAndEndsBeforeItsResultsAreUsed() {
+    StringBuffer calls = new StringBuffer();
 
-    assertThat(notes(1, windows::apply)).containsExactly("[1]", "[2]", "[3]");
-    assertThatThrownBy(
-            () -> notes(1, sales -> windows.apply(sales.map(Object.class, sale -> new Object()))))
-        .hasMessageContaining("changed a result");
+    notes(
+        1,
+        sales ->
+            sales
+                .tryFlatMap(
+                    Note.class,
+                    (sale, out) -> {
+                      calls.append('(');
+                      out.accept(new Note("a"));
+                      out.accept(new Note("b"));
+                      calls.append(')');
+                    })
+                .results()
+                .filter(note -> !calls.append(note.text()).isEmpty()));
+
+    assertThat(calls.toString()).matches("(\\(\\)ab)+");
   }
 
   @Test
