@@ -18,9 +18,19 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Seen: a job whose `define` keeps a port or a file's lock cannot be inspected, so each change rebuilds all of its steps.
 - Seen: a file that only an input's check reads can cause a full run on a server. `verify` on a server warns of a file that has not changed since the last run.
 - On Spark a costly map may be paid for twice, though one answer counts. Read: the interrupt of a speculation's loser makes a calling task beside it drop its answers, and a speculative attempt that starts just as the first ends may call before it is killed.
+- Read: a class that is being initialized while one call of the JDK [exhausts the heap](../docs/internals/reliability.md#a-known-fault) stays unusable until the server restarts.
+
+## Sending
+
+- Read, of WARC revisits: one whose header names another charset keeps the old decoding. A payload that first came with a 404 or 503, and is revisited with 200, leaves the page missing. After A, an unknown X and A again, a revisit of X passes.
+- Read: a Delta Lake table's partition folder, or Iceberg's `data/`, is read with its superseded files if it is named directly.
+- Seen only with a hand-made hold: a batch that waits under a quarantine's hold can be accepted after a new job has gone live, without that job's new field.
+- Seen: after a link to an empty key, or one with a line feed, the console's Find asks for another key.
 
 ## Operating
 
+- Read: a restore onto a wholly new cluster serves an empty store meanwhile.
+- Read: `export --input` and `--snapshot`, the way back to an expired version, may discard quarantined records.
 - Not tried: a cluster that goes back to an earlier build on a backup from before its last restore, and is upgraded again, may be refused that store until it is copied to a new name.
 - Read: a file with U+F03A in its name, inside a pending folder from a local inbox, makes `backup` fail if the store goes to HDFS and back before its next run. `Hdfs` lists that character as a colon.
 - Not tried: a run without the shuffle plug-in on links below the 1 Mbit/s [at which it ends](stock-spark.md#slow-links-and-frozen-peers).
@@ -40,7 +50,7 @@ These three have a likely cause, but none can be replayed, as its seed or its ma
 
 ## Never tried
 
-YARN and a real Spark installation under faults; TLS on a cluster; the console in a browser; an upgrade of Java, or on YARN; loss of power and wrong clocks on a cluster since the fixes.
+YARN and a real Spark installation under faults; TLS on a cluster; an upgrade on YARN; retiring a worker; loss of power and wrong clocks on a cluster since the fixes.
 
 ## Tried, and held
 
