@@ -42,6 +42,9 @@ import java.util.function.Consumer;
 record Backup(Store store, StoreLogs logs, Storage target, Clock clock, Consumer<Store> check) {
   private static final int ATTEMPTS = 1000;
 
+  /** Is in the target while one backup writes to it, and keeps all others out. */
+  private static final String UNFINISHED = "backup-under-way";
+
   private static final String STAGED_LOGS = ".new-" + Folders.LOGS;
   private static final List<String> FILES_OF_VERSIONS =
       List.of(Folders.JOBS, Folders.INPUT, Folders.STATE);
@@ -61,14 +64,23 @@ record Backup(Store store, StoreLogs logs, Storage target, Clock clock, Consumer
   /** Prepares the empty target. */
   FolderCopier begin() {
     target.makeRoot();
-    if (!target.list("").isEmpty()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "%s is not empty, and was left as it is. Choose an empty directory."
-              .formatted(target.location()));
+    if (!target.list("").isEmpty() || !target.putIfAbsent(UNFINISHED, new byte[0])) {
+      throw notEmpty();
+    }
+    // Another backup may have begun and ended since the first look.
+    if (target.list("").contains(Folders.LOGS)) {
+      target.delete(List.of(UNFINISHED));
+      throw notEmpty();
     }
     Folders.DATA.forEach(target::makeFolder);
     return new FolderCopier(store.storage(), target, this::isLeftOut);
+  }
+
+  private DeltaForgeException notEmpty() {
+    return new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        "%s is not empty, and was left as it is. Choose an empty directory."
+            .formatted(target.location()));
   }
 
   Version copyPinned(FolderCopier copier) {
@@ -144,6 +156,7 @@ record Backup(Store store, StoreLogs logs, Storage target, Clock clock, Consumer
           "Something else has written to %s meanwhile, so it holds no backup. Empty it, and try again."
               .formatted(target.location()));
     }
+    target.delete(List.of(UNFINISHED));
     new ReservedSpace(target).refill();
   }
 

@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.faults.Crash;
 import dev.deltaforge.store.faults.Disk;
 import dev.deltaforge.store.faults.FaultyStorage;
@@ -26,6 +28,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +37,37 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
+  @Test
+  void ofTwoBackupsIntoOneFolderTheOneThatSucceedsIsWhole() {
+    Store quick = Store.create(new Disk(0).connect(), 1);
+    Store slow = Store.create(new Disk(1).connect(), 1);
+    advance(quick, "quick", 2);
+    advance(slow, "slow", 1);
+
+    for (int step = 1; step <= 5; step++) {
+      Disk spare = new Disk(step);
+      FaultyStorage target = spare.connect();
+      List<Store> done = new ArrayList<>();
+      target.faults().pauseAt(step, () -> tryBackup(quick, spare.connect(), done));
+      tryBackup(slow, target, done);
+
+      assertThat(done).hasSize(1);
+      Store copy = Store.open(spare.connect());
+      Set<String> files = Set.copyOf(copy.state(copy.head().number()).files());
+      assertThat(copy.accepted()).isEqualTo(done.get(0).accepted());
+      assertThat(files).isNotEmpty().allMatch(file -> copy.storage().size(file).isPresent());
+    }
+  }
+
+  private static void tryBackup(Store store, FaultyStorage target, List<Store> done) {
+    try {
+      store.copyTo(target);
+      done.add(store);
+    } catch (DeltaForgeException e) {
+      assertThat(e.code()).isEqualTo(ErrorCode.BAD_USAGE);
+    }
+  }
+
   /**
    * Three more versions take the older of these stores over the end of an epoch, where ids are
    * archived.
