@@ -9,6 +9,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A Parquet export merged keys that differ below a microsecond](parquet-export-merges-instant-keys.md)
 - [A Parquet export of large rows exhausted the heap](parquet-export-of-large-rows-exhausts-the-heap.md)
 - [A Parquet file of 248 bytes ended every server](small-parquet-file-ends-every-server.md)
+- [A Parquet page of no values made a sound file corrupt](an-empty-parquet-page-is-called-corrupt.md)
 - [A Parquet row with a billion elements filled any heap](small-parquet-file-freezes-a-server.md)
 - [A Parquet struct of binaries was decoded as Base64 into a map](parquet-struct-of-binaries-is-read-as-base64.md)
 - [A Parquet upload's temporary copy had no checksum](a-parquet-uploads-temporary-copy-has-no-checksum.md)
@@ -25,47 +26,64 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A backup took a failed `stat` for an empty file](a-backup-takes-a-failed-stat-for-an-empty-file.md)
 - [A backup without its newest log entries passed `verify`](a-backup-without-its-newest-log-entries-passes-verify.md)
 - [A bad escape in a path got 500](a-bad-escape-in-a-path-gets-500.md)
-- [A batch of 0.1 with trailing zeros is refused when it is repeated (open)](a-decimal-batch-of-0-1-is-refused-when-repeated.md)
+- [A batch of 0.1 with trailing zeros was refused when it was repeated](a-decimal-batch-of-0-1-is-refused-when-repeated.md)
+- [A batch that was refused for a revisit was accepted by its first try](a-batch-that-is-refused-for-a-revisit-is-accepted-by-its-first-try.md)
 - [A batch that was repeated after an upgrade was refused as other content](a-warc-repeated-after-the-upgrade-is-refused.md)
 - [A batch without --input went to a job that never went live](batch-without-input-goes-to-a-job-that-never-goes-live.md)
+- [A block that vanished on Spark got the job blamed](a-vanished-block-gets-the-job-blamed.md)
+- [A build that lost its jump kept folders far ahead](a-branch-that-lost-its-jump-keeps-folders-far-ahead.md)
+- [A calling task whose run had lost its folder paid ten times](a-calling-task-without-its-folder-pays-ten-times.md)
 - [A cancellation spoils a costly map](cancel-spoils-a-costly-map-and-wrong-answers-are-saved.md)
 - [A cancelled job went live, and batches lacked its new field](a-cancelled-job-goes-live-and-batches-lack-its-field.md)
 - [A chain of a thousand maps overflowed the stack](a-chain-of-a-thousand-maps-overflows-the-stack.md)
 - [A chain of splits exhausted the heap](chain-of-splits-exhausts-the-heap.md)
 - [A change of the log level kept stale rows](deploy-keeps-stale-rows-after-a-change-of-log-level.md)
+- [A change to a large array was seen until a later row undid it](a-change-to-a-large-array-that-a-later-row-undoes-is-seen.md)
 - [A changed ZooKeeper secret left no leader](changed-zookeeper-secret-leaves-no-leader.md)
 - [A changed static field or setting mixed rows](changed-static-field-or-setting-mixes-rows.md)
 - [A class file that was read as a resource kept stale rows](deploy-keeps-stale-rows-of-a-class-read-as-resource.md)
 - [A class in a LinkedHashMap kept stale rows](class-in-linked-hash-map-keeps-stale-rows.md)
-- [A class that goes through the variables hides those that it reads](a-class-that-walks-the-variables-hides-those-it-reads.md)
 - [A class that the data names kept stale rows](deploy-keeps-stale-rows-of-a-class-named-by-data.md)
+- [A class that went through the variables hid those that it read](a-class-that-walks-the-variables-hides-those-it-reads.md)
+- [A cleaner with a fast clock ended a pin](a-cleaner-with-a-fast-clock-ends-a-pin.md)
+- [A cleaner with a slow clock shortened others' pins](a-cleaner-with-a-slow-clock-shortens-pins.md)
 - [A client waited for ever after a reboot of its server](client-waits-for-ever-after-a-reboot.md)
 - [A client waited for ever on a dropped connection](client-waits-for-ever-on-a-dropped-connection.md)
+- [A cloned volume deleted its original's input](a-cloned-volume-deletes-its-originals-input.md)
 - [A command gave up on a restarting server](command-gives-up-on-a-restarting-server.md)
 - [A copy at the root of another volume deleted its original's input](a-copy-on-another-volume-deletes-its-originals-input.md)
 - [A copy from between an upgrade and its first run deleted its original's input](a-copy-just-after-an-upgrade-deletes-its-originals-input.md)
 - [A copy of all settings mixed rows](a-copy-of-all-settings-mixes-rows.md)
 - [A copy that shared `logs/` broke its original](a-copy-that-shares-its-logs-breaks-its-original.md)
+- [A costly client's static token makes runs full (open)](a-costly-clients-static-token-makes-runs-full.md)
 - [A costly map hid a file that a step shared](a-costly-map-hides-a-file-that-a-step-shares.md)
 - [A costly map that was edited under its label mixed answers](costly-map-edited-under-its-label-mixes-answers.md)
 - [A costly map's files counted on the common pool](a-costly-maps-files-count-on-the-common-pool.md)
+- [A costly map's initializer that filled a shared map mixed rows](a-costly-maps-initializer-that-fills-a-shared-map-mixes-rows.md)
 - [A costly map's last failure could spoil later answers](a-costly-maps-last-failure-spoils-later-answers.md)
 - [A costly map's token file made runs full](a-costly-maps-token-file-makes-runs-full.md)
 - [A cut WARC record swallowed the next](cut-warc-record-swallows-the-next.md)
 - [A cut WARC record with only a payload digest swallowed the next](cut-warc-record-with-a-payload-digest-swallows-the-next.md)
+- [A damaged store left its late batches behind](a-damaged-store-leaves-its-late-batches-behind.md)
+- [A deployment forgot the payloads that came during its build](a-deployment-forgets-the-payloads-that-came-during-its-build.md)
 - [A deployment kept stale line numbers](deploy-keeps-stale-line-numbers.md)
 - [A deposed NameNode made a batch of stale files](deposed-namenode-makes-a-batch-of-stale-files.md)
 - [A discarded job stayed in memory](a-discarded-job-stays-in-memory.md)
+- [A disk that was rolled back used version numbers again](a-disk-that-is-rolled-back-uses-version-numbers-again.md)
 - [A double was rounded to a float until the cutover](a-double-is-rounded-to-a-float-until-the-cutover.md)
 - [A double was still rounded if the upgrade came during its deployment](a-double-is-rounded-after-an-upgrade-during-its-deployment.md)
 - [A dozen slow clients shut out large uploads](a-dozen-slow-clients-shut-out-large-uploads.md)
 - [A dropped input uses up the quarantine limit](dropped-input-uses-up-the-quarantine-limit.md)
 - [A failed deployment's answers went to a corrected function](abandoned-answers-return-unannounced.md)
+- [A file that a costly map loaded lazily mixed rows](a-file-that-a-costly-map-loads-lazily-mixes-rows.md)
+- [A file that a costly map put in a library's cache mixed rows](a-file-that-a-costly-map-puts-in-a-librarys-cache-mixes-rows.md)
 - [A file that a step read by a channel could change during a run](a-file-read-by-a-channel-may-change-during-a-run.md)
 - [A file that a step read by random access mixed rows](a-file-read-by-random-access-mixes-rows.md)
+- [A file that another program reads mixes rows (open)](a-file-that-another-program-reads-mixes-rows.md)
 - [A file that plain literals named mixed rows](a-file-named-by-plain-literals-mixes-rows.md)
-- [A file that the JDK opens by itself mixes rows](a-file-that-the-jdk-opens-mixes-rows.md)
+- [A file that the JDK opened by itself mixed rows](a-file-that-the-jdk-opens-mixes-rows.md)
 - [A file that was added below a walked folder mixed rows](a-file-added-below-a-walked-folder-mixes-rows.md)
+- [A file that was added to a folder which a library lists mixed rows](a-file-added-to-a-folder-that-a-library-lists-mixes-rows.md)
 - [A file that was read on first use mixed rows](file-read-on-first-use-mixes-rows-without-warning.md)
 - [A file whose name a step computed mixed rows](a-file-whose-name-is-computed-mixes-rows.md)
 - [A finished export stopped clean-up for an hour](finished-export-stops-clean-up-for-an-hour.md)
@@ -75,10 +93,12 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A frozen server deleted the export that had replaced its own](frozen-server-deletes-the-export-that-replaced-its-own.md)
 - [A full ext4 disk kept the files of dead runs](a-full-ext4-disk-keeps-the-files-of-dead-runs.md)
 - [A full temporary folder called sound Parquet bad](full-temporary-folder-calls-sound-parquet-bad.md)
+- [A gateway's 403, 302, 499 or page of HTML called a batch refused that may have been accepted](a-gateways-own-answer-is-taken-for-a-refusal.md)
 - [A gateway's 404 or 408 called a batch refused that may have been accepted](a-gateway-refuses-an-accepted-batch.md)
 - [A half-closed connection called a sound batch wrong](half-closed-connection-calls-a-sound-batch-wrong.md)
 - [A header could override the method](a-header-overrides-the-method.md)
 - [A job on an H2 file never runs incrementally](a-job-on-an-h2-file-never-runs-incrementally.md)
+- [A job that could not be inspected hid what a costly map loaded](a-job-that-cannot-be-inspected-hides-what-a-costly-map-loads.md)
 - [A job that had grown by small batches never turned to a full run](a-grown-job-never-turns-to-a-full-run.md)
 - [A job that is loaded afresh cannot load its native library](a-reloaded-job-cannot-load-its-native-library.md)
 - [A job that is loaded afresh loses its JDBC driver](a-reloaded-job-loses-its-jdbc-driver.md)
@@ -98,14 +118,20 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A killed server's compaction kept its files](a-killed-servers-compaction-keeps-its-files.md)
 - [A large page exhausted a small server's heap](a-large-page-exhausts-a-small-servers-heap.md)
 - [A late batch for a dropped input failed a deployment](a-late-batch-for-a-dropped-input-fails-a-deployment.md)
+- [A late change to a huge array is seen until a later row undoes it (open)](a-late-change-to-a-huge-array-that-a-later-row-undoes-is-seen.md)
+- [A later map spoiled the scratch buffer of `tryFlatMap`](a-later-map-spoils-the-scratch-buffer-of-try-flat-map.md)
 - [A leader that could not reach HDFS kept the lead](leader-without-hdfs-keeps-the-lead.md)
+- [A leader that no executor reached gave way late](a-leader-that-no-executor-reaches-gives-way-late.md)
 - [A leader that no executor reached kept the lead for minutes](a-leader-that-no-executor-reaches-keeps-the-lead.md)
 - [A leap second merged two input keys](a-leap-second-merges-two-input-keys.md)
+- [A link hid the folder `deleted=true`, and its deletes became upserts](a-link-hides-a-partition-folder.md)
 - [A link in the inbox showed a file that its maker could not read](a-link-in-the-inbox-shows-a-file-that-its-maker-cannot-read.md)
 - [A linked inbox took a file that was being written](linked-inbox-takes-a-file-that-is-being-written.md)
 - [A list in one header field exhausted the heap](a-list-in-one-header-exhausts-the-heap.md)
+- [A list that the results of `tryFlatMap` share got a sound record quarantined](a-list-that-the-results-of-try-flat-map-share-quarantines-a-sound-record.md)
 - [A log entry from a backup was not the original's](a-log-entry-from-a-backup-is-not-the-originals.md)
 - [A long chain of maps overflowed the stack](a-long-chain-of-maps-overflows-the-stack.md)
+- [A long chain of streams had sound records blamed](a-long-chain-of-streams-blames-sound-records.md)
 - [A long name in the inbox was never taken, or never returned](long-inbox-name-is-never-taken-or-returned.md)
 - [A long set in one line froze a server](a-long-set-in-one-line-freezes-a-server.md)
 - [A lost scratch folder stopped all versions](lost-scratch-folder-stops-all-versions.md)
@@ -125,7 +151,9 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A new ZooKeeper path never published](a-new-zookeeper-path-never-publishes.md)
 - [A new record rested on a base that only a cache had](a-new-record-rests-on-a-base-that-only-a-cache-has.md)
 - [A number that was too large became infinity](number-too-large-becomes-infinity.md)
+- [A page that no run took in hid a stale revisit](a-page-that-no-run-took-in-hides-a-stale-revisit.md)
 - [A parallel stream finds no plug-ins](parallel-stream-finds-no-plug-ins.md)
+- [A pattern's predicate from a service mixes rows](a-patterns-predicate-from-a-service-mixes-rows.md)
 - [A paused clean-up ended a newer pin](a-paused-clean-up-ends-a-newer-pin.md)
 - [A pin under a fast clock stopped clean-up for days](a-pin-under-a-fast-clock-stops-clean-up.md)
 - [A pin under a slow clock lapsed at once](a-pin-under-a-slow-clock-lapses-at-once.md)
@@ -140,6 +168,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A range that was compressed afterwards replaced its page](a-range-that-is-compressed-afterwards-replaces-a-page.md)
 - [A read error leaves a record in quarantine](a-read-error-leaves-a-record-in-quarantine.md)
 - [A read error returned a published file as unaccepted](read-error-returns-a-published-file-as-unaccepted.md)
+- [A read-only database beside other files made runs full](a-read-only-database-beside-other-files-makes-runs-full.md)
 - [A record stays blamed after the machine is repaired](a-record-stays-blamed-after-the-machine-is-repaired.md)
 - [A record that filled the heap inside the JDK froze the server](a-record-that-fills-the-heap-in-the-jdk-freezes-the-server.md)
 - [A record that fills the heap leaves a server half dead](a-record-that-fills-the-heap-leaves-a-server-half-dead.md)
@@ -148,10 +177,14 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A refused batch barred the way back](refused-batch-bars-the-way-back.md)
 - [A refused costly function ran all the same](a-refused-costly-function-runs-all-the-same.md)
 - [A refused first batch froze the schema](refused-first-batch-freezes-the-schema.md)
+- [A relative XML file was tied to the first working folder](a-relative-xml-file-is-tied-to-the-first-working-folder.md)
 - [A repeat from the inbox failed after a cancelled deployment](inbox-repeat-fails-after-a-cancelled-deployment.md)
 - [A repeat spent its id on other files than the first try took](repeated-inbox-glob-accepts-part-of-the-batch.md)
 - [A repeat was refused after a deployment](accepted-batch-is-called-refused.md)
 - [A repeat without --input was refused after a deployment](repeat-without-input-is-refused-after-a-deployment.md)
+- [A replayed deployment that had never gone live dropped a field](a-replayed-deployment-that-never-went-live-drops-a-field.md)
+- [A replayed rollback kept a mistake that the backup had pending](a-replayed-rollback-keeps-a-mistake-that-the-backup-has-pending.md)
+- [A restore after lost disks was never served](a-restore-after-lost-disks-is-never-served.md)
 - [A restore by the runbook dropped a newer field for good](a-restore-by-the-runbook-drops-a-field-for-good.md)
 - [A restore under an earlier name was fenced for good](a-restore-under-an-earlier-name-is-fenced-for-good.md)
 - [A restore used version numbers again](a-restore-uses-version-numbers-again.md)
@@ -160,12 +193,14 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A restored store could not free its full disk](a-restored-store-cannot-clean-a-full-disk.md)
 - [A restored store forgot a failed run's answers](a-restored-store-forgets-a-failed-runs-answers.md)
 - [A retired job refused batches](retired-job-refuses-batches.md)
+- [A revisit of a fetch in an earlier batch left a stale page](warc-revisit-of-an-earlier-batch-leaves-a-stale-page.md)
 - [A revisit of an earlier fetch left a stale page](warc-revisit-of-an-older-capture-leaves-a-stale-page.md)
 - [A revisit of another URL left a stale page](warc-revisit-of-another-url-leaves-a-stale-page.md)
 - [A rollback could replace every record without `--confirm`](a-rollback-replaces-every-record-unconfirmed.md)
 - [A rollback that was replayed after a restore returned to another input](a-replayed-rollback-returns-to-another-input.md)
 - [A rollback, a snapshot and a release in one run lost a record](a-release-after-a-rollback-and-a-snapshot-loses-the-record.md)
 - [A root that may not change owners could not write](root-that-may-not-chown-cannot-write.md)
+- [A scratch folder that a library deleted failed the run](a-scratch-folder-that-a-library-deletes-fails-the-run.md)
 - [A second outage ended a long request at once](second-outage-ends-a-long-request-at-once.md)
 - [A served copy joined its original's election](a-served-copy-joins-its-originals-election.md)
 - [A server of 0.1 accepted batches after the upgrade](old-server-accepts-batches-after-upgrade.md)
@@ -182,16 +217,20 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A store in a read-only image could not be read](a-store-on-a-read-only-image-cannot-be-read.md)
 - [A store that was renamed in HDFS got no server](a-renamed-store-gets-no-server.md)
 - [A stranger could forge and read the leader's status in ZooKeeper](a-stranger-can-forge-and-read-the-status-in-zookeeper.md)
+- [A stream of slow poison records was never published](a-stream-of-slow-poison-records-is-never-published.md)
 - [A stream with poison records is never published](a-stream-with-poison-records-is-never-published.md)
 - [A stream with poison records through another server was never published](a-poison-stream-through-another-server-is-never-published.md)
 - [A team's own Spark rebuilt every step that uses Jackson](own-spark-rebuilds-every-step-that-uses-jackson.md)
 - [A test of upload counts failed now and then](a-test-of-upload-counts-fails-now-and-then.md)
+- [A token that a shared helper read failed every run](a-token-that-a-shared-helper-reads-fails-every-run.md)
 - [A transient static field mixed rows](a-transient-static-field-mixes-rows.md)
+- [A trial restore makes the original's version numbers jump (open)](a-trial-restore-makes-the-originals-version-numbers-jump.md)
 - [A user without a name got a folder called `?`](a-user-without-a-name-gets-a-folder-called-question-mark.md)
 - [A verified backup could not be restored onto HDFS](verified-backup-cannot-be-restored-onto-hdfs.md)
 - [A verified backup was refused by the restore](a-verified-backup-is-refused-by-the-restore.md)
 - [A version lacks records that its input version has](a-version-lacks-records-that-its-input-version-has.md)
 - [A walk of a sorted copy of the variables could not run on Spark](a-walk-of-a-sorted-copy-of-the-variables-cannot-run-on-spark.md)
+- [A walk that read only names mixed rows](a-walk-that-reads-only-names-mixes-rows.md)
 - [A walk whose files were read by another path mixed rows](a-walk-whose-files-are-read-by-another-path-mixes-rows.md)
 - [A woken server replaced a newer export](a-woken-server-replaces-a-newer-export.md)
 - [A zone, or a plug-in's setting, mixed rows](a-zone-or-a-plug-ins-setting-mixes-rows.md)
@@ -201,6 +240,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [After a restore, published inbox files came back as unaccepted](a-restore-returns-published-inbox-files-as-unaccepted.md)
 - [After an upgrade, a new job that failed stopped every run](a-failing-job-after-an-upgrade-stops-every-run.md)
 - [After an upgrade, batches passed by the live job while another was built](after-an-upgrade-batches-pass-by-the-live-job.md)
+- [An XPath expression from a service mixes rows (open)](an-xpath-expression-from-a-service-mixes-rows.md)
 - [An `Optional` in an `Optional` was shown as one value](nested-optionals-read-as-one-value.md)
 - [An accepted inbox batch was reported as refused](accepted-inbox-batch-is-reported-refused.md)
 - [An array's new interface kept stale rows](an-arrays-new-interface-keeps-stale-rows.md)
@@ -208,6 +248,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [An edited request kept a costly map's answers](an-edited-request-keeps-a-costly-maps-answers.md)
 - [An emptied shuffle file failed a sound deployment](an-emptied-shuffle-file-fails-a-sound-deployment.md)
 - [An empty argument submitted the current folder](an-empty-argument-submits-the-current-folder.md)
+- [An endless recursion before a long chain is not quarantined (open)](an-endless-recursion-before-a-chain-is-not-quarantined.md)
 - [An erasure-coded inbox file was lost with two disks](erasure-coded-inbox-file-is-lost-with-two-disks.md)
 - [An exception leaves a buffer in another record's row](exception-leaves-a-buffer-in-another-row.md)
 - [An export deleted a user's converted copy of its file](export-deletes-a-converted-file.md)
@@ -216,7 +257,9 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [An export replaced a link that led nowhere](an-export-replaces-a-dangling-link.md)
 - [An exported input with a long decimal was refused](exported-input-with-a-long-decimal-is-refused.md)
 - [An inbox batch's file names broke clean-up for good](inbox-file-names-break-clean-up.md)
+- [An inbox file counted a lost DataNode's replicas](an-inbox-file-counts-a-lost-datanodes-replicas.md)
 - [An inbox file that root submitted stopped all runs](an-inbox-file-taken-by-root-stops-all-runs.md)
+- [An inbox name with the stand-in for a colon failed a backup](a-name-with-the-stand-in-for-a-colon-fails-a-backup.md)
 - [An inbox on its own volume was never accepted](inbox-on-its-own-volume-is-never-accepted.md)
 - [An input's check had no time limit](an-inputs-check-has-no-time-limit.md)
 - [An interrupted `verify` stopped clean-up for ten minutes](an-interrupted-verify-stops-clean-up.md)
@@ -230,6 +273,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [An undone edit of a file stayed in the server](an-undone-edit-of-a-file-stays-in-the-server.md)
 - [An unlawful invertible reducer published what no rerun gives](unlawful-reducer-publishes-what-no-rerun-gives.md)
 - [An unlawful merge depended on when its key turned hot](an-unlawful-merge-depends-on-when-its-key-turned-hot.md)
+- [An upgrade mixed the rows of `tryFlatMap`](an-upgrade-mixes-the-rows-of-try-flat-map.md)
 - [An upgraded server never built its deployment](an-upgraded-server-never-builds-its-deployment.md)
 - [An upgraded store kept a reserve that is too small for HDFS](an-upgraded-store-keeps-a-small-reserve.md)
 - [An upload without a length was accepted as an empty batch](an-upload-without-a-length-is-an-empty-batch.md)
@@ -259,12 +303,14 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [Many query parameters exhausted the heap](many-query-parameters-exhaust-the-heap.md)
 - [Merged decimals differed from a rerun](merged-decimals-differ-from-a-rerun.md)
 - [Of two exports that overlapped, one published part of a table](export-is-confirmed-without-its-files.md)
+- [On Java 24, a value inside a JDK object mixes rows](on-java-24-a-value-inside-a-jdk-object-mixes-rows.md)
 - [One damaged file could take many full runs to mend](one-damaged-file-takes-many-full-runs-to-mend.md)
 - [One damaged file left many kept versions unreadable for good](a-damaged-derived-file-leaves-kept-versions-unreadable.md)
 - [One job's library changes another job's time zone](library-changes-the-live-jobs-time-zone.md)
 - [One long number in a key kept a core busy](long-number-in-a-key-hangs-a-server.md)
 - [One lost executor failed a sound deployment for good](lost-executor-fails-a-sound-deployment.md)
 - [One unreadable derived file stopped every backup](an-unreadable-derived-file-stops-every-backup.md)
+- [One variable from the map made runs full under a scheduler](one-variable-from-the-map-makes-runs-full-under-a-scheduler.md)
 - [One version from a fast clock stopped `--keep-for`](a-version-from-a-fast-clock-stops-keep-for.md)
 - [Ordinary Parquet files exhausted a server's heap](parquet-uploads-exhaust-the-servers-heap.md)
 - [Other users could read an executor's cache](other-users-can-read-an-executors-cache.md)
@@ -294,12 +340,15 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [Swapped values mixed rows without a warning](swapped-values-mix-rows-without-warning.md)
 - [The Java client could ask for another key, or deliver damaged changes](the-client-alters-keys-and-changes.md)
 - [The answer to a `HEAD`, an `OPTIONS` or a `POST` emptied or deleted a page](answer-to-a-head-request-empties-a-page.md)
+- [The answer to a `POST` replaced a page, if its request was not next to it](a-post-that-is-apart-from-its-response-replaces-a-page.md)
 - [The client took any JSON for an acknowledgement](submit-believes-any-json-answer.md)
 - [The column names of Parquet uploads stayed in the heap](parquet-column-names-stay-in-the-heap.md)
 - [The console's link for the optional key "null" led to the absent key](the-consoles-link-misses-the-key-null.md)
+- [The folder of a Delta Lake table brought back deleted rows](a-delta-lake-folder-brings-back-deleted-rows.md)
 - [The inbox missed a writer in a container](inbox-misses-a-writer-in-a-container.md)
 - [The inbox took a file that another user was writing](inbox-takes-a-file-that-another-user-is-writing.md)
 - [The inbox was not known under a short URL](hdfs-inbox-under-a-short-url-takes-an-open-file.md)
+- [The launcher replaced a missing store with an empty one](the-launcher-replaces-a-missing-store-with-an-empty-one.md)
 - [The millisecond clock kept stale rows](deploy-keeps-stale-rows-of-the-millisecond-clock.md)
 - [The old code's tables were served while the new job was called live](deploy-during-first-run-is-never-built.md)
 - [The printed `quarantine` command removes the fixed page](quarantine-removes-the-fixed-page.md)
@@ -310,7 +359,11 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [Tiny header fields without a token exhausted the heap](tiny-headers-without-a-token-exhaust-the-heap.md)
 - [Too long a job was accepted, and never ran](too-long-a-job-is-accepted-and-never-runs.md)
 - [Trailers without a token exhausted the heap](trailers-without-a-token-exhaust-the-heap.md)
+- [Two backups into one folder spoiled the one that had succeeded](two-backups-into-one-folder-spoil-the-first.md)
 - [Two builds that differed in a plug-in deployed the old one](two-builds-that-differ-in-a-plug-in-deploy-the-old-one.md)
+- [Two dots after a link dropped a file of a batch, or named another store](dot-dot-after-a-link-drops-a-file-of-a-batch.md)
+- [Two dots after a link in `HADOOP_CONF_DIR` named another cluster](dot-dot-after-a-link-names-another-hdfs.md)
+- [Two dots after a link that led nowhere named another store](dot-dot-after-a-dead-link-names-another-store.md)
 - [Two fields of one name lost a column](two-fields-of-one-name-lose-a-column.md)
 - [URLs that are not UTF-8 shared one key](warc-urls-that-are-not-utf8-share-a-key.md)
 - [Unpacking a release over the last one mixed their classes](an-upgrade-in-place-mixes-two-releases.md)
@@ -329,7 +382,13 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [`clean` could not free a full HDFS](clean-cannot-free-a-full-hdfs.md)
 - [`clean` failed on a full disk in another language](clean-fails-on-a-full-disk-in-another-language.md)
 - [`get` could not find the key "null"](get-cannot-find-the-key-null.md)
+- [`init` failed for a job whose `define` kept a port](init-fails-for-a-job-whose-define-keeps-a-port.md)
+- [`node` restarted the servers that a restore had stopped](node-restarts-the-servers-that-a-restore-has-stopped.md)
+- [`submit` called a sound batch bad if a deployment came between its files and its commit](submit-calls-a-sound-batch-bad-if-a-deploy-comes-between.md)
+- [`tryFlatMap` gives every row the last contents of a refilled list (open)](try-flat-map-gives-every-row-the-last-contents-of-a-refilled-buffer.md)
 - [`tryFlatMap` lost rows of a parallel stream](try-flat-map-loses-rows-of-a-parallel-stream.md)
+- [`tryMap` behind a reducer leaves a buffer in the next row (open)](trymap-after-a-reducer-leaves-a-buffer-in-the-next-row.md)
+- [`tryMap` copied a large array, and a sound record was quarantined](trymap-copies-a-large-array-and-quarantines-a-sound-record.md)
 - [`tryMap` left a buffer in the next record's row](trymap-leaves-a-buffer-in-the-next-record.md)
 - [`tryMap` publishes a fault of the installation](trymap-publishes-a-missing-library.md)
 - [`verify --spark` ended the leader's run](verify-with-spark-ends-the-leaders-run.md)
