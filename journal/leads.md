@@ -14,7 +14,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Jobs
 
-- Seen: a costly map's function that loads a file for a step through a setter of its own can still mix rows.
 - Seen: a job whose `define` keeps a port or a file's lock cannot be inspected, so each change rebuilds all of its steps.
 - Seen: a file that only an input's check reads can cause a full run on a server. `verify` on a server warns of a file that has not changed since the last run.
 - On Spark a costly map may be paid for twice, though one answer counts. Read: the interrupt of a speculation's loser makes a calling task beside it drop its answers, and a speculative attempt that starts just as the first ends may call before it is killed.
@@ -29,6 +28,9 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Operating
 
+- Read: the check at a cluster's restore is skipped if either store is renamed, compares only ids, and compares a second restore only with the first.
+- Seen: with clocks days apart, staged receipts keep getting 503. `run --on-poison quarantine` on a store failed on a pending poison record, probably while it built a deployment.
+- Read: a NameNode with a fast clock may stretch a pin. A snapshot, like a batch with revisits, may be accepted by a frozen first try after its refusal.
 - Read: a restore onto a wholly new cluster serves an empty store meanwhile.
 - Read: `export --input` and `--snapshot`, the way back to an expired version, may discard quarantined records.
 - Not tried: a cluster that goes back to an earlier build on a backup from before its last restore, and is upgraded again, may be refused that store until it is copied to a new name.
@@ -50,7 +52,7 @@ These three have a likely cause, but none can be replayed, as its seed or its ma
 
 ## Never tried
 
-YARN and a real Spark installation under faults; TLS on a cluster; an upgrade on YARN; retiring a worker; loss of power and wrong clocks on a cluster since the fixes.
+YARN and a real Spark installation under faults; TLS on a cluster; an upgrade on YARN; retiring a worker; loss of power together with wrong clocks.
 
 ## Tried, and held
 

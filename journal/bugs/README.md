@@ -32,6 +32,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A batch without --input went to a job that never went live](batch-without-input-goes-to-a-job-that-never-goes-live.md)
 - [A block that vanished on Spark got the job blamed](a-vanished-block-gets-the-job-blamed.md)
 - [A build that lost its jump kept folders far ahead](a-branch-that-lost-its-jump-keeps-folders-far-ahead.md)
+- [A cache below a listed folder hid a new file](a-cache-below-a-listed-folder-hides-a-new-file.md)
 - [A calling task whose run had lost its folder paid ten times](a-calling-task-without-its-folder-pays-ten-times.md)
 - [A cancellation spoils a costly map](cancel-spoils-a-costly-map-and-wrong-answers-are-saved.md)
 - [A cancelled job went live, and batches lacked its new field](a-cancelled-job-goes-live-and-batches-lack-its-field.md)
@@ -75,6 +76,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A dozen slow clients shut out large uploads](a-dozen-slow-clients-shut-out-large-uploads.md)
 - [A dropped input uses up the quarantine limit](dropped-input-uses-up-the-quarantine-limit.md)
 - [A failed deployment's answers went to a corrected function](abandoned-answers-return-unannounced.md)
+- [A file that a costly map hands to a setter mixes rows (open)](a-file-that-a-costly-map-hands-to-a-setter-mixes-rows.md)
 - [A file that a costly map loaded lazily mixed rows](a-file-that-a-costly-map-loads-lazily-mixes-rows.md)
 - [A file that a costly map put in a library's cache mixed rows](a-file-that-a-costly-map-puts-in-a-librarys-cache-mixes-rows.md)
 - [A file that a step read by a channel could change during a run](a-file-read-by-a-channel-may-change-during-a-run.md)
@@ -161,6 +163,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A plain copy deleted its original's kept input](a-plain-copy-deletes-its-originals-input.md)
 - [A plain copy deleted the input of a renamed original](a-plain-copy-deletes-the-input-of-a-renamed-original.md)
 - [A plain copy from HDFS to a local disk used version numbers again](a-plain-copy-from-hdfs-uses-version-numbers-again.md)
+- [A plug-in below the working folder makes runs elsewhere full (open)](a-plugin-below-the-working-folder-makes-runs-elsewhere-full.md)
 - [A poison record with a long key is not named](a-poison-record-with-a-long-key-is-not-named.md)
 - [A property that the JDK reads is silently ignored](a-property-that-the-jdk-reads-is-silently-ignored.md)
 - [A property that was set by reflection reached the JVM](a-property-set-by-reflection-reaches-the-jvm.md)
@@ -175,6 +178,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A record that kills the process is never named](a-record-that-kills-the-process-is-never-named.md)
 - [A record that waits stops runs for ever](a-record-that-waits-stops-runs-for-ever.md)
 - [A refused batch barred the way back](refused-batch-bars-the-way-back.md)
+- [A refused batch is accepted by its first try once its pages are sent (open)](a-refused-batch-is-accepted-by-its-first-try-once-its-pages-are-sent.md)
 - [A refused costly function ran all the same](a-refused-costly-function-runs-all-the-same.md)
 - [A refused first batch froze the schema](refused-first-batch-freezes-the-schema.md)
 - [A relative XML file was tied to the first working folder](a-relative-xml-file-is-tied-to-the-first-working-folder.md)
@@ -183,9 +187,12 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A repeat was refused after a deployment](accepted-batch-is-called-refused.md)
 - [A repeat without --input was refused after a deployment](repeat-without-input-is-refused-after-a-deployment.md)
 - [A replayed deployment that had never gone live dropped a field](a-replayed-deployment-that-never-went-live-drops-a-field.md)
+- [A replayed rollback after a cutover drops a field of the good batches (open)](a-replayed-rollback-after-a-cutover-drops-a-field-of-the-good-batches.md)
 - [A replayed rollback kept a mistake that the backup had pending](a-replayed-rollback-keeps-a-mistake-that-the-backup-has-pending.md)
 - [A restore after lost disks was never served](a-restore-after-lost-disks-is-never-served.md)
 - [A restore by the runbook dropped a newer field for good](a-restore-by-the-runbook-drops-a-field-for-good.md)
+- [A restore leaves a late quarantine or deployment behind (open)](a-restore-leaves-a-late-quarantine-or-deployment-behind.md)
+- [A restore left a late rollback behind](a-restore-leaves-a-late-rollback-behind.md)
 - [A restore under an earlier name was fenced for good](a-restore-under-an-earlier-name-is-fenced-for-good.md)
 - [A restore used version numbers again](a-restore-uses-version-numbers-again.md)
 - [A restored plain copy used version numbers again](a-restored-plain-copy-uses-version-numbers-again.md)
@@ -222,10 +229,13 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A stream with poison records through another server was never published](a-poison-stream-through-another-server-is-never-published.md)
 - [A team's own Spark rebuilt every step that uses Jackson](own-spark-rebuilds-every-step-that-uses-jackson.md)
 - [A test of upload counts failed now and then](a-test-of-upload-counts-fails-now-and-then.md)
+- [A thorough replay hides the late batches of a restore (open)](a-thorough-replay-hides-the-late-batches-of-a-restore.md)
 - [A token that a shared helper read failed every run](a-token-that-a-shared-helper-reads-fails-every-run.md)
+- [A token that is renewed during a run fails it (open)](a-token-that-is-renewed-during-a-run-fails-it.md)
 - [A transient static field mixed rows](a-transient-static-field-mixes-rows.md)
 - [A trial restore makes the original's version numbers jump (open)](a-trial-restore-makes-the-originals-version-numbers-jump.md)
 - [A user without a name got a folder called `?`](a-user-without-a-name-gets-a-folder-called-question-mark.md)
+- [A variable that a record picks from a copy of all mixes rows (open)](a-variable-that-a-record-picks-from-a-copy-of-all-mixes-rows.md)
 - [A verified backup could not be restored onto HDFS](verified-backup-cannot-be-restored-onto-hdfs.md)
 - [A verified backup was refused by the restore](a-verified-backup-is-refused-by-the-restore.md)
 - [A version lacks records that its input version has](a-version-lacks-records-that-its-input-version-has.md)
@@ -270,6 +280,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [An open inbox file was accepted cut short through a server](open-inbox-file-is-accepted-through-a-server.md)
 - [An overtaken run quarantines a good record](an-overtaken-run-quarantines-a-good-published-record.md)
 - [An undeclared Russian page was read in the Macintosh's encoding](undeclared-russian-is-read-as-the-macintoshs.md)
+- [An undone batch that cannot be opened stops every run (open)](an-undone-batch-that-cannot-be-opened-stops-every-run.md)
 - [An undone edit of a file stayed in the server](an-undone-edit-of-a-file-stays-in-the-server.md)
 - [An unlawful invertible reducer published what no rerun gives](unlawful-reducer-publishes-what-no-rerun-gives.md)
 - [An unlawful merge depended on when its key turned hot](an-unlawful-merge-depends-on-when-its-key-turned-hot.md)
@@ -291,6 +302,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [Each path in the inbox had all processes scanned](many-inbox-paths-scan-all-processes-for-each.md)
 - [Each poison record leaks a copy of the job](each-poison-record-leaks-a-copy-of-the-job.md)
 - [Executors with other settings published wrong rows](executors-with-other-settings-publish-wrong-rows.md)
+- [Files that a costly map read for each value hid a step's new file](files-that-a-costly-map-reads-for-each-value-hide-a-steps-new-file.md)
 - [Garbled chunks replaced a good page](garbled-chunks-replace-a-good-page.md)
 - [Half of a gzip page replaced a good one](half-of-a-gzip-page-replaces-a-good-one.md)
 - [Hive-style folders lost their partition columns](hive-folders-lose-their-partition-columns.md)
@@ -309,6 +321,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [One job's library changes another job's time zone](library-changes-the-live-jobs-time-zone.md)
 - [One long number in a key kept a core busy](long-number-in-a-key-hangs-a-server.md)
 - [One lost executor failed a sound deployment for good](lost-executor-fails-a-sound-deployment.md)
+- [One poison record holds all uploads during a sound batch's calls (open)](one-poison-record-holds-all-uploads-for-a-sound-batchs-calls.md)
 - [One unreadable derived file stopped every backup](an-unreadable-derived-file-stops-every-backup.md)
 - [One variable from the map made runs full under a scheduler](one-variable-from-the-map-makes-runs-full-under-a-scheduler.md)
 - [One version from a fast clock stopped `--keep-for`](a-version-from-a-fast-clock-stops-keep-for.md)
@@ -337,6 +350,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [Snappy stayed broken after a full temporary folder](snappy-stays-broken-after-a-full-temporary-folder.md)
 - [Some pages were decoded unlike a browser does](warc-page-is-decoded-unlike-a-browser.md)
 - [Spark's interrupt spoils an executor's classes](killed-attempt-spoils-executor-and-wrong-rows-are-published.md)
+- [Spooled files that a costly map has read make every run full (open)](spooled-files-that-a-costly-map-has-read-make-every-run-full.md)
 - [Swapped values mixed rows without a warning](swapped-values-mix-rows-without-warning.md)
 - [The Java client could ask for another key, or deliver damaged changes](the-client-alters-keys-and-changes.md)
 - [The answer to a `HEAD`, an `OPTIONS` or a `POST` emptied or deleted a page](answer-to-a-head-request-empties-a-page.md)

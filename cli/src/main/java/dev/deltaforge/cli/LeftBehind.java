@@ -33,8 +33,11 @@ public final class LeftBehind {
 
   private static final Duration TIME_FOR_LATE_DATANODES = Duration.ofSeconds(15);
   private static final int NEWEST = 100_000;
-  private static final Set<String> WITH_LINES =
-      Set.of(Batch.Kind.CHANGES.toString(), Batch.Kind.SNAPSHOT.toString());
+  private static final Set<String> TO_REPEAT =
+      Set.of(
+          Batch.Kind.CHANGES.toString(),
+          Batch.Kind.SNAPSHOT.toString(),
+          Batch.Kind.ROLLBACK.toString());
 
   private LeftBehind() {}
 
@@ -65,7 +68,7 @@ public final class LeftBehind {
       // Clean-up forgets the times of the oldest. Those may be late too, if the next one is.
       boolean isLate = batch.received() == null ? nextIsLate : batch.received().isAfter(since);
       if (isLate && restored.acceptedAs(batch.id()).isEmpty()) {
-        if (WITH_LINES.contains(batch.kind())) {
+        if (TO_REPEAT.contains(batch.kind())) {
           ids.add(batch.id());
         }
       } else if (batch.received() == null) {

@@ -157,6 +157,7 @@ record Backup(Store store, StoreLogs logs, Storage target, Clock clock, Consumer
               .formatted(target.location()));
     }
     target.delete(List.of(UNFINISHED));
+    target.sync("");
     new ReservedSpace(target).refill();
   }
 

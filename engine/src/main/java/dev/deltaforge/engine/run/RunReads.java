@@ -194,12 +194,14 @@ public final class RunReads {
       Changed changed = new Changed(appeared.get());
       throw afresh ? changed.inFullRun() : changed;
     } else if (all.size() > JobReads.MOST) {
+      // Guesses go first, so that they cannot crowd out what a step has looked for.
+      all.keySet().removeIf(read -> read.kind() == JobRead.Kind.POSSIBLE_FILE);
+    }
+    if (all.size() > JobReads.MOST) {
       all.keySet()
           .removeIf(
               read ->
-                  read.kind() == JobRead.Kind.ABSENCE
-                      || read.kind() == JobRead.Kind.POSSIBLE_FILE
-                      || read.kind() == JobRead.Kind.WRITABLE_FILE);
+                  read.kind() == JobRead.Kind.ABSENCE || read.kind() == JobRead.Kind.WRITABLE_FILE);
     }
     if (all.isEmpty()) {
       return next;

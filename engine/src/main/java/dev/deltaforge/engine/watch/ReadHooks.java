@@ -69,11 +69,15 @@ public final class ReadHooks {
         case READS -> read.ifPresent(it -> reads.noteFile(Kind.FILE, it, false));
         case WRITES -> file.ifPresent(reads::noteWritten);
         case CREATES ->
-            // It may make the folders above too.
+            // It may make the folders above too. The one that was there does not become the job's.
             Stream.iterate(
                     file.map(File::new).orElse(null),
                     it -> it != null && !it.exists(),
                     File::getParentFile)
+                .filter(
+                    it ->
+                        it.equals(new File(file.get()))
+                            || (it.getParentFile() != null && !it.getParentFile().exists()))
                 .forEach(it -> reads.noteWritten(it.getPath()));
         case COPIES -> {
           read.ifPresent(it -> reads.noteFile(Kind.FILE, it, false));
