@@ -10,4 +10,4 @@
 
 **Test.** `LargeShapesTest.soDoesTheLongestChainOfFunctionsThatUseStreams` and `noRecordIsBlamedForAChainThatOverflowsTheStack`, and the script of this name.
 
-**Cost.** An endless recursion takes 8 MB outside the heap before it fails, and [one before a long chain](an-endless-recursion-before-a-chain-is-not-quarantined.md) is no longer quarantined.
+**Cost.** An endless recursion takes 8 MB outside the heap before it fails, and [one before a long chain](an-endless-recursion-before-a-chain-is-not-quarantined.md) was not quarantined until that was fixed.

@@ -1,9 +1,13 @@
-# One poison record holds all uploads during a sound batch's calls (open)
+# One poison record held all uploads during a sound batch's calls
 
 **Found by** an independent trial of automatic quarantine.
 
-**How it shows, and why.** A run that has quarantined a record holds uploads while it tries the newest batches, and that includes their costly calls. An upload waited 142 s. The hold stays, since without it the log did not name every record.
+**How it showed.** An upload of one line waited for 142 s, while a costly map was called for another batch.
 
-**Fix.** None has been tried yet. Make the costly calls before the hold.
+**Cause.** A run that has quarantined a record holds uploads while it searches the newest batches for more. That search was a whole run, with their costly calls.
 
-**Test.** The script of this name, which is expected to fail.
+**Fix.** Only the map stage can name a record, so the search ends with it. The calls are made by the run on all batches, after the hold.
+
+**Test.** `QuarantineTest.uploadsDoNotWaitForTheCostlyCallsOfABatchThatCameDuringTheRun`, and the script of this name.
+
+**Cost.** None. Uploads still wait for the ordinary maps of those batches.

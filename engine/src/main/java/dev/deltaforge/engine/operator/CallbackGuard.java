@@ -39,6 +39,10 @@ public final class CallbackGuard {
     } catch (Error e) {
       failure = e;
       monitor.noteCutShort();
+      if (e instanceof StackOverflowError) {
+        // It is read later, as a class that is first used on a full stack may stay broken.
+        monitor.overflowTraces().add(new Throwable());
+      }
       throw e;
     } catch (Throwable e) {
       failure = undeclared(e);

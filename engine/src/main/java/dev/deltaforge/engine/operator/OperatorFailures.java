@@ -1,11 +1,13 @@
 package dev.deltaforge.engine.operator;
 
 import dev.deltaforge.engine.job.JobLoader;
+import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.stream.Stream;
 
 /** Turns what goes wrong deep inside a step into a message that names the step and the key. */
@@ -62,7 +64,8 @@ public final class OperatorFailures {
 
   /**
    * Returns whether an input record is to blame for what its maps threw. A class that cannot be
-   * loaded would fail any record, and the JVM's own errors say nothing about this one.
+   * loaded would fail any record, and the JVM's own errors say nothing about this one. Call it on
+   * the task's thread, once for each failure.
    */
   public static boolean isOfRecord(Throwable thrown) {
     return thrown instanceof StackOverflowError
@@ -75,15 +78,27 @@ public final class OperatorFailures {
 
   /**
    * A trace has only the innermost frames. If rows are passed on even in the outer half of those,
-   * it is the chain of maps that has filled the stack, and not one function's work on its row.
+   * it is the chain of maps that has filled the stack, and not one function's work on its row. But
+   * such a function may also come before the chain, and then fills the trace of its own callback.
    */
   private static boolean isOfChain(Throwable overflow) {
-    StackTraceElement[] frames = overflow.getStackTrace();
-    return frames.length >= FULL_TRACE
-        && Stream.of(frames)
-            .limit(FULL_TRACE)
-            .skip(FULL_TRACE / 2)
-            .anyMatch(frame -> frame.getClassName().equals(CallbackGuard.class.getName()));
+    boolean isOfChain = isFull(overflow) && passesRowsOn(overflow, FULL_TRACE / 2);
+    Queue<Throwable> callbacks = TaskMonitor.current().overflowTraces();
+    for (Throwable callback; (callback = callbacks.poll()) != null; ) {
+      isOfChain = isOfChain && (!isFull(callback) || passesRowsOn(callback, 1));
+    }
+    return isOfChain;
+  }
+
+  private static boolean isFull(Throwable trace) {
+    return trace.getStackTrace().length >= FULL_TRACE;
+  }
+
+  private static boolean passesRowsOn(Throwable trace, int fromFrame) {
+    return Stream.of(trace.getStackTrace())
+        .limit(FULL_TRACE)
+        .skip(fromFrame)
+        .anyMatch(frame -> frame.getClassName().equals(CallbackGuard.class.getName()));
   }
 
   /** Returns what the job's own code threw. */

@@ -30,6 +30,7 @@ import java.util.Optional;
  * @param irreplaceable collects durable segments that cannot be computed again, such as the answers
  *     of costly maps, so that a failed run need not waste them
  * @param beforeFullRun is called once the run is known to be a full one, before its maps
+ * @param afterMaps is called once the pending records are mapped, and may end the run by throwing
  */
 public record Run(
     Store store,
@@ -37,17 +38,22 @@ public record Run(
     JobCode job,
     ProgressTracker tracker,
     List<Addition> irreplaceable,
-    Runnable beforeFullRun) {
+    Runnable beforeFullRun,
+    Runnable afterMaps) {
   public static Run on(Store store, Runner runner, JobCode job, ProgressTracker tracker) {
-    return new Run(store, runner, job, tracker, new ArrayList<>(), () -> {});
+    return new Run(store, runner, job, tracker, new ArrayList<>(), () -> {}, () -> {});
   }
 
   public Run with(JobCode other) {
-    return new Run(store, runner, other, tracker, irreplaceable, beforeFullRun);
+    return new Run(store, runner, other, tracker, irreplaceable, beforeFullRun, afterMaps);
   }
 
   public Run beforeFullRun(Runnable action) {
-    return new Run(store, runner, job, tracker, irreplaceable, action);
+    return new Run(store, runner, job, tracker, irreplaceable, action, afterMaps);
+  }
+
+  public Run afterMaps(Runnable action) {
+    return new Run(store, runner, job, tracker, irreplaceable, beforeFullRun, action);
   }
 
   public int partitions() {
@@ -121,7 +127,7 @@ public record Run(
           beforeFullRun.run();
         }
         try {
-          return stages.apply(choice, guard, pending);
+          return stages.apply(choice, guard, pending, afterMaps);
         } catch (FanOutException found) {
           again = startAfter(found, choice, guard, allBytes);
         }

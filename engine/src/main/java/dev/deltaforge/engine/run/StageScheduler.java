@@ -89,11 +89,12 @@ final class StageScheduler implements AutoCloseable {
    *
    * @throws FanOutException if the run should start again. No version will refer to its files
    */
-  RunResult apply(ModeChoice choice, FanOutGuard guard, PendingInput pending) {
+  RunResult apply(ModeChoice choice, FanOutGuard guard, PendingInput pending, Runnable afterMaps) {
     fanOut = choice.isFull() ? null : guard;
     workBytes = Math.max(source.found().work.mappedBytes(), guard.foundBytes());
     tasks = tasks.following(choice, workBytes);
     run(Role.MAPS_RECORDS);
+    afterMaps.run();
     run(Role.PROPAGATES);
     auditing(() -> Audit.checkDeferredWrites(totals.additions()));
     State start = choice.isFull() ? StateEdit.inputOf(tasks.base()) : tasks.base();

@@ -4,7 +4,9 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.FailedRecord;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -58,6 +60,7 @@ public final class TaskMonitor implements AutoCloseable {
   private volatile JvmDefaults defaults;
   private final AtomicLong excusedNanos = new AtomicLong();
   private final ShortCuts shortCuts;
+  private final Queue<Throwable> overflowTraces = new ArrayDeque<>();
   private boolean resultStands;
   private boolean hasCollected;
   private Runnable release;
@@ -171,6 +174,11 @@ public final class TaskMonitor implements AutoCloseable {
 
   public ShortCuts shortCuts() {
     return shortCuts;
+  }
+
+  /** Returns a trace of each place where a row was being passed on as the stack overflowed. */
+  public Queue<Throwable> overflowTraces() {
+    return overflowTraces;
   }
 
   /** Returns how much CPU time this thread has used. */

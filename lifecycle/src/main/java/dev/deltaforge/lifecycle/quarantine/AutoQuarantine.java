@@ -23,7 +23,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
@@ -100,7 +99,8 @@ public final class AutoQuarantine {
     ModeChoice choice = start.choice();
     while (true) {
       Attempts attempts = new Attempts(batches, choice);
-      RunResult outcome = attempts.withSecondChances();
+      attempts.withSecondChances();
+      RunResult outcome = attempts.outcome;
       attempts.checkLimits(outcome.state());
       if (attempts.quarantines.isEmpty()) {
         return reflecting(batches, outcome);
@@ -142,13 +142,13 @@ public final class AutoQuarantine {
   }
 
   /**
-   * Finds the poison records in a few batches by running them alone, so that uploads need not wait
-   * for the whole run. The result is no version's.
+   * Finds the poison records in a few batches by mapping them alone, so that uploads need not wait
+   * for the whole run. Later stages can name no record, and may make costly calls.
    */
   private Attempts search(List<Batch> batches) {
     Attempts attempts =
         new Attempts(batches, ModeChoice.before(head, batches, start.job(), Mode.INCREMENTAL));
-    attempts.mayTurnFull = false;
+    attempts.isSearch = true;
     try {
       attempts.withSecondChances();
     } catch (DeltaForgeException e) {
@@ -230,6 +230,15 @@ public final class AutoQuarantine {
         new Operation.Quarantine(List.of(revision), reasonOf(record)));
   }
 
+  /** Ends a search that has succeeded. */
+  private static final class AllMapped extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    static void raise() {
+      throw new AllMapped();
+    }
+  }
+
   /** The attempts at one list of batches, and the quarantines that they have come to need. */
   private final class Attempts {
     private final List<Batch> pending;
@@ -237,8 +246,11 @@ public final class AutoQuarantine {
     private final Map<List<String>, FailedRecord> failed = new LinkedHashMap<>();
     private ModeChoice choice;
 
-    /** Uploads may be waiting for a search, so it must not turn into a full run. */
-    private boolean mayTurnFull = true;
+    /** Uploads may be waiting for a search, so it ends with the maps, and must not turn full. */
+    private boolean isSearch;
+
+    /** What the last attempt that succeeded has computed. A search has none. */
+    private RunResult outcome;
 
     /** This depends on how much has arrived, and not on its poison. */
     private Duration successTook = Duration.ZERO;
@@ -262,22 +274,19 @@ public final class AutoQuarantine {
      * and executors may have died under one by chance. So such a record is quarantined only if it
      * fails again after all the others have been mapped.
      */
-    RunResult withSecondChances() {
-      RunResult outcome = untilSuccess();
+    void withSecondChances() {
+      untilSuccess();
       Map<List<String>, FailedRecord> before = new LinkedHashMap<>(failed);
       List<Batch> quarantinesBefore = List.copyOf(quarantines);
       ModeChoice choiceBefore = choice;
       if (!forgetDoubtful()) {
-        return outcome;
+        return;
       }
-      while (true) {
-        Optional<RunResult> better = attempt();
-        if (better.isPresent()) {
-          return better.get();
-        } else if (failed.keySet().equals(before.keySet()) && choice.equals(choiceBefore)) {
+      while (!attempt()) {
+        if (failed.keySet().equals(before.keySet()) && choice.equals(choiceBefore)) {
           quarantines.clear();
           quarantines.addAll(quarantinesBefore);
-          return outcome;
+          return;
         }
       }
     }
@@ -296,22 +305,21 @@ public final class AutoQuarantine {
       return any;
     }
 
-    private RunResult untilSuccess() {
+    private void untilSuccess() {
       while (true) {
-        Optional<RunResult> outcome = attempt();
-        if (outcome.isPresent()) {
-          return outcome.get();
+        if (attempt()) {
+          return;
         }
       }
     }
 
-    /** Returns nothing if the run has failed, and another attempt may get further. */
-    private Optional<RunResult> attempt() {
+    /** Returns false if the run has failed, and another attempt may get further. */
+    private boolean attempt() {
       long begin = System.nanoTime();
       try {
-        RunResult outcome = rest.apply(start.with(batches()).with(choice));
+        compute(start.with(batches()).with(choice));
         successTook = Duration.ofNanos(System.nanoTime() - begin);
-        return Optional.of(outcome);
+        return true;
       } catch (PoisonRecordException e) {
         boolean progress = false;
         for (FailedRecord record : e.records()) {
@@ -334,7 +342,15 @@ public final class AutoQuarantine {
           throw e;
         }
       }
-      return Optional.empty();
+      return false;
+    }
+
+    private void compute(Start from) {
+      try {
+        outcome = rest.apply(isSearch ? from.with(from.run().afterMaps(AllMapped::raise)) : from);
+      } catch (AllMapped expected) {
+        // No further record has failed.
+      }
     }
 
     void checkLimits(State next) {
@@ -357,7 +373,7 @@ public final class AutoQuarantine {
      * without mapping it.
      */
     private boolean switchToFullRunFor(String record) {
-      if (!mayTurnFull || choice.isFull() || !(policy.quarantines() || isQuarantinePending())) {
+      if (isSearch || choice.isFull() || !(policy.quarantines() || isQuarantinePending())) {
         return false;
       }
       choice = ModeChoice.full("an incremental run could not retract " + record);

@@ -8,6 +8,7 @@ import dev.deltaforge.api.Rows;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.store.Store;
@@ -71,6 +72,35 @@ class LargeShapesTest {
       assertThatThrownBy(driver::run)
           .isNotInstanceOf(PoisonRecordException.class)
           .hasMessageContaining("StackOverflowError");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 150, 740})
+  void aRecordIsBlamedForAnEndlessRecursionBeforeAChain(int maps) {
+    Job job =
+        pipeline -> {
+          Rows<Item> items = pipeline.input(ITEMS).flatMap(Item.class, LargeShapesTest::walk);
+          for (int i = 0; i < maps; i++) {
+            items = items.map(Item.class, item -> item);
+          }
+          pipeline.output("items", items.filter(item -> item.id() != 3), "id");
+        };
+    try (JobDriver driver = JobDriver.of(job)) {
+      driver.submit("items", items(5));
+
+      assertThatThrownBy(driver::run)
+          .isInstanceOfSatisfying(
+              PoisonRecordException.class,
+              e -> assertThat(e.records()).extracting(FailedRecord::key).containsExactly("3"))
+          .hasMessageContaining("StackOverflowError");
+    }
+  }
+
+  private static void walk(Item item, Consumer<Item> out) {
+    out.accept(item);
+    if (item.id() == 3) {
+      walk(item, out);
     }
   }
 

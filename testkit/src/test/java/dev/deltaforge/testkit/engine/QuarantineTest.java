@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.job.JobCode;
@@ -35,6 +36,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -68,6 +70,7 @@ class QuarantineTest {
   private volatile UnaryOperator<Item> onMap = item -> item;
 
   private volatile boolean reducerFails;
+  private final AtomicLong landedDuringAttempts = new AtomicLong();
 
   @BeforeEach
   void publishTwentyRecords() {
@@ -336,10 +339,7 @@ class QuarantineTest {
     onMap =
         item -> {
           if (item.value() < 0 && item.value() > -50) {
-            // The upload returns, unless it is held back.
-            CompletableFuture.runAsync(() -> upsert(20, 21, item.value() - 1), producer)
-                .completeOnTimeout(null, 1, TimeUnit.SECONDS)
-                .join();
+            uploadDuringAttempt(() -> upsert(20, 21, item.value() - 1), producer);
           }
           return item;
         };
@@ -350,6 +350,7 @@ class QuarantineTest {
     producer.shutdown();
     assertThat(producer.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
 
+    assertThat(landedDuringAttempts).hasPositiveValue();
     assertThat(store.accepted()).isLessThan(20);
     assertThat(report.quarantinedRecords()).isEqualTo(1);
     assertThat(sum()).isEqualTo(24);
@@ -369,10 +370,7 @@ class QuarantineTest {
       onMap =
           item -> {
             if (item.value() < 0) {
-              // The upload returns, unless it is held back.
-              CompletableFuture.runAsync(send, thread)
-                  .completeOnTimeout(null, 1, TimeUnit.SECONDS)
-                  .join();
+              uploadDuringAttempt(send, thread);
             }
             return item;
           };
@@ -381,6 +379,7 @@ class QuarantineTest {
         RunReport report = runWithLimit(1);
         CompletableFuture.runAsync(send, thread).join();
 
+        assertThat(landedDuringAttempts.getAndSet(0)).isPositive();
         assertThat(report.version()).isEqualTo(version);
         assertThat(report.quarantinedRecords()).isEqualTo(1);
         assertThat(store.version(version).batchIds()).last().asString().startsWith("quarantine-");
@@ -391,6 +390,67 @@ class QuarantineTest {
       thread.shutdown();
     }
     assertThat(sum()).isEqualTo(20);
+  }
+
+  /** Waits until the upload is accepted. Under a hold, it only gives it a chance to slip by. */
+  private void uploadDuringAttempt(Runnable upload, ExecutorService producer) {
+    CompletableFuture<Void> accepted = CompletableFuture.runAsync(upload, producer);
+    if (areUploadsHeld()) {
+      accepted.completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
+    } else {
+      accepted.join();
+      landedDuringAttempts.incrementAndGet();
+    }
+  }
+
+  private boolean areUploadsHeld() {
+    return store.storage().list("").stream().anyMatch(name -> name.startsWith("hold-"));
+  }
+
+  @Test
+  void uploadsDoNotWaitForTheCostlyCallsOfABatchThatCameDuringTheRun() {
+    List<String> calls = new CopyOnWriteArrayList<>();
+    CostlyMap<Long, Long> twice =
+        CostlyMap.of(
+                "twice",
+                Long.class,
+                Long.class,
+                (Long value) -> {
+                  calls.add(value + (areUploadsHeld() ? " under a hold" : ""));
+                  return 2 * value;
+                })
+            .version("1");
+    Job job =
+        pipeline ->
+            pipeline.output(
+                "twice",
+                pipeline
+                    .input(Input.of("items", Item.class, "id"))
+                    .map(Item.class, this::map)
+                    .costlyMap(twice, Item::value, Item.class, (it, n) -> new Item(it.id(), n)),
+                "id");
+    driver.close();
+    store = Drivers.newStore(folder.resolve("costly"), 4);
+    runner = new ThreadRunner(store.storage(), 2);
+    driver = new JobDriver(job, store, runner);
+    upsert(0, 20, 1);
+    driver.run();
+    upsert(20, 21, BAD);
+    AtomicBoolean sent = new AtomicBoolean();
+    onMap =
+        item -> {
+          if (!sent.getAndSet(true)) {
+            upsert(21, 22, 7);
+            upsert(22, 23, BAD);
+          }
+          return item;
+        };
+
+    assertThat(runWithLimit(5).quarantinedRecords()).isEqualTo(2);
+
+    assertThat(calls).containsExactly("1", "7");
+    assertThat(driver.rows("twice", Item.class)).hasSize(21).contains(new Item(21, 14));
+    assertThatTheLogNamesWhatIsQuarantined();
   }
 
   @Test
