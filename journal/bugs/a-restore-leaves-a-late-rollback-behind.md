@@ -8,6 +8,6 @@
 
 **Fix.** It names rollbacks too.
 
-**Test.** The script of this name.
+**Test.** `LeftBehindTest.whatAnOperatorDidIsLeftBehindButNotWhatARunWillDoAgain`, and the script of this name.
 
 **Cost.** None that we know of.

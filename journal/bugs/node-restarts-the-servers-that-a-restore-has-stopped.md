@@ -11,4 +11,4 @@ To leave a server down after SIGTERM would not have survived a reboot, and `node
 
 **Test.** `ClusterIT.aRestoreShutsOutTheServersOfTheOldStore` and `LeftBehindTest`.
 
-**Cost.** The first start on a restored store takes one more process. Batches from before the restore began are not compared, since to be rid of one is a reason to restore, and that line is drawn by the servers' and the NameNode's clocks. Nor are quarantines, releases, rollbacks and deployments, or an old store whose log of batches is damaged or lost.
+**Cost.** The first start on a restored store takes one more process. Batches from before the restore began are not compared, since to be rid of one is a reason to restore, and that line is drawn by the servers' and the NameNode's clocks. Nor is an old store whose log of batches is damaged or lost. Quarantines, releases, rollbacks and deployments [came later](a-restore-leaves-a-late-quarantine-or-deployment-behind.md).

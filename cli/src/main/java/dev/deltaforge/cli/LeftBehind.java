@@ -2,6 +2,8 @@ package dev.deltaforge.cli;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.lifecycle.deploy.LateDeployments;
+import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
 import dev.deltaforge.protocol.BatchSummary;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FilePosition;
@@ -14,16 +16,18 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the batches that a store accepted while its replacement was being restored, and that this
- * lacks. The launcher runs it before the first server starts on a restored store, once the old one
- * accepts nothing more. Earlier batches are the operator's to choose, who may want to be rid of
- * one.
+ * Finds the batches and deployments that a store accepted while its replacement was being restored,
+ * and that this lacks. The launcher runs it before the first server starts on a restored store,
+ * once the old one accepts nothing more. Earlier ones are the operator's to choose, who may want to
+ * be rid of one.
  */
 public final class LeftBehind {
   private static final Logger LOG = LoggerFactory.getLogger(LeftBehind.class);
@@ -33,31 +37,30 @@ public final class LeftBehind {
 
   private static final Duration TIME_FOR_LATE_DATANODES = Duration.ofSeconds(15);
   private static final int NEWEST = 100_000;
-  private static final Set<String> TO_REPEAT =
-      Set.of(
-          Batch.Kind.CHANGES.toString(),
-          Batch.Kind.SNAPSHOT.toString(),
-          Batch.Kind.ROLLBACK.toString());
 
   private LeftBehind() {}
 
   /** Takes the locations of the restored store and of the old one. */
   public static void main(String[] locations) {
     List<String> ids = List.of();
+    Optional<String> deployment = Optional.empty();
     try (Store restored = Store.open(Storage.at(locations[0]));
         Store old = Store.open(Storage.at(locations[1]))) {
-      ids = find(restored, old, beginningOf(restored));
+      Instant since = beginningOf(restored);
+      ids = find(restored, old, since);
+      deployment = LateDeployments.missedBy(restored, old, since);
     } catch (DeltaForgeException e) {
       if (e.code() == ErrorCode.UNAVAILABLE && !hasLostItsLogs(locations[1], locations[0])) {
         throw e;
       }
       // That may well be why it is replaced.
-      LOG.warn("The batches of {} cannot be compared. {}", locations[1], e.getMessage());
+      LOG.warn("Not all of {} can be compared. {}", locations[1], e.getMessage());
     }
     if (!ids.isEmpty()) {
       LOG.error("{} lacks these batches of {}, oldest first: {}", locations[0], locations[1], ids);
     }
-    System.exit(ids.isEmpty() ? 0 : FOUND);
+    deployment.ifPresent(it -> LOG.error("{} lacks {} of {}.", locations[0], it, locations[1]));
+    System.exit(ids.isEmpty() && deployment.isEmpty() ? 0 : FOUND);
   }
 
   /** Returns their ids, oldest first. */
@@ -68,7 +71,9 @@ public final class LeftBehind {
       // Clean-up forgets the times of the oldest. Those may be late too, if the next one is.
       boolean isLate = batch.received() == null ? nextIsLate : batch.received().isAfter(since);
       if (isLate && restored.acceptedAs(batch.id()).isEmpty()) {
-        if (TO_REPEAT.contains(batch.kind())) {
+        // The restored store's runs find their poison records themselves.
+        if (!batch.kind().equals(Batch.Kind.QUARANTINE.toString())
+            || !AutoQuarantine.isAutomatic(old, batch.id())) {
           ids.add(batch.id());
         }
       } else if (batch.received() == null) {
@@ -118,11 +123,11 @@ public final class LeftBehind {
     return storage.holders(files).stream().anyMatch(Set::isEmpty);
   }
 
-  /** A backup begins by making these folders, and some of them it never touches again. */
+  /** An earlier release's backup has no note of it, but most have a folder that is as old. */
   static Instant beginningOf(Store store) {
     return Instant.EPOCH.plusNanos(
-        Folders.DATA.stream()
-            .flatMap(folder -> store.storage().status(folder).stream())
+        Stream.concat(Stream.of(Folders.LOGS + "/" + Folders.BACKUP_BEGAN), Folders.DATA.stream())
+            .flatMap(path -> store.storage().status(path).stream())
             .mapToLong(FileStatus::modifiedNanos)
             .min()
             .orElse(0));

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Operation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,9 +47,45 @@ class LeftBehindTest {
         .containsExactly("late");
   }
 
+  @Test
+  void aReplayThatTouchesEveryFolderHidesNoBatch(@TempDir Path folder) throws IOException {
+    Store old = Store.create(new LocalStorage(folder.resolve("old")), 1);
+    old.copyTo(new LocalStorage(folder.resolve("restored")));
+    Instant late = Instant.now().plusSeconds(60);
+    accept(old, "late", late);
+    for (String name : Folders.DATA) {
+      Files.setLastModifiedTime(
+          folder.resolve("restored").resolve(name), FileTime.from(late.plusSeconds(60)));
+    }
+    Store restored = Store.open(new LocalStorage(folder.resolve("restored")));
+
+    assertThat(LeftBehind.find(restored, old, LeftBehind.beginningOf(restored)))
+        .containsExactly("late");
+  }
+
+  @Test
+  void whatAnOperatorDidIsLeftBehindButNotWhatARunWillDoAgain(@TempDir Path folder) {
+    Store old = Store.create(new LocalStorage(folder.resolve("old")), 1);
+    old.copyTo(new LocalStorage(folder.resolve("restored")));
+    Operation quarantine = new Operation.Quarantine(List.of(), "");
+    Instant now = Instant.now();
+    accept(old, Batch.of("by-hand", "pages", "quarantine-1", now, quarantine));
+    accept(old, Batch.of("automatic", "pages", "quarantine-for-version-1 job", now, quarantine));
+    accept(old, Batch.of("release", "pages", "release-1", now, new Operation.Release(List.of())));
+    old.rollBack("undo", 0, true);
+    Store restored = Store.open(new LocalStorage(folder.resolve("restored")));
+
+    assertThat(LeftBehind.find(restored, old, Instant.EPOCH))
+        .containsExactly("by-hand", "release", "undo");
+  }
+
   private static void accept(Store store, String id, Instant received) {
+    accept(store, new Batch(id, "pages", id, false, received, List.of()));
+  }
+
+  private static void accept(Store store, Batch batch) {
     try (Upload upload = store.upload()) {
-      upload.accept(new Batch(id, "pages", id, false, received, List.of()));
+      upload.accept(batch);
     }
   }
 }

@@ -73,6 +73,8 @@ record Backup(Store store, StoreLogs logs, Storage target, Clock clock, Consumer
       throw notEmpty();
     }
     Folders.DATA.forEach(target::makeFolder);
+    target.makeFolder(STAGED_LOGS);
+    target.putIfAbsent(STAGED_LOGS + "/" + Folders.BACKUP_BEGAN, new byte[0]);
     return new FolderCopier(store.storage(), target, this::isLeftOut);
   }
 

@@ -9,6 +9,9 @@ import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.metadata.Witness;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +64,43 @@ class RolledBackDiskTest {
     shell("rm -r store");
     Store.create(new LocalStorage(folder.resolve("store")), 1).close();
     assertThat(publish("store", "monday")).isEqualTo(1);
+  }
+
+  @Test
+  void aStoreCountsOnAfterItsBackupWasTriedInItsPlace() throws Exception {
+    shell("mv store aside");
+    open("aside").copyTo(new LocalStorage(folder.resolve("store")));
+    publish("store", "trial");
+    shell("rm -r store && mv aside store");
+
+    assertThat(publish("store", "tuesday")).isEqualTo(2);
+  }
+
+  @Test
+  void aRestoredStoreUsesNoNumberAgainEither() throws Exception {
+    shell("mv store aside");
+    open("aside").copyTo(new LocalStorage(folder.resolve("store")));
+    publish("store", "tuesday");
+    shell("cp -a store snapshot && rm snapshot/logs/original-*");
+    long lost = publish("store", "wednesday");
+    shell("rm -r store && cp -a snapshot store");
+
+    assertThat(publish("store", "other")).isGreaterThan(lost);
+  }
+
+  @Test
+  void norDoesOneWhoseClockLeadsItToTheNumbersOfAnEarlierRestore() throws Exception {
+    Clock stopped = Clock.fixed(Instant.EPOCH, ZoneOffset.UTC);
+    shell("mv store aside");
+    Store original = Store.open(new LocalStorage(folder.resolve("aside")), stopped);
+    original.copyTo(new LocalStorage(folder.resolve("store")));
+    publish("store", "tuesday");
+    long lost = publish("store", "wednesday");
+    shell("rm -r store");
+    advance(original, "thursday", 1);
+    original.copyTo(new LocalStorage(folder.resolve("store")));
+
+    assertThat(publish("store", "other")).isGreaterThan(lost);
   }
 
   @Test

@@ -178,10 +178,10 @@ public final class DeltaForgeServer extends Program {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           """
-          %s accepted batches after %s was begun, which that lacks. The log names them. The old \
-          store accepts no more. Submit them to the new one, in their order and under their ids, \
-          and the servers will start. To do without them, `backup` the new one to a further name, \
-          and serve that."""
+          %s accepted batches after %s was begun, or a change of job, which that lacks. The log \
+          names them. The old store accepts no more. Repeat them on the new one, in their order and \
+          the batches under their ids, and the servers will start. To do without them, `backup` the \
+          new one to a further name, and serve that."""
               .formatted(old, restored));
     } else if (outcome != 0) {
       throw new IOException(

@@ -190,6 +190,10 @@ record Deployment(
     return identityWithoutPlan().equals(JobIdentity.withoutPlan(identity));
   }
 
+  boolean hasSameCodeAs(Deployment other) {
+    return identityWithoutPlan().equals(other.identityWithoutPlan());
+  }
+
   /** As {@link #hasCodeOf}, whatever Java and release loaded it. */
   boolean hasCodeOnAnyPlatformOf(String identity) {
     return JobIdentity.codeOf(identityWithoutPlan()).equals(JobIdentity.codeOf(identity));

@@ -191,6 +191,11 @@ public final class AutoQuarantine {
     return batch.kind() == Batch.Kind.QUARANTINE && batch.content().startsWith(FOR_VERSION);
   }
 
+  /** As {@link #isAutomatic(Batch)}, also once clean-up has left only the batch's receipt. */
+  public static boolean isAutomatic(Store store, String id) {
+    return store.receiptOf(id).filter(it -> it.content().startsWith(FOR_VERSION)).isPresent();
+  }
+
   /** Returns what a batch of the log is to any run but the one that had it accepted. */
   public static Batch seenByOthers(Batch batch) {
     return isAutomatic(batch)

@@ -12,6 +12,9 @@ public final class Folders {
   /** The store's description and its logs. */
   public static final String LOGS = "logs";
 
+  /** An empty file beside the logs of a backup, whose time says when that began. */
+  public static final String BACKUP_BEGAN = "backup-began";
+
   /** A folder for each batch that is on its way in, or not yet published. */
   public static final String UPLOADS = "uploads";
 

@@ -6,6 +6,7 @@ import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.SavedJson;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What a copy of a store knows of its making. It is the body of the metadata's file, which no store
@@ -28,6 +29,11 @@ record Origin(
   /** Servers that start before and after a plain copy's jump must agree on this. */
   String lineageOrNumbers() {
     return lineage != null ? lineage : new String(SavedJson.write(numbers), StandardCharsets.UTF_8);
+  }
+
+  /** Returns what tells this backup from others, or nothing if no backup made the store. */
+  Optional<String> backup() {
+    return heads.isEmpty() ? Optional.empty() : Optional.of(lineageOrNumbers());
   }
 
   /** The folder of logs in which an origin is saved. */

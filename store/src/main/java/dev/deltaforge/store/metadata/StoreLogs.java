@@ -129,7 +129,7 @@ public record StoreLogs(
               log.apply(VERSIONS),
               new Origin.Place(storage, logs),
               origin,
-              new Witness(storage.location(), metadata.summary()),
+              new Witness(storage.location(), metadata.summary(), origin.backup()),
               () -> raiseFormat(batches, retentionState, deployment)),
           retentionState,
           deployment);

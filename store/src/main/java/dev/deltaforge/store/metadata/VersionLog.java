@@ -141,8 +141,7 @@ public final class VersionLog {
       if (isReadyToPublish) {
         return;
       }
-      // Read before the log, which in a sound store can then only be further on.
-      long used = witness.highest();
+      long used = highestUsed();
       if (mustJump(used)) {
         VersionNumbers ofCopy = numbersOfCopy(now, used);
         // A rival marks the store before it publishes, so this never jumps after its version.
@@ -154,6 +153,18 @@ public final class VersionLog {
       checked.set(new Checked(place.numbers(), 0));
       isReadyToPublish = true;
     }
+  }
+
+  /** The numbers of another copy that stood here count only if this one would soon reach them. */
+  private long highestUsed() {
+    // Read before the log, which in a sound store can then only be further on.
+    long used = witness.highest();
+    for (long number : witness.numbersOfPlace()) {
+      if (number > used && number < numberIn(log.headUnshared() + 1) + LEAST_JUMP) {
+        used = number;
+      }
+    }
+    return used;
   }
 
   private boolean mustJump(long used) {

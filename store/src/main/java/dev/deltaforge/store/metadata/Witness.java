@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -19,20 +21,30 @@ import java.util.stream.Stream;
  * <p>The note is an empty file that is named after the store and the number. It is made once its
  * version is durable, and deleted only after a higher one. So a note may be behind or missing, but
  * is never ahead of a sound store. Nothing is synced, and nothing here fails.
+ *
+ * <p>A backup that is restored in its original's place has a note of its own, since the original
+ * may come back.
  */
 public final class Witness {
   /** Null if this process keeps no notes. */
   private static volatile Path folderOfProcess;
 
   private final Path folder = folderOfProcess;
+  private final String prefixOfPlace;
   private final String prefix;
   private long noted = -1;
 
   /**
    * @param store tells this store from others that were made at its location
+   * @param backup tells a backup from its original and from other backups; empty for the original
    */
-  Witness(String location, byte[] store) {
-    prefix = UUID.nameUUIDFromBytes((location + new String(store, UTF_8)).getBytes(UTF_8)) + ".";
+  Witness(String location, byte[] store, Optional<String> backup) {
+    prefixOfPlace = prefixFor(location + new String(store, UTF_8));
+    prefix = prefixOfPlace + backup.map(Witness::prefixFor).orElse("");
+  }
+
+  private static String prefixFor(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)) + ".";
   }
 
   /** Keeps the notes where the XDG Base Directory Specification puts a user's state. */
@@ -56,11 +68,16 @@ public final class Witness {
 
   /** Returns the highest number that was noted, or -1. */
   synchronized long highest() {
-    List<Long> numbers = numbers();
+    List<Long> numbers = numbers(Pattern.quote(prefix));
     numbers.forEach(number -> noted = Math.max(noted, number));
     // Those of processes that were killed, or that worked side by side.
     numbers.stream().filter(number -> number < noted).forEach(this::forget);
     return noted;
+  }
+
+  /** Returns what was noted at this location, by the store's original and by all its backups. */
+  List<Long> numbersOfPlace() {
+    return numbers(Pattern.quote(prefixOfPlace) + "([0-9a-f-]{36}\\.)?");
   }
 
   synchronized void note(long number) {
@@ -87,16 +104,16 @@ public final class Witness {
     }
   }
 
-  private List<Long> numbers() {
+  private List<Long> numbers(String start) {
     if (folder == null) {
       return List.of();
     }
+    Pattern note = Pattern.compile(start + "[0-9]{1,16}");
     try (Stream<Path> files = Files.list(folder)) {
       return files
           .map(file -> file.getFileName().toString())
-          .filter(name -> name.startsWith(prefix))
-          .map(name -> name.substring(prefix.length()))
-          .filter(number -> number.matches("[0-9]{1,16}"))
+          .filter(note.asMatchPredicate())
+          .map(name -> name.substring(name.lastIndexOf('.') + 1))
           .map(Long::valueOf)
           .toList();
     } catch (IOException | UncheckedIOException none) {

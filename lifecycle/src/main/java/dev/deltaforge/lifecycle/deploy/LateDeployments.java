@@ -1,0 +1,70 @@
+package dev.deltaforge.lifecycle.deploy;
+
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.lifecycle.deploy.DeploymentReport.Failure;
+import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
+import dev.deltaforge.store.Store;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Compares the job that a store is meant to run with that of its replacement. It loads no job. */
+public final class LateDeployments {
+  private LateDeployments() {}
+
+  /**
+   * Describes what an operator has done to the job of {@code old} since a restore began, and has
+   * not repeated on {@code restored}. A repeat counts even if it has failed.
+   */
+  public static Optional<String> missedBy(Store restored, Store old, Instant since) {
+    return Deployment.of(old)
+        .flatMap(theirs -> Deployment.of(restored).flatMap(ours -> missedBy(ours, theirs, since)));
+  }
+
+  private static Optional<String> missedBy(Deployment restored, Deployment old, Instant since) {
+    Deployment wanted = Deployments.accepting(old);
+    Deployment coming = Deployments.accepting(restored);
+    // A server deploys its own release of a built-in job by itself.
+    if (isLate(wanted, since)
+        && Stream.of(restored, coming)
+            .noneMatch(
+                it -> isSameJob(it, wanted) && (isLate(it, since) || it.origin().isBuiltIn()))) {
+      return Optional.of(describe(wanted));
+    }
+    if (isSameJob(coming, wanted) || !(isLate(old, since) || isCancelledLate(old, since))) {
+      return Optional.empty();
+    }
+    return old.andEarlier().stream()
+        .takeWhile(it -> it.rollout().number() != wanted.rollout().number())
+        .filter(it -> isSameJob(it, coming) && coming.rollout().phase() == Phase.BUILDING)
+        .findFirst()
+        .map(it -> "the cancellation of " + describe(it));
+  }
+
+  private static boolean isLate(Deployment deployment, Instant since) {
+    return deployment.deployedAtMillis() > since.toEpochMilli();
+  }
+
+  private static boolean isCancelledLate(Deployment deployment, Instant since) {
+    Failure failure = deployment.rollout().failure();
+    return failure != null
+        && failure.code() == ErrorCode.CANCELLED
+        && Instant.parse(failure.at()).isAfter(since);
+  }
+
+  private static boolean isSameJob(Deployment one, Deployment other) {
+    return one.origin().isBuiltIn() && other.origin().isBuiltIn()
+        ? one.className().equals(other.className())
+            && one.origin().parameters().equals(other.origin().parameters())
+        : one.hasSameCodeAs(other);
+  }
+
+  private static String describe(Deployment deployment) {
+    return "deployment %s (%s from %s, made at %s)"
+        .formatted(
+            deployment.rollout().number(),
+            deployment.className(),
+            deployment.origin().isBuiltIn() ? "this release" : deployment.origin().paths(),
+            Instant.ofEpochMilli(deployment.deployedAtMillis()));
+  }
+}
