@@ -55,7 +55,8 @@ public final class Rows<T> {
 
   /**
    * As {@link #flatMap}, but a row for which the function throws goes to the failures of the {@link
-   * Tried}.
+   * Tried}. The results are held back until the function has returned, so it must not refill a list
+   * or any other object that is in one.
    */
   public <U> Tried<T, U> tryFlatMap(Class<U> result, BiConsumer<? super T, Consumer<U>> function) {
     return new Tried<>(node, result, function);
