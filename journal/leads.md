@@ -32,7 +32,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Seen: with clocks days apart, staged receipts keep getting 503. `run --on-poison quarantine` on a store failed on a pending poison record, probably while it built a deployment.
 - Read: a NameNode with a fast clock may stretch a pin. A snapshot, like a batch with revisits, may be accepted by a frozen first try after its refusal.
 - Read: a restore onto a wholly new cluster serves an empty store meanwhile.
-- Read: `export --input` and `--snapshot`, the way back to an expired version, may discard quarantined records.
 - Not tried: a cluster that goes back to an earlier build on a backup from before its last restore, and is upgraded again, may be refused that store until it is copied to a new name.
 - Read: a file with U+F03A in its name, inside a pending folder from a local inbox, makes `backup` fail if the store goes to HDFS and back before its next run. `Hdfs` lists that character as a colon.
 - Not tried: a run without the shuffle plug-in on links below the 1 Mbit/s [at which it ends](stock-spark.md#slow-links-and-frozen-peers).

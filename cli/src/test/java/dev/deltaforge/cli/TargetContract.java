@@ -542,6 +542,26 @@ abstract class TargetContract {
         .failed(2, "--table");
   }
 
+  @Test
+  void anExportThatLeftOutQuarantinedRecordsIsNoSnapshotUnlessConfirmed() throws IOException {
+    Path out = folder.resolve("out");
+    Path saved = out.resolve("notes");
+    publish(book.batch("a", "red", "b", "green", "c", "blue"));
+    json("quarantine", target, "c");
+    json("run", target);
+    json("export", target, "--input", "notes", "--out", out);
+
+    run("submit", target, saved, "--snapshot").failed(2, "quarantined");
+
+    json("submit", target, saved);
+    Path line = book.file(json("quarantined", target, "c").toString());
+    json("submit", target, saved, line, "--snapshot", "--confirm");
+    json("release", target, "--all");
+    assertThat(json("run", target).get("records").asInt()).isEqualTo(3);
+    json("export", target, "--input", "notes", "--out", out);
+    json("submit", target, saved, "--snapshot");
+  }
+
   /** A server builds by itself, even if it runs only when asked. On a store, a run builds. */
   @Test
   void aNewJobGoesLiveAndOneThatFailsLeavesItRunning() throws IOException, InterruptedException {

@@ -21,6 +21,12 @@ public final class BatchFiles {
   public static final Comparator<String> BYTE_ORDER =
       Comparator.comparing(name -> name.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
 
+  /** Is in the names of an input's exported files, if the version has quarantined records too. */
+  public static final String WITHOUT_QUARANTINED = "-without-quarantined";
+
+  private static final Pattern PARTIAL_EXPORT =
+      Pattern.compile("v[0-9]+-[0-9]+-[0-9a-f]{8}" + WITHOUT_QUARANTINED + "\\.[^/]*$");
+
   private static final Pattern JSON_LINES =
       Pattern.compile("\\.jsonl(?i)(\\.(gz|gzip|zst|zstd|bz2|xz|lz4|snappy))?$");
 
@@ -90,6 +96,19 @@ public final class BatchFiles {
             rows to a plain folder, or name the files that count."""
                 .formatted(folder, log));
       }
+    }
+  }
+
+  /** Refuses a file of an unconfirmed snapshot, if an export has left records out of it. */
+  public static void checkNoPartialExport(String name) {
+    if (PARTIAL_EXPORT.matcher(name).find()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          %s is from an export that left out its version's quarantined records, so this snapshot \
+          would discard them. None of the batch was accepted. `quarantined` prints each as a line. \
+          Add those that you want to keep, and submit it again with --confirm."""
+              .formatted(name));
     }
   }
 

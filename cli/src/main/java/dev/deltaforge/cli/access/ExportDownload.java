@@ -62,6 +62,12 @@ public record ExportDownload(Client client, long version, Format format, Source 
             ? described.path("tables")
             : client.keptInputs(version).path("inputs");
     listed.forEach(t -> rows.put(t.path("name").asText(), t.path("rows").asLong()));
+    Set<String> partial =
+        listed
+            .valueStream()
+            .filter(it -> it.path("quarantined").asLong() > 0)
+            .map(it -> it.path("name").asText())
+            .collect(Collectors.toSet());
     List<String> all = List.copyOf(rows.keySet());
     List<String> chosen = names.isEmpty() ? all : names.stream().distinct().toList();
     List<Export.Written> tables = chosen.stream().map(name -> find(name, rows)).toList();
@@ -71,7 +77,7 @@ public record ExportDownload(Client client, long version, Format format, Source 
         timer.scheduleWithFixedDelay(
             this::renewPin, RENEWAL_SECONDS, RENEWAL_SECONDS, TimeUnit.SECONDS);
     try (ExportFolder folder = new ExportFolder(out, version, format, all, chosen)) {
-      Staging staging = folder.begin();
+      Staging staging = folder.begin().withPartial(partial);
       folder.publish(fetch(tables, staging));
       long inputVersion = described.path("input_version").asLong();
       return new Export(version, inputVersion, format, staging.location(), tables);

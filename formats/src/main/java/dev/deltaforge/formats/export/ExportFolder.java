@@ -45,7 +45,8 @@ public final class ExportFolder implements AutoCloseable {
   ExportFolder(
       Storage storage, long version, Format format, List<String> tables, List<String> chosen) {
     this.storage = storage;
-    this.staging = new Staging(storage.location(), UUID.randomUUID().toString(), version, format);
+    this.staging =
+        new Staging(storage.location(), UUID.randomUUID().toString(), version, format, Set.of());
     this.tables = tables;
     this.chosen = chosen;
   }

@@ -6,6 +6,7 @@ import dev.deltaforge.engine.report.ProgressTracker;
 import dev.deltaforge.engine.scan.Split;
 import dev.deltaforge.engine.scan.VersionAddress;
 import dev.deltaforge.engine.scan.VersionScan;
+import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -13,6 +14,7 @@ import dev.deltaforge.formats.export.ExportTask.SplitFile;
 import dev.deltaforge.protocol.Export;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.Digest;
@@ -21,6 +23,7 @@ import dev.deltaforge.zset.io.FileIO;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -60,7 +63,7 @@ public final class Exporter {
     Version version = store.version(number);
     List<String> all = version.tables().stream().map(Table::name).toList();
     List<String> chosen = names.isEmpty() ? all : names.stream().distinct().toList();
-    return export(version, all, scanOf(number).tables(chosen), format, out);
+    return export(version, all, scanOf(number).tables(chosen), Set.of(), format, out);
   }
 
   /** Writes the records that a version keeps of these inputs, as lines that a batch may hold. */
@@ -80,7 +83,12 @@ public final class Exporter {
             .distinct()
             .map(name -> Split.ofInput(store, number, jobs.apply(name), name, 0, 1))
             .toList();
-    return export(store.version(number), all, inputs, Format.JSONL, out);
+    State state = store.state(number);
+    Set<String> partial =
+        names.stream()
+            .filter(name -> state.digest(SetNames.quarantined(name)).rows() > 0)
+            .collect(Collectors.toSet());
+    return export(store.version(number), all, inputs, partial, Format.JSONL, out);
   }
 
   /**
@@ -107,7 +115,12 @@ public final class Exporter {
   }
 
   private Export export(
-      Version version, List<String> all, List<Split> wholeTables, Format format, String out) {
+      Version version,
+      List<String> all,
+      List<Split> wholeTables,
+      Set<String> partial,
+      Format format,
+      String out) {
     long number = version.number();
     List<Table> tables = wholeTables.stream().map(Split::table).toList();
     List<String> chosen = tables.stream().map(Table::name).toList();
@@ -115,7 +128,7 @@ public final class Exporter {
       if (keepsNewer) {
         folder.keepNewer();
       }
-      Staging staging = folder.begin();
+      Staging staging = folder.begin().withPartial(partial);
       List<SplitFile> files =
           store.kept().reading(number, () -> writeFiles(number, wholeTables, staging));
       List<Export.Written> audited = tables.stream().map(table -> audit(table, files)).toList();

@@ -1,14 +1,20 @@
 package dev.deltaforge.formats.export;
 
+import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.protocol.Format;
 import java.io.Serializable;
 import java.util.Locale;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Names the files of one export, and the hidden folders in which they are written. */
-public record Staging(String location, String id, long version, Format format)
+/**
+ * Names the files of one export, and the hidden folders in which they are written.
+ *
+ * @param partial the inputs that also have quarantined records, which no export holds
+ */
+public record Staging(String location, String id, long version, Format format, Set<String> partial)
     implements Serializable {
   static final String HIDDEN = ".exporting-";
 
@@ -16,7 +22,10 @@ public record Staging(String location, String id, long version, Format format)
   private static final String GATE = "-old-.gate";
 
   private static final Pattern FILE =
-      Pattern.compile("v(\\d{1,18})-\\d+-[0-9a-f]{8}\\.(jsonl|parquet)");
+      Pattern.compile(
+          "v(\\d{1,18})-\\d+-[0-9a-f]{8}(?:"
+              + BatchFiles.WITHOUT_QUARANTINED
+              + ")?\\.(jsonl|parquet)");
 
   /** What a table's hidden folder holds. */
   enum Phase {
@@ -28,16 +37,21 @@ public record Staging(String location, String id, long version, Format format)
     OLD
   }
 
+  public Staging withPartial(Set<String> inputs) {
+    return new Staging(location, id, version, format, Set.copyOf(inputs));
+  }
+
   /** Returns a path within the location that no other attempt at this shard will get. */
   public String newFile(String table, int shard) {
     String attempt = UUID.randomUUID().toString().substring(0, 8);
     return String.format(
         Locale.ROOT,
-        "%s/v%d-%05d-%s.%s",
+        "%s/v%d-%05d-%s%s.%s",
         folder(Phase.OPEN, table),
         version,
         shard,
         attempt,
+        partial.contains(table) ? BatchFiles.WITHOUT_QUARANTINED : "",
         format);
   }
 

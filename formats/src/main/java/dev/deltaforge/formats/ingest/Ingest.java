@@ -18,6 +18,7 @@ import dev.deltaforge.formats.stream.BufferPool;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadAdmission;
 import dev.deltaforge.formats.stream.UploadWait;
+import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.Store;
@@ -398,6 +399,9 @@ public final class Ingest implements AutoCloseable {
 
   private List<ParsedFile> parse(
       BatchIngestion ingestion, List<FileSource> files, Optional<Runner> runner) {
+    if (ingestion.submission().kind() == Submission.Kind.SNAPSHOT && !ingestion.isRepeat()) {
+      files.forEach(file -> BatchFiles.checkNoPartialExport(file.name()));
+    }
     ParseConfig config = ingestion.config(files);
     return runner.isPresent()
             && !files.isEmpty()

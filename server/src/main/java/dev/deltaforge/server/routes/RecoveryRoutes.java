@@ -31,7 +31,7 @@ public record RecoveryRoutes(
   private static final int USUAL_BATCHES = 100;
   private static final int MOST_BATCHES = 10_000;
 
-  private record KeptInput(String name, long rows) {}
+  private record KeptInput(String name, long rows, long quarantined) {}
 
   public List<Route> routes(RequestLimiters limiters) {
     return List.of(
@@ -64,7 +64,12 @@ public record RecoveryRoutes(
     new Deployments(store)
         .inputs().stream().filter(it -> recordsOf(it, state) > 0).forEach(names::add);
     List<KeptInput> inputs =
-        names.stream().map(it -> new KeptInput(it, recordsOf(it, state))).toList();
+        names.stream()
+            .map(
+                it ->
+                    new KeptInput(
+                        it, recordsOf(it, state), state.digest(SetNames.quarantined(it)).rows()))
+            .toList();
     Responses.json(request, Map.of("inputs", inputs));
   }
 

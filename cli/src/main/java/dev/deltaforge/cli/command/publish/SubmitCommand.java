@@ -42,7 +42,7 @@ public final class SubmitCommand extends WorkCommand {
   @Option(
       names = "--confirm",
       description =
-          "Accept a snapshot that deletes most of the input, or pages whose fetch failed.")
+          "Accept a snapshot that deletes most of the input, pages whose fetch failed, or quarantined records that an export left out.")
   boolean confirmed;
 
   @Option(
