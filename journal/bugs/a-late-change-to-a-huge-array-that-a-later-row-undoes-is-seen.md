@@ -6,6 +6,12 @@
 
 **Cause.** Such an array is compared once in 64 rows.
 
-**Why it is open.** Java has no read-only array, so only a comparison or a copy for each row would see it. That was the first fix, and it [quarantined a sound record](slices-of-one-array-quarantine-a-sound-record.md): 200,000 lines that point into a file of 4 MB cost 800 GB. Rewriting the job's writes to arrays would miss those that the JDK makes for it.
+**The attempt that failed.** The first fix copied and compared the array for each row, and [quarantined a sound record](slices-of-one-array-quarantine-a-sound-record.md): 200,000 lines that point into a file of 4 MB cost 800 GB.
+
+**Why no fix is left.** The engine must prevent the write, see it happen, or find it afterwards.
+
+- Java has no read-only array, and the collector moves arrays, so their pages cannot be protected.
+- Rewriting the job's own writes would miss those that a `ByteBuffer`, a stream or native code makes for it. To count every call into the JDK as a write would take in `new String(bytes, from, length)`, and so the sound job above.
+- Any one byte may change for any one row, so only a look at every byte after every row finds it. That is the failed attempt. Its cost grows with the square of a file's size, so to excuse it from the budget only turns a quarantine into a run that does not end.
 
 **Test.** The script of this name, as an expected failure.
