@@ -7,7 +7,7 @@
 **Cause.** Nothing that such a class asked for was noted, and a walk does not show which variables it keeps.
 
 **Fix.** The computed name is noted. Once a job has taken all variables, its literals and parameters stand for parts of names, and the variables that fit are compared (`VariablePatterns`).
-To compare all variables lost, since some differ in every shell. So a variable of whose name only a resource or a record gives a part is still not seen in a copy of all.
+To compare all variables lost, since some differ in every shell. A variable that only a record names is [noted as it is looked up](a-variable-that-a-record-picks-from-a-copy-of-all-mixes-rows.md).
 
 **Test.** `RedeployTest.theVariablesThatAStepPicksByAPrefixAreCompared` and `aFileThatAStepIsSeenToReadMixesNoRows`, `VariablePatternsTest`, and the script.
 

@@ -1,4 +1,4 @@
-# A file that another program reads mixes rows (open)
+# A file that another program reads mixes rows
 
 **Found by** a review of the limits that the comparison of what a job reads had left.
 
@@ -6,8 +6,10 @@
 
 **Cause.** Only the JVM's calls are seen. The same holds for native code.
 
-**Fix.** Open. Nothing in the JVM tells what another process reads, and its arguments need not name it. To rebuild in each run of a job that can start a program would end it, but many libraries start one as they load, only to ask about the machine.
+**Fix.** Nothing in the JVM tells what another process reads, and its arguments need not name it. So once a step is seen to start a program, each later run is a full one, and its reason names the program.
+Left out are programs that ask about the machine, such as `uname`, those that a library starts as its class loads, and those of `define` and of costly maps (`Programs`).
+An edit in the middle of a run is still not seen, and nor is a file that native code reads: no call of the JVM shows it.
 
-**Test.** The script is expected to fail.
+**Test.** `RedeployTest.norDoesAFileThatAnotherProgramReads` and `aProgramThatAsksAboutTheMachineOrThatALibraryStartsAsItLoadsMakesNoRunFull`, and the script.
 
-**Cost.** None.
+**Cost.** A job whose steps start any other program gets only full runs, even if that reads no file. In a costly map it stays incremental.

@@ -1,4 +1,4 @@
-# An XPath expression from a service mixes rows (open)
+# An XPath expression from a service mixes rows
 
 **Found by** the fix of [a pattern's predicate](a-patterns-predicate-from-a-service-mixes-rows.md), as what that leaves.
 
@@ -6,9 +6,10 @@
 
 **Cause.** The engine cannot look into the object, and compares only the files and settings that `define` has read. The same holds for a compiled stylesheet or schema, for which of the JDK's lambdas was chosen, and for the DOM nodes above a held one.
 
-**Fix.** Open. Comparing the parts of more objects ended the commonest cases, but cannot cover all. The general fix is to rebuild in each newly loaded job that holds a closed object, if `define` has asked a service.
-Bytecode cannot tell that: `URL.openStream` also reads resources, and a costly map's calls lie in the same class as `define`, so sound jobs would never run incrementally. It needs a note, made as `define` runs, that it has opened a socket or started a program. That has not been tried.
+**Fix.** When a job has the JDK compile an expression, a stylesheet or a schema, the text is hashed as the compiler reads it, and stands for the object in each comparison (`CompiledXml`).
+To rebuild in each new load whose `define` has opened a socket lost: jobs that capture the answer too would never run incrementally, and workers with different answers would go unseen.
+[What the compiler fetches by itself is still not seen](a-stylesheet-that-includes-one-from-a-service-mixes-rows.md).
 
-**Test.** The script is expected to fail.
+**Test.** `RedeployTest.theTextThatDefineHasCompiledIsCompared`, and the script.
 
-**Cost.** None.
+**Cost.** A stylesheet or schema that `define` gives by an HTTP address is fetched twice.

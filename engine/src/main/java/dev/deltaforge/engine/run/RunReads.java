@@ -49,9 +49,13 @@ public final class RunReads {
     private Changed(JobRead read) {
       super(
           ErrorCode.CANCELLED,
-          read.kind() == JobRead.Kind.TOO_MANY
-              ? "the job reads too many files and settings to compare them"
-              : read + ", which the job reads, changed");
+          switch (read.kind()) {
+            case TOO_MANY -> "the job reads too many files and settings to compare them";
+            case PROGRAM ->
+                "a step starts the program %s, and what that reads cannot be compared; start it in a costly map or in define()"
+                    .formatted(read.name());
+            default -> read + ", which the job reads, changed";
+          });
       this.read = read;
     }
 

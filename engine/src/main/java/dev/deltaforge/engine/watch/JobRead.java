@@ -46,7 +46,9 @@ public record JobRead(Kind kind, String name, boolean byDefine) implements Seria
     POSSIBLE_SETTING,
     TOO_MANY,
     /** A file that a costly map's function reads, perhaps only for itself. */
-    POSSIBLE_FILE
+    POSSIBLE_FILE,
+    /** Whatever a program reads that a step has started. */
+    PROGRAM
   }
 
   /** Returns whether a sound job's workers may have different values. */
@@ -63,6 +65,11 @@ public record JobRead(Kind kind, String name, boolean byDefine) implements Seria
         .map(it -> new JobRead(Kind.FILE, it.name, it.byDefine))
         .filter(it -> hashes.getOrDefault(it, FileHashes.MISSING) != FileHashes.MISSING)
         .findFirst();
+  }
+
+  /** Returns false if it must be taken to have changed, in each run. */
+  boolean canBeCompared() {
+    return kind != Kind.TOO_MANY && kind != Kind.PROGRAM;
   }
 
   boolean isOfContent() {
@@ -85,7 +92,7 @@ public record JobRead(Kind kind, String name, boolean byDefine) implements Seria
               : VariablePatterns.isPattern(name)
                   ? hash(VariablePatterns.valuesOf(name).toString())
                   : 31 * hash(System.getProperty(name)) + hash(System.getenv(name));
-      case ABSENCE, TOO_MANY -> FileHashes.MISSING;
+      case ABSENCE, TOO_MANY, PROGRAM -> FileHashes.MISSING;
     };
   }
 
@@ -112,6 +119,7 @@ public record JobRead(Kind kind, String name, boolean byDefine) implements Seria
               : VariablePatterns.isPattern(name)
                   ? "one of the environment variables " + name
                   : "the system property or environment variable " + name;
+      case PROGRAM -> "what the program " + name + " reads";
       case TOO_MANY -> "one of over %d files and settings".formatted(JobReads.MOST);
     };
   }

@@ -36,7 +36,7 @@ public final class JobReads {
   private static final String WORKING_FOLDER =
       new File("").getAbsolutePath().replaceFirst("/?$", "/");
 
-  private static final Pattern OF_THIS_MACHINE =
+  static final Pattern OF_THIS_MACHINE =
       Pattern.compile(
           "/(proc|sys|dev|run|var/run)(/.*)?|/etc/(host\\w*|resolv\\.conf|machine-id|[\\w-]+-release)");
 
@@ -77,6 +77,7 @@ public final class JobReads {
   private volatile SharedCode shared = SharedCode.UNKNOWN;
   private volatile int ofDefine;
   private volatile boolean isDefined;
+  private volatile boolean mayHaveCopiedVariables;
 
   // How it has named files below the working folder.
   private volatile boolean namesAbsolutely;
@@ -189,8 +190,8 @@ public final class JobReads {
 
   /** Returns whether this load has that value, or would get it. */
   public boolean has(JobRead read, long hash) {
-    if (read.kind() == Kind.TOO_MANY || isOwn(read)) {
-      return read.kind() != Kind.TOO_MANY;
+    if (!read.canBeCompared() || isOwn(read)) {
+      return read.canBeCompared();
     }
     Seen seen = known.get(read);
     long now = seen == null ? read.hash() : seen.hash();
@@ -200,7 +201,7 @@ public final class JobReads {
 
   /** Returns whether a new load would get a value that this one lacks. */
   public boolean isBehind(JobRead read, long hash) {
-    return read.kind() != Kind.TOO_MANY && !has(read, hash) && read.hash() == hash;
+    return read.canBeCompared() && !has(read, hash) && read.hash() == hash;
   }
 
   /** Takes what a run knows of the code, before its tasks call a costly map. */
@@ -215,6 +216,21 @@ public final class JobReads {
     takersOfVariables.clear();
     ofDefine = known.size();
     isDefined = true;
+  }
+
+  boolean isDefined() {
+    return isDefined;
+  }
+
+  boolean mayHaveCopiedVariables() {
+    return mayHaveCopiedVariables;
+  }
+
+  /** What {@code define} has from a program is compared where the steps hold it. */
+  void noteReadsOfProgram(String name) {
+    if (isDefined) {
+      note(new JobRead(Kind.PROGRAM, name, false));
+    }
   }
 
   void noteProgram(long startMillis, Process process) {
@@ -240,6 +256,7 @@ public final class JobReads {
         takersOfVariables.add(caller.getName());
         return;
       }
+      mayHaveCopiedVariables = true;
       List<String> strings = VariablePatterns.stringsOf(caller.getClassLoader(), caller.getName());
       VariablePatterns.of(strings, job.ownStrings())
           .forEach(it -> keep(new JobRead(Kind.POSSIBLE_SETTING, it, !isDefined)));
@@ -390,7 +407,7 @@ public final class JobReads {
   private static boolean isOwn(JobRead read) {
     if (read.kind() == Kind.SETTING
         || read.kind() == Kind.POSSIBLE_SETTING
-        || read.kind() == Kind.TOO_MANY) {
+        || !read.canBeCompared()) {
       return false;
     }
     String path = new File(read.name()).getAbsolutePath();

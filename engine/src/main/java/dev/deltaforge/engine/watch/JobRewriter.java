@@ -94,7 +94,8 @@ public final class JobRewriter {
       MethodVisitor next =
           new ReadNotes(
               new JvmCalls(super.visitMethod(access, name, descriptor, signature, exceptions)),
-              asksForAllSettings && !tooLarge.contains(name + descriptor));
+              asksForAllSettings,
+              !tooLarge.contains(name + descriptor));
       return new MethodRewriter(
           new HoldingNotes(
               tooLarge.contains(name + descriptor) ? next : new AllocationChecks(next)));

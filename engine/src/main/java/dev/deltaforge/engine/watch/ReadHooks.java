@@ -20,6 +20,7 @@ import java.sql.Driver;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
@@ -42,8 +43,13 @@ public final class ReadHooks {
 
   private static final int MOST_PACKAGES_DEEP = 16;
 
-  /** When this thread last began to start a program. */
-  private static final ThreadLocal<Long> STARTED = ThreadLocal.withInitial(() -> 0L);
+  /** The program that this thread last began to start. */
+  private static final ThreadLocal<Start> STARTED = new ThreadLocal<>();
+
+  /** Until then, no map is a copy of them, and a look-up costs only the test of this. */
+  private static volatile boolean anyHasAllVariables;
+
+  private record Start(long millis, Object command) {}
 
   private ReadHooks() {}
 
@@ -106,9 +112,12 @@ public final class ReadHooks {
         case ALL_VARIABLES -> {
           if (counts) {
             reads.noteAllVariables(caller, job);
+            if (reads.mayHaveCopiedVariables()) {
+              anyHasAllVariables = true;
+            }
           }
         }
-        case STARTS_PROGRAM -> STARTED.set(System.currentTimeMillis());
+        case STARTS_PROGRAM -> STARTED.set(new Start(System.currentTimeMillis(), first));
         case ALL_PROPERTIES -> {
           if (counts) {
             reads.noteSetting(JobRead.ALL_OPTIONS, true, false);
@@ -138,6 +147,34 @@ public final class ReadHooks {
         }
       }
     }
+  }
+
+  /** Comes before a look-up in any map, which may be a copy of all variables. */
+  public static void picks(Object map, Object key) {
+    if (anyHasAllVariables
+        && key instanceof String name
+        && map instanceof Map<?, ?> copy
+        && VariableCopies.mayPick(copy, name)) {
+      Class<?> caller = STACK.getCallerClass();
+      if (caller.getClassLoader() instanceof JobClasses job
+          && job.settings().reads().mayHaveCopiedVariables()
+          && !LOGGING.matcher(caller.getName()).lookingAt()) {
+        // It may be only logged, as a library's may.
+        job.settings().reads().noteSetting(name, true, false);
+      }
+    }
+  }
+
+  /** Comes before a call that may have the JDK compile XML, whose result {@link #compiled} gets. */
+  public static List<?> compiles(Object maker, Object source) {
+    boolean isInDefine =
+        STACK.getCallerClass().getClassLoader() instanceof JobClasses job
+            && !job.settings().reads().isDefined();
+    return CompiledXml.before(maker, source, isInDefine);
+  }
+
+  public static void compiled(List<?> sources, Object result) {
+    CompiledXml.after(sources, result);
   }
 
   // These five replace their namesakes in Files.
@@ -236,9 +273,14 @@ public final class ReadHooks {
 
   /** Comes after a call that has started a program, or a pipeline of them. */
   public static void started(Object result) {
-    if (STACK.getCallerClass().getClassLoader() instanceof JobClasses job) {
+    Start start = STARTED.get();
+    STARTED.remove();
+    if (start != null && STACK.getCallerClass().getClassLoader() instanceof JobClasses job) {
+      Programs.thatMayRead(start.command)
+          .filter(name -> !Programs.isLibraryLoading(job))
+          .ifPresent(job.settings().reads()::noteReadsOfProgram);
       for (Object process : result instanceof List<?> all ? all : List.of(result)) {
-        job.settings().reads().noteProgram(STARTED.get(), (Process) process);
+        job.settings().reads().noteProgram(start.millis, (Process) process);
       }
     }
   }

@@ -26,6 +26,17 @@ final class ReadNotes extends MethodVisitor {
       Pattern.compile(
           "java/util/(Map|Properties)\\.(get|getOrDefault|getProperty|containsKey|keySet|entrySet|keys|forEach|\\w*ropertyNames)\\(");
 
+  /** A library's maps have such names too. */
+  private static final Pattern PICKS =
+      Pattern.compile(
+          "[^.]*(Map|Properties|Hashtable)\\.(get|getOrDefault|getProperty|containsKey)"
+              + "\\((Ljava/lang/(Object|String);){1,2}\\)");
+
+  private static final Pattern COMPILES =
+      Pattern.compile(
+          "javax/xml/(xpath/XPath\\.compile|validation/Schema(Factory\\.newSchema|\\.newValidator)"
+              + "|transform/(Templates|(sax/SAX)?TransformerFactory)\\.new(Templates|Transformer))\\(");
+
   /** What a call does with its first operands. The first that matches its descriptor holds. */
   enum Use {
     SETTING(
@@ -75,9 +86,13 @@ final class ReadNotes extends MethodVisitor {
 
   private final boolean asksForAllSettings;
 
-  ReadNotes(MethodVisitor next, boolean asksForAllSettings) {
+  /** False for a method that would get too large with a note at each look-up in a map. */
+  private final boolean hasRoom;
+
+  ReadNotes(MethodVisitor next, boolean asksForAllSettings, boolean hasRoom) {
     super(Opcodes.ASM9, next);
-    this.asksForAllSettings = asksForAllSettings;
+    this.asksForAllSettings = asksForAllSettings && hasRoom;
+    this.hasRoom = hasRoom;
   }
 
   /** Returns whether a class may call {@code System.getenv()} or {@code getProperties()}. */
@@ -89,7 +104,10 @@ final class ReadNotes extends MethodVisitor {
 
   static boolean notes(String owner, String name, String descriptor) {
     String call = owner + "." + name + descriptor;
-    return isJdk(owner) && (useOf(call).isPresent() || MAKES_TEMPORARY.matcher(call).lookingAt());
+    return isJdk(owner)
+        && (useOf(call).isPresent()
+            || MAKES_TEMPORARY.matcher(call).lookingAt()
+            || (owner.startsWith("java/util/") && PICKS.matcher(call).lookingAt()));
   }
 
   private static boolean isJdk(String owner) {
@@ -101,6 +119,14 @@ final class ReadNotes extends MethodVisitor {
       int opcode, String owner, String name, String descriptor, boolean isInterface) {
     boolean isJdk = isJdk(owner);
     String call = isJdk ? owner + "." + name + descriptor : "";
+    boolean hasReceiver = opcode == Opcodes.INVOKEVIRTUAL || opcode == Opcodes.INVOKEINTERFACE;
+    if (hasRoom
+        && hasReceiver
+        && (name.startsWith("get") || name.equals("containsKey"))
+        && PICKS.matcher(owner + "." + name + descriptor).lookingAt()) {
+      notePick(descriptor);
+    }
+    boolean compiles = hasReceiver && isJdk && COMPILES.matcher(call).lookingAt();
     if (asksForAllSettings
         && opcode != Opcodes.INVOKESPECIAL
         && LOOKS_UP.matcher(call).lookingAt()) {
@@ -113,15 +139,26 @@ final class ReadNotes extends MethodVisitor {
           Opcodes.INVOKESTATIC, HOOKS, "looksUp", "(Ljava/lang/Object;Ljava/lang/Object;)V", false);
     } else if (isJdk) {
       List<Type> operands = new ArrayList<>(List.of(Type.getArgumentTypes(descriptor)));
-      boolean isOfPlace = owner.equals("java/io/File") || owner.equals("java/net/URL");
+      boolean isOfPlace =
+          owner.equals("java/io/File")
+              || owner.equals("java/net/URL")
+              || owner.equals("java/lang/ProcessBuilder");
       if (isOfPlace && opcode == Opcodes.INVOKEVIRTUAL) {
         operands.add(0, Type.getObjectType(owner));
       }
       useOf(call).ifPresent(use -> note(use, operands));
     }
     constants = 0;
+    if (compiles) {
+      beforeCompiling(Type.getArgumentCount(descriptor) > 0);
+    }
     boolean walks = isJdk && Use.WALKS.calls.matcher(call).lookingAt();
     super.visitMethodInsn(opcode, walks ? HOOKS : owner, name, descriptor, isInterface);
+    if (compiles) {
+      super.visitInsn(Opcodes.DUP_X1);
+      super.visitMethodInsn(
+          Opcodes.INVOKESTATIC, HOOKS, "compiled", "(Ljava/util/List;Ljava/lang/Object;)V", false);
+    }
     boolean starts = isJdk && Use.STARTS_PROGRAM.calls.matcher(call).lookingAt();
     if (starts || (isJdk && MAKES_TEMPORARY.matcher(call).lookingAt())) {
       hasNote = true;
@@ -135,13 +172,30 @@ final class ReadNotes extends MethodVisitor {
     }
   }
 
+  private void notePick(String descriptor) {
+    Type object = Type.getType(Object.class);
+    hasNote = copyFirstTwo(mv, Collections.nCopies(Type.getArgumentCount(descriptor) + 1, object));
+    super.visitMethodInsn(
+        Opcodes.INVOKESTATIC, HOOKS, "picks", "(Ljava/lang/Object;Ljava/lang/Object;)V", false);
+  }
+
+  /** Leaves the hook's result below the call's operands. */
+  private void beforeCompiling(boolean hasArgument) {
+    Type object = Type.getType(Object.class);
+    hasNote = copyFirstTwo(mv, Collections.nCopies(hasArgument ? 2 : 1, object));
+    String descriptor = "(Ljava/lang/Object;Ljava/lang/Object;)Ljava/util/List;";
+    super.visitMethodInsn(Opcodes.INVOKESTATIC, HOOKS, "compiles", descriptor, false);
+    super.visitInsn(hasArgument ? Opcodes.DUP_X2 : Opcodes.DUP_X1);
+    super.visitInsn(Opcodes.POP);
+  }
+
   private static Optional<Use> useOf(String call) {
     return Arrays.stream(Use.values()).filter(it -> it.calls.matcher(call).lookingAt()).findFirst();
   }
 
   private void note(Use use, List<Type> operands) {
     boolean isLiteral = use == Use.SETTING && constants >= operands.size();
-    if (copyFirstTwo(mv, use == Use.STARTS_PROGRAM ? List.of() : operands)) {
+    if (copyFirstTwo(mv, operands)) {
       hasNote = true;
       super.visitIntInsn(Opcodes.BIPUSH, (isLiteral ? Use.LITERAL_SETTING : use).ordinal());
       super.visitMethodInsn(

@@ -2,6 +2,7 @@ package dev.deltaforge.lifecycle.codehash;
 
 import dev.deltaforge.engine.job.ObjectWalker;
 import dev.deltaforge.engine.job.SerialForm;
+import dev.deltaforge.engine.watch.CompiledXml;
 import java.io.Serializable;
 import java.lang.invoke.SerializedLambda;
 import java.lang.ref.Reference;
@@ -153,7 +154,7 @@ final class JdkObjects {
           .map(field -> JdkInternals.valueOf(field, value))
           .toList();
     }
-    return value instanceof CharSequence ? List.of(value.toString()) : List.of();
+    return value instanceof CharSequence ? List.of(value.toString()) : CompiledXml.sourcesOf(value);
   }
 
   /** Lists a DOM node and all below it. Their fields differ with what has been read of them. */

@@ -401,6 +401,92 @@ class RedeployTest {
     assertThat(words.words()).contains("[{\"word\":\"new-fox\",\"count\":3}]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "new ProcessBuilder(\"sh\", \"-c\", \"true; cat $0\", \"\" + FILE).start()",
+        "ProcessBuilder.startPipeline(List.of(new ProcessBuilder(\"cat\", \"\" + FILE))).get(0)",
+        "Runtime.getRuntime().exec(\"cat \" + FILE)",
+        "Runtime.getRuntime().exec(new String[] {\"cat\", \"\" + FILE}, null, null)"
+      })
+  void norDoesAFileThatAnotherProgramReads(String start) throws IOException {
+    Path list =
+        buildReading("return new String(%s.getInputStream().readAllBytes());".formatted(start));
+    Files.writeString(list, "new");
+
+    assertThat(words.tick().reason()).contains("starts the program");
+    assertThat(words.words()).contains("[{\"word\":\"new-fox\",\"count\":2}]");
+  }
+
+  @Test
+  void aProgramThatAsksAboutTheMachineOrThatALibraryStartsAsItLoadsMakesNoRunFull()
+      throws IOException {
+    String library =
+        """
+        package org.library;
+        public class Shell {
+          static { run("ls", "/"); }
+          public static int run(String... command) {
+            try { return new ProcessBuilder(command).start().waitFor(); }
+            catch (Exception e) { throw new IllegalStateException(e); }
+          }
+        }""";
+    String job = SOURCE.formatted("org.library.Shell.run(\"sh\", \"-c\", \"uname -a | cut -c1\")");
+    jar =
+        JobJars.of(folder, "mine.jar", Map.of("Mine.java", job, "Shell.java", library), List.of());
+    deployer().deployTo(store);
+    words.tick();
+
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  /** A link's target stands for a service's answer, since no read of it is noted. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "XPathFactory.newInstance().newXPath().compile(answer)",
+        "xslt.newTemplates(new StreamSource(new StringReader(sheet)))",
+        "xslt.newTemplates(new StreamSource(new ByteArrayInputStream(sheet.getBytes()))).newTransformer()",
+        "xslt.newTransformer(new javax.xml.transform.sax.SAXSource(new org.xml.sax.InputSource(new StringReader(sheet))))",
+        "xsd.newSchema(new StreamSource(new StringReader(schema))).newValidator()",
+        "xsd.newSchema(new Source[] {new StreamSource(new StringReader(schema))})"
+      })
+  void theTextThatDefineHasCompiledIsCompared(String compile) throws IOException {
+    Path link = Files.createSymbolicLink(folder.resolve("link"), Path.of("old"));
+    String job =
+        """
+        import java.io.*; import java.nio.file.*; import javax.xml.xpath.*;
+        import javax.xml.transform.*; import javax.xml.transform.stream.*;
+        public class Mine implements Job {
+          record Note(String id, String text) {}
+          static Object compile() {
+            try {
+              String answer = Files.readSymbolicLink(Path.of("%s")).toString();
+              String sheet = "<a xmlns:xsl='http://www.w3.org/1999/XSL/Transform' xsl:version='1.0'>" + answer + "</a>";
+              String schema = "<schema xmlns='http://www.w3.org/2001/XMLSchema'><element name='" + answer + "'/></schema>";
+              var xslt = TransformerFactory.newInstance();
+              var xsd = javax.xml.validation.SchemaFactory.newDefaultInstance();
+              return %s;
+            } catch (Exception e) { throw new IllegalStateException(e); }
+          }
+          public void define(Pipeline job) {
+            Object compiled = compile();
+            job.output("notes", job.input(Input.of("notes", Note.class, "id")).filter(note -> compiled != null), "id");
+          }
+        }"""
+            .formatted(link, compile);
+    jar = JobJars.build(folder, folder.resolve("mine.jar"), job);
+    new Deployer("Mine", List.of(jar), Map.of()).deployTo(store);
+    words.tick();
+    restart();
+    assertThat(words.tick().reason()).doesNotContain("changed");
+    Files.delete(link);
+    Files.createSymbolicLink(link, Path.of("new"));
+    restart();
+
+    assertThat(words.tick().reason()).contains("changed");
+  }
+
   @Test
   void norDoesAFileThatIsNewerThanAProgramThatTheJobHasRun() throws IOException {
     Path list =
@@ -676,6 +762,29 @@ class RedeployTest {
     assertThat(readsOfARun())
         .anyMatch(it -> it.endsWith("RATE_EUR"))
         .noneMatch(it -> it.endsWith("*"));
+  }
+
+  /** The record's text is a name that no variable has yet. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Rates.ALL.get(note.text())",
+        "Rates.SORTED.getOrDefault(note.text(), \"\")",
+        "Rates.ITSELF.containsKey(note.text())",
+        "Optional.of(note.text()).map(Rates.ALL::get)"
+      })
+  void aVariableThatARecordPicksFromACopyOfAllIsCompared(String pick) throws IOException {
+    build(
+        pick + " + Rates.OTHER.get(note.text() + 's')",
+        """
+        static class Rates {
+          static final Map<String, String> ITSELF = System.getenv(), ALL = Map.copyOf(ITSELF), OTHER = new HashMap<>();
+          static final TreeMap<String, String> SORTED = new TreeMap<>(ITSELF);
+        }""");
+
+    assertThat(readsOfARun())
+        .contains("the system property or environment variable fox")
+        .noneMatch(it -> it.endsWith("foxs"));
   }
 
   private List<String> readsOfARun() {
