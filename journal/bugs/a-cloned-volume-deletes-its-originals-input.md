@@ -12,4 +12,4 @@ An entry is marked only after it is durable, so a crash can leave the mark behin
 **Test.** `PlainCopyTest.aCloneThatIsBehindItsLinkedFolderChangesNothing` and `norDoesOneThatLacksAPin`.
 
 **Cost.** Only for stores with a linked folder: a few listings before each change, and two syncs after each commit; not measured. Such a store needs the `touch` after its disk was rolled back, too.
-A clone that lacks nothing is bit for bit the store on a disk that was moved, so nothing can refuse it. If it goes on first, it is the store from then on, and the original is refused, and may have lost files (`a-clone-that-goes-on-first-deletes-its-originals-input`, which stays open). Earlier builds neither renew nor heed the marks.
+A clone that lacks nothing needed [a further fix](a-clone-that-goes-on-first-deletes-its-originals-input.md). Earlier builds neither renew nor heed the marks.

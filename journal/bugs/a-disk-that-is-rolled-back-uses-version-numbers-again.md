@@ -10,7 +10,8 @@
 That also covers files that `distcp -update` writes over their original, and a copy without a mark that takes its original's place, if the same user and machine publish next.
 
 Still open: the notes may be rolled back too, as with a whole virtual machine, or be out of reach, as in a new container (`a-machine-that-is-rolled-back-uses-version-numbers-again`).
-All that DeltaForge can then read is as it was, but for the clock. So a store could only be safe by never counting on by one, since the follower sends nothing but a number.
+No fix is possible while versions count on by one. Take a machine that is suspended at version 1 and resumed an hour later, and one that publishes 2 and 3 in that hour and is then put back to the same snapshot. All that a process can read, the clock included, is the same in both.
+The first must publish version 2, so the second does too, and the follower sends nothing but a number. To take every number from the clock would break all clients that ask for the version before or after another.
 A token beside the number would protect only clients that are rewritten to keep it. A jump after each boot would give every store numbers of 16 digits, and miss a snapshot that includes memory.
 A process that is killed between its commit and its note also leaves that one number unnoted.
 

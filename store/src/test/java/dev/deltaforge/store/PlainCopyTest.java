@@ -3,6 +3,7 @@ package dev.deltaforge.store;
 import static dev.deltaforge.store.Fixtures.advance;
 import static dev.deltaforge.store.Fixtures.assertFails;
 import static dev.deltaforge.store.Fixtures.wordsOf;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -142,6 +143,39 @@ class PlainCopyTest {
     run("sh", "-c", "sleep 0.05 && mv \"$0\"/* \"$1\" && cp -a \"$1\"/* \"$0\"", original, aside);
 
     assertThatThrownBy(() -> open(original).clean(1)).hasMessageContaining("cp -aL");
+  }
+
+  @Test
+  void aStoreMayChangeItsPathOrItsDeviceButBothIsAClone() throws Exception {
+    Path original = storeWithLinkedInput();
+    advance(open(original), "monday", 1);
+    markWithAnotherDevice(original);
+    advance(open(original), "after a reboot", 1);
+    Path renamed = Files.move(original, folder.resolve("renamed"));
+    advance(open(renamed), "after a rename", 1);
+
+    markWithAnotherDevice(renamed);
+    Path clone = Files.move(renamed, folder.resolve("clone"));
+
+    assertThatThrownBy(() -> open(clone).clean(1)).hasMessageContaining("take-over-links");
+    Files.createFile(clone.resolve("take-over-links"));
+    advance(open(clone), "tuesday", 1);
+    advance(open(clone), "wednesday", 1);
+  }
+
+  private static void markWithAnotherDevice(Path store) throws IOException {
+    Path input = store.resolve("input");
+    Path file = input.resolve(".owner");
+    String name = "user:deltaforge.owner";
+    byte[] mark =
+        Files.exists(file) ? Files.readAllBytes(file) : (byte[]) Files.getAttribute(input, name);
+    byte[] other =
+        new String(mark, UTF_8).replaceFirst("(:[0-9]+)(:[0-9]+)? ", "$1:0 ").getBytes(UTF_8);
+    if (Files.exists(file)) {
+      Files.write(file, other);
+    } else {
+      Files.setAttribute(input, name, other);
+    }
   }
 
   /** Only its logs tell a clone of a volume from its original. Entry 32 begins a new folder. */

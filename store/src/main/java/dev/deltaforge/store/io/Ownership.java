@@ -47,7 +47,7 @@ final class Ownership {
   private static final String TAKE_OVER = "take-over-links";
 
   private static final Pattern MARK =
-      Pattern.compile("(?:(-?[0-9]+)(?::([0-9]+))? )?(/.*)", Pattern.DOTALL);
+      Pattern.compile("(?:(-?[0-9]+)(?::([0-9]+)(?::(-?[0-9]+))?)? )?(/.*)", Pattern.DOTALL);
   private static final long LINK_MADE_WITHIN_MILLIS = 100;
 
   private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
@@ -66,8 +66,9 @@ final class Ownership {
    * The numbers are null in the mark of an earlier build.
    *
    * @param linked when the store's link to the folder last changed, in microseconds
+   * @param device that of the store's directory, which a reboot may change
    */
-  private record Owner(Long inode, Long linked, Path path) {}
+  private record Owner(Long inode, Long linked, Long device, Path path) {}
 
   Ownership(Path root) {
     this.root = root;
@@ -190,6 +191,7 @@ final class Ownership {
     return new Owner(
         (Long) Files.getAttribute(root, "unix:ino"),
         linked.to(TimeUnit.MICROSECONDS),
+        (Long) Files.getAttribute(root, "unix:dev"),
         root.toRealPath());
   }
 
@@ -202,8 +204,16 @@ final class Ownership {
     // Logs behind a link are shared with a copy, and so tell nothing.
     Path logs = root.resolve(Folders.LOGS);
     return !owner.inode.equals(self.inode)
+        || isOnAnotherVolume(owner, self)
         || (!self.linked.equals(owner.linked)
             && (Files.isSymbolicLink(logs) || !new OriginalMark(logs, this).isOriginal()));
+  }
+
+  /** As a clone is. A rename keeps the device, and a reboot keeps the path. */
+  private static boolean isOnAnotherVolume(Owner owner, Owner self) {
+    return owner.device != null
+        && !owner.device.equals(self.device)
+        && !owner.path.equals(self.path);
   }
 
   private void refuseIfAnothers(String top, Owner self, boolean takesOver) throws IOException {
@@ -264,7 +274,8 @@ final class Ownership {
               new Owner(
                   parts.group(1) == null ? null : Long.valueOf(parts.group(1)),
                   parts.group(2) == null ? null : Long.valueOf(parts.group(2)),
-                  Path.of(parts.group(3))))
+                  parts.group(3) == null ? null : Long.valueOf(parts.group(3)),
+                  Path.of(parts.group(4))))
           : Optional.empty();
     } catch (InvalidPathException | NumberFormatException torn) {
       return Optional.empty();
@@ -277,7 +288,8 @@ final class Ownership {
     if (ownerOf(folder).equals(Optional.of(owner))) {
       return true;
     }
-    byte[] mark = (owner.inode + ":" + owner.linked + " " + owner.path).getBytes(UTF_8);
+    byte[] mark =
+        (owner.inode + ":" + owner.linked + ":" + owner.device + " " + owner.path).getBytes(UTF_8);
     try {
       try {
         Files.setAttribute(folder, ATTRIBUTE, mark);
