@@ -1,9 +1,14 @@
-# An undone batch that cannot be opened stops every run (open)
+# An undone batch that could not be opened stopped every run
 
 **Found by** an independent trial of the check of revisits.
 
-**How it shows, and why.** A run now reads the payload digests of batches that a snapshot or rollback has undone. If such a file cannot even be opened, each run fails until it is deleted. That fix stays, since the old bug left a stale page.
+**How it showed.** A pending batch's file had a bad inode. After a rollback or a snapshot had undone that batch, each run still failed, until the file was deleted.
 
-**Fix.** None has been tried yet. Read no undone part that has no digests.
+**Cause.** A run [reads the payload digests](a-page-that-no-run-took-in-hides-a-stale-revisit.md) of undone batches, even of those that have none, and passes only over damage. An I/O error was damage in a read, but not in an open.
 
-**Test.** The script of this name, which is expected to fail.
+**Fix.** A part says whether it has digests, and no other is read once it is undone. A file that the local disk cannot open, for an I/O error or a corrupt file system, is damaged. So one of derived state is now rebuilt, too.
+An undone web archive that is out of reach for another reason, such as DataNodes that are down, still stops runs until it is back or deleted: to go on would let its stale revisits pass.
+
+**Test.** `CapturesTest.anUndoneBatchThatHasNoneIsNotRead`, and the script of this name.
+
+**Cost.** The parts of web archives have one more field in the batch log.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The backup has the batch 'good' and a mistake both pending. Afterwards a job that lacks the field `colour` goes live, the mistake is rolled back, and a third job
-brings the field back. The runbook's restore says to roll back further and then to send 'good' once more. But by then the second job is live, so 'good' loses its
-colour. The steps of `replay` must be the runbook's. In the control the backup is made just before the mistake."""
+brings the field back. The runbook's restore said to roll back further and then to send 'good' once more. But by then the second job is live, so 'good' loses its
+colour. `replay` does what the runbook says now. In the control the backup is made just before the mistake."""
 from common import *
 import time
 
@@ -34,9 +34,24 @@ df("rollback", "store", "--to", "2", "--id", "undo", "--confirm")
 go_live("store", third)
 
 
+runbook = open(os.path.join(os.path.dirname(SOURCE), "../../docs/operations/runbook.md")).read()
+
+
 def replay(backup):
     store = f"restored-{backup}"
     df("backup", backup, store)
+    pending = [it["id"] for it in sorted(json.loads(df("batches", store, "--json"))["batches"], key=lambda it: it["input_version"]) if it["pending"]]
+    if "separate them first, before any `deploy` or `run`" in runbook and "good" in pending[:-1]:
+        df("rollback", store, "--to", str(json.loads(df("status", store, "--json"))["version"]), "--confirm")
+        for id in pending:
+            submit(store, id, "-again")
+            if id == "good":
+                kept = run(store)["version"]
+        submit(store, "good"), submit(store, "wrong")
+        go_live(store, second)
+        df("rollback", store, "--to", str(kept), "--id", "undo", "--confirm")
+        go_live(store, third)
+        return colours(store)
     wanted = submit(store, "good")["input_version"]
     run(store)
     target = max((it for it in json.loads(df("history", store, "--json"))["versions"] if it["input_version"] <= wanted), key=lambda it: it["version"])

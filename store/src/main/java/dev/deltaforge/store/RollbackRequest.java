@@ -8,6 +8,7 @@ import dev.deltaforge.protocol.BatchList;
 import dev.deltaforge.protocol.BatchSummary;
 import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.RetentionState.RollbackLease;
@@ -32,7 +33,13 @@ import org.slf4j.LoggerFactory;
  * after a published input version, so no pending batch can come before it.
  */
 record RollbackRequest(
-    Store store, StoreLogs logs, String id, long toVersion, boolean confirmed, Runnable guard) {
+    Store store,
+    StoreLogs logs,
+    String id,
+    long toVersion,
+    boolean confirmed,
+    Runnable guard,
+    Attempt attempt) {
   private static final Logger LOG = LoggerFactory.getLogger(RollbackRequest.class);
 
   /**
@@ -46,10 +53,12 @@ record RollbackRequest(
   private static final int LISTED_IN_A_REFUSAL = 10;
 
   RolledBack accept() {
+    attempt.noteJudged();
     // Under a stream of other batches, each try leaves more room for those that get in first.
     for (long room = FIRST_ROOM; ; room = Math.min(16 * room, MOST_ROOM)) {
       String name = Folders.UPLOADS + "/" + Folders.uniqueName(store.uploadNumber());
-      Optional<Receipt> receipt = logs.batches().receipt(id);
+      Optional<Receipt> receipt =
+          room == FIRST_ROOM ? attempt.earlier() : logs.batches().receipt(id);
       if (receipt.isEmpty()) {
         receipt = tryOnce(name, room);
       }
@@ -67,6 +76,7 @@ record RollbackRequest(
     try {
       target = new RollbackTarget(toVersion, store.version(toVersion).inputVersion());
       lastPlace = confirmed ? store.accepted() + room : placeAfterPublished(target);
+      attempt.checkIn(logs.batches());
       RollbackLease lease = new RollbackLease(toVersion, lastPlace);
       logs.retentionState()
           .update(state -> state.withRollbackLease(leasePrefix() + name, lease))
@@ -76,7 +86,7 @@ record RollbackRequest(
       return Optional.of(logs.batches().receipt(id).orElseThrow(() -> reworded(refused)));
     }
     // If this throws, the batch may yet be accepted, and the lease must stay.
-    Optional<Receipt> receipt = logs.batches().acceptBy(lastPlace, name, target.batch(id));
+    Optional<Receipt> receipt = logs.batches().acceptBy(lastPlace, name, target.batch(id), attempt);
     if (receipt.filter(it -> it.upload().equals(name)).isEmpty()) {
       release(state -> state.withoutRollbackLease(leasePrefix() + name));
     }

@@ -9,6 +9,7 @@ import dev.deltaforge.store.clean.ReservedSpace;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.io.Watch;
+import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.MendedTables;
 import dev.deltaforge.store.metadata.RetentionState;
@@ -180,9 +181,19 @@ public final class Store implements AutoCloseable {
     }
   }
 
-  /** Starts a batch. */
+  /** Works on a request under this id, so that no earlier try is accepted after its refusal. */
+  public <T> T attempt(String id, String kind, Function<Attempt, T> work) {
+    return Attempt.make(logs.batches(), id, kind, logs.deployment()::hasEarlierFormat, work);
+  }
+
+  /** Starts a batch that nobody sends twice. */
   public Upload upload() {
-    return new Upload(storage, logs.batches(), hold, uploadNumber());
+    return upload(Attempt.ONLY);
+  }
+
+  /** Starts a batch. */
+  public Upload upload(Attempt attempt) {
+    return new Upload(storage, logs.batches(), hold, uploadNumber(), attempt);
   }
 
   /** Returns what each batch with lines passes, just before it is accepted. */
@@ -206,7 +217,11 @@ public final class Store implements AutoCloseable {
    * duplicate is not checked again.
    */
   public RolledBack rollBack(String id, long toVersion, boolean confirmed, Runnable guard) {
-    return new RollbackRequest(this, logs, id, toVersion, confirmed, guard).accept();
+    return attempt(
+        id,
+        confirmed ? "confirmed rollback" : "rollback",
+        attempt ->
+            new RollbackRequest(this, logs, id, toVersion, confirmed, guard, attempt).accept());
   }
 
   /** Describes at most {@code limit} batches numbered below {@code before}, newest first. */

@@ -8,6 +8,7 @@ import dev.deltaforge.store.clean.TakenList;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.BatchLog;
 import dev.deltaforge.store.metadata.Precondition;
@@ -24,11 +25,13 @@ public final class Upload implements AutoCloseable {
   private final UploadHold hold;
   private final Workspace workspace;
   private final String folder;
+  private final Attempt attempt;
   private String offeredId;
   private boolean hasTaken;
   private Precondition precondition = Precondition.NONE;
 
-  Upload(Storage storage, BatchLog batches, UploadHold hold, long number) {
+  Upload(Storage storage, BatchLog batches, UploadHold hold, long number, Attempt attempt) {
+    this.attempt = attempt;
     this.storage = storage;
     this.batches = batches;
     this.hold = hold;
@@ -109,8 +112,14 @@ public final class Upload implements AutoCloseable {
 
   /** Checks the condition now, and has {@link #accept} see to it at the batch's place as well. */
   public synchronized void require(Precondition condition) {
+    attempt.noteJudged();
     condition.check();
     precondition = condition;
+  }
+
+  /** Throws if its attempt is known to be older than a refusal, as {@link #accept} would. */
+  public void checkNotRefused() {
+    attempt.checkIn(batches);
   }
 
   /**
@@ -128,7 +137,7 @@ public final class Upload implements AutoCloseable {
     }
     offeredId = batch.id();
     workspace.mayBeNamed(true);
-    Receipt receipt = batches.accept(folder, batch, precondition);
+    Receipt receipt = batches.accept(folder, batch, precondition, attempt);
     boolean own = receipt.upload().equals(folder);
     workspace.mayBeNamed(own);
     if (!receipt.content().equals(batch.content()) || !receipt.input().equals(batch.input())) {

@@ -20,6 +20,7 @@ import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.Upload.Accepted;
+import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.zset.SegmentWriter.Layout;
@@ -61,11 +62,21 @@ record BatchIngestion(
       Optional<JobName> outgoing,
       Optional<Supplier<JobCode>> later,
       Submission submission,
-      Optional<Receipt> earlier) {
+      Optional<Receipt> earlier,
+      Attempt attempt) {
     Input<?> input = job.input(submission.input());
     InputSchema schema = new BatchSchema(store, job.identity(), input).save();
     return new BatchIngestion(
-        store, job, outgoing, later, submission, input, schema, earlier, false, store.upload());
+        store,
+        job,
+        outgoing,
+        later,
+        submission,
+        input,
+        schema,
+        earlier,
+        false,
+        store.upload(attempt));
   }
 
   /** Begins a {@link Repeat} of the batch that has this receipt. */
@@ -155,6 +166,8 @@ record BatchIngestion(
       upload.require(
           new FreshRevisits(new RevisitGuard(store, input.name(), input.keyShape(), lines)));
     }
+    // Before any file leaves the inbox.
+    upload.checkNotRefused();
     // Every other refusal comes before this, which may seal the schemas for good.
     int version = checkSchemas(files, check);
     if (!SchemaRetirement.claim(store, input.name(), version, upload.number())) {

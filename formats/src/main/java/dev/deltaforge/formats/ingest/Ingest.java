@@ -23,6 +23,7 @@ import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload.Accepted;
+import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.zset.SegmentWriter.Layout;
@@ -122,12 +123,22 @@ public final class Ingest implements AutoCloseable {
 
   private Submitted submit(
       Submission submission, List<String> locations, Optional<Runner> runner, Asker asker) {
+    return attempt(submission, attempt -> submit(submission, locations, runner, asker, attempt));
+  }
+
+  private Submitted submit(
+      Submission submission,
+      List<String> locations,
+      Optional<Runner> runner,
+      Asker asker,
+      Attempt attempt) {
     Set<String> places = new HashSet<>();
     for (int tries = 1; ; tries++) {
       try {
         Optional<byte[]> deployment = store.knownDeployment();
         return ingest(
             submission,
+            attempt,
             ingestion -> submit(ingestion, locations, runner, asker, places, deployment));
       } catch (Overtaken e) {
         // A pipe cannot be read twice.
@@ -191,13 +202,18 @@ public final class Ingest implements AutoCloseable {
       InputStream sent,
       UploadWait uploadWait) {
     Optional<byte[]> deployment = store.knownDeployment();
-    return ingest(
+    return attempt(
         submission,
-        ingestion -> {
-          StagedBatch file = receive(ingestion, name, compression, sent, uploadWait);
-          // Another try names the line, or skips it if it is a web archive's.
-          return accept(ingestion, List.of(file), checksSince(deployment), ErrorCode.UNAVAILABLE);
-        });
+        attempt ->
+            ingest(
+                submission,
+                attempt,
+                ingestion -> {
+                  StagedBatch file = receive(ingestion, name, compression, sent, uploadWait);
+                  // Another try names the line, or skips it if it is a web archive's.
+                  return accept(
+                      ingestion, List.of(file), checksSince(deployment), ErrorCode.UNAVAILABLE);
+                }));
   }
 
   /** Checks and keeps one file of a batch that any process may {@link #accept} within a day. */
@@ -215,6 +231,7 @@ public final class Ingest implements AutoCloseable {
       UploadWait uploadWait) {
     return ingest(
         batch,
+        Attempt.ONLY,
         ingestion -> {
           StagedBatch staged = receive(ingestion, name, compression, sent, uploadWait);
           if (!ingestion.isRepeat()) {
@@ -249,9 +266,14 @@ public final class Ingest implements AutoCloseable {
 
   /** Accepts staged files, in this order, as one batch. */
   public Submitted accept(Submission submission, List<StagedBatch> files) {
-    return ingest(
+    return attempt(
         submission,
-        ingestion -> accept(ingestion, files, checksOf(ingestion.job()), ErrorCode.BAD_INPUT));
+        attempt ->
+            ingest(
+                submission,
+                attempt,
+                ingestion ->
+                    accept(ingestion, files, checksOf(ingestion.job()), ErrorCode.BAD_INPUT)));
   }
 
   @Override
@@ -259,8 +281,12 @@ public final class Ingest implements AutoCloseable {
     helperThreads.close();
   }
 
+  private Submitted attempt(Submission submission, Function<Attempt, Submitted> work) {
+    return store.attempt(submission.id(), submission.kind().name(), work);
+  }
+
   /** Works on a batch. No refusal leaves here without a word of the batch that has its id. */
-  private <T> T ingest(Submission submission, Function<BatchIngestion, T> work) {
+  private <T> T ingest(Submission submission, Attempt attempt, Function<BatchIngestion, T> work) {
     Optional<Receipt> earlier = store.peekReceiptOf(submission.id());
     // Its producer could leave the input out then, whichever inputs the job has now.
     Submission named =
@@ -268,7 +294,7 @@ public final class Ingest implements AutoCloseable {
             .filter(first -> submission.input().isEmpty() && new Repeat(first).hasLines())
             .map(first -> submission.withInput(first.input()))
             .orElse(submission);
-    try (BatchIngestion ingestion = begin(named, earlier)) {
+    try (BatchIngestion ingestion = begin(named, earlier, attempt)) {
       return work.apply(ingestion);
     } catch (DeltaForgeException e) {
       Optional<Receipt> first =
@@ -293,7 +319,7 @@ public final class Ingest implements AutoCloseable {
     return e.code().blame() == ErrorCode.Blame.CALLER || e.code() == ErrorCode.DAMAGED_FILE;
   }
 
-  private BatchIngestion begin(Submission submission, Optional<Receipt> earlier) {
+  private BatchIngestion begin(Submission submission, Optional<Receipt> earlier, Attempt attempt) {
     if (!hasBatches && store.peekAccepted() > 0) {
       hasBatches = true;
     }
@@ -321,7 +347,8 @@ public final class Ingest implements AutoCloseable {
                         : Optional.empty(),
                     later,
                     submission,
-                    earlier));
+                    earlier,
+                    attempt));
   }
 
   /** A producer that names no input may mean the live job's, or that of the one being built. */

@@ -144,7 +144,9 @@ record RevisitGuard(Store store, String input, Shape.Struct key, ParsedFile batc
     PendingRollback rollback = PendingRollback.of(batches);
     PendingInput pending = PendingInput.of(rollback.later(), rollback.undoneAmong(batches));
     for (Map<String, List<Part>> undone : List.of(pending.rolledBack(), pending.superseded())) {
-      undone.getOrDefault(input, List.of()).forEach(part -> readUndone(part, pages, head));
+      undone.getOrDefault(input, List.of()).stream()
+          .filter(Part::hasCaptures)
+          .forEach(part -> readUndone(part, pages, head));
     }
     for (Part part : pending.parts().getOrDefault(input, List.of())) {
       replay(part, -part.lines(), pages);

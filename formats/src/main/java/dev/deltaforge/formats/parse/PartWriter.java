@@ -38,6 +38,7 @@ final class PartWriter {
   private ContentHash offered = ContentHash.EMPTY;
   private final Map<Reading, ContentHash> earlier = new EnumMap<>(Reading.class);
   private long rawBytes;
+  private boolean hasCaptures;
 
   /** Null until there is one. */
   private SegmentWriter revisits;
@@ -103,7 +104,9 @@ final class PartWriter {
   ParsedFile finish() {
     List<Part> parts =
         index.finish().stream()
-            .map(keys -> new Part(keys, bodies.finish().orElseThrow(), rawBytes, original))
+            .map(
+                keys ->
+                    new Part(keys, bodies.finish().orElseThrow(), rawBytes, original, hasCaptures))
             .toList();
     List<Revisits> named =
         revisits == null ? List.of() : List.of(new Revisits(revisits.finish().orElseThrow(), 0));
@@ -140,6 +143,7 @@ final class PartWriter {
     if (line.payload() == null) {
       index.add(row.bytes(), keyEnd + FINGERPRINT, 1);
     } else {
+      hasCaptures = true;
       captured.truncate(0).writeBytes(row.bytes(), 0, keyEnd + FINGERPRINT);
       line.payload().appendTo(captured);
       index.add(captured.bytes(), captured.length(), 1);

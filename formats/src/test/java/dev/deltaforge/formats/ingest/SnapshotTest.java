@@ -11,6 +11,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Kind;
+import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.zset.Partitions;
 import java.io.ByteArrayInputStream;
@@ -96,7 +97,13 @@ class SnapshotTest extends SiteTest {
 
     try (BatchIngestion ingestion =
         BatchIngestion.begin(
-            site.store, site.job, Optional.empty(), Optional.empty(), dump, Optional.empty())) {
+            site.store,
+            site.job,
+            Optional.empty(),
+            Optional.empty(),
+            dump,
+            Optional.empty(),
+            Attempt.ONLY)) {
       Batch checked = ingestion.batch(List.of(staged));
       site.submit("others");
 

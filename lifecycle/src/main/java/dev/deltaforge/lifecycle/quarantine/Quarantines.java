@@ -16,6 +16,7 @@ import dev.deltaforge.protocol.json.Json;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.Upload.Accepted;
+import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.PendingRollback;
@@ -29,19 +30,27 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /** What an operator can do about a store's quarantine. None of it runs the job's code. */
 public record Quarantines(Store store, JobCode job) {
   /** Accepts a batch that quarantines records, whether they are published or pending. */
   public Submitted quarantine(QuarantineRequest request) {
-    var records = resolve(request, KeyLookup::present, "has no record");
-    return accept(request, new Operation.Quarantine(records, request.reason()));
+    return accept(
+        request,
+        () -> {
+          var records = resolve(request, KeyLookup::present, "has no record");
+          return new Operation.Quarantine(records, request.reason());
+        });
   }
 
   /** Accepts a batch that releases quarantined records. */
   public Submitted release(QuarantineRequest request) {
-    var records = resolve(request, KeyLookup::quarantined, "has no quarantined record");
-    return accept(request, new Operation.Release(records));
+    return accept(
+        request,
+        () ->
+            new Operation.Release(
+                resolve(request, KeyLookup::quarantined, "has no quarantined record")));
   }
 
   /**
@@ -52,11 +61,11 @@ public record Quarantines(Store store, JobCode job) {
         request.keys().isEmpty() && request.fingerprint().isEmpty(),
         "Ask for all records or name some, but not both.");
     if (isRepeatForDroppedInput(request)) {
-      return accept(request, new Operation.Release(List.of()));
+      return accept(request, () -> new Operation.Release(List.of()));
     }
     Input<?> input = job.input(request.input());
     return accept(
-        request, new Operation.Release(store.atHead(head -> mayBeQuarantined(input, head))));
+        request, () -> new Operation.Release(store.atHead(head -> mayBeQuarantined(input, head))));
   }
 
   /** Lists at most {@code limit} records of one input, or of all if none is named. */
@@ -206,11 +215,21 @@ public record Quarantines(Store store, JobCode job) {
         && store.acceptedAs(request.id()).isPresent();
   }
 
-  private Submitted accept(QuarantineRequest request, Operation operation) {
+  private Submitted accept(QuarantineRequest request, Supplier<Operation> operation) {
+    return store.attempt(
+        request.id(),
+        "quarantine",
+        attempt -> {
+          attempt.noteJudged();
+          return accept(request, operation.get(), attempt);
+        });
+  }
+
+  private Submitted accept(QuarantineRequest request, Operation operation, Attempt attempt) {
     String input = request.input().orElseGet(() -> job.input(Optional.empty()).name());
     Batch batch =
         Batch.of(request.id(), input, content(request, operation.kind()), Instant.now(), operation);
-    try (Upload upload = store.upload()) {
+    try (Upload upload = store.upload(attempt)) {
       Accepted accepted = upload.accept(batch);
       return new Submitted(accepted.inputVersion(), accepted.duplicate(), 0);
     }

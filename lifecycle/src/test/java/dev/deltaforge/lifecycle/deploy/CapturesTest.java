@@ -12,6 +12,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,6 +71,33 @@ class CapturesTest {
   @ValueSource(booleans = {true, false})
   void thoseThatAreUndoneBeforeARun(boolean byRollback) {
     send("response", "b", 2);
+    undo(byRollback);
+
+    assertRefusesRevisitOf("b", 2);
+    site.publish(Mode.AUTO);
+    site.store.clean(1);
+
+    assertRefusesRevisitOf("b", 2);
+    send("revisit", "a", 1);
+  }
+
+  /** A folder in a file's place cannot be opened, and is not taken for damage. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUndoneBatchThatHasNoneIsNotRead(boolean byRollback) throws IOException {
+    submit(Submission.fresh(), "other.jsonl", "{\"url\":\"http://b.test/\",\"html\":\"b\"}");
+    String file = site.store.batches(1, 2).get(0).parts().get(0).index().file();
+    Files.delete(folder.resolve("store").resolve(file));
+    Files.createDirectory(folder.resolve("store").resolve(file));
+    undo(byRollback);
+
+    send("revisit", "a", 1);
+    site.publish(Mode.AUTO);
+
+    assertThat(site.store.head().inputVersion()).isEqualTo(4);
+  }
+
+  private void undo(boolean byRollback) {
     if (byRollback) {
       site.store.rollBack("back", 1, true);
     } else {
@@ -78,13 +106,6 @@ class CapturesTest {
           "all.jsonl",
           "{\"url\":\"http://a.test/\",\"html\":\"a\"}");
     }
-
-    assertRefusesRevisitOf("b", 2);
-    site.publish(Mode.AUTO);
-    site.store.clean(1);
-
-    assertRefusesRevisitOf("b", 2);
-    send("revisit", "a", 1);
   }
 
   private void assertRefusesRevisitOf(String payload, int day) {

@@ -3,10 +3,12 @@ package dev.deltaforge.server.http;
 import dev.deltaforge.client.SlowStart;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.Sender;
 import dev.deltaforge.server.metrics.Metrics;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
+import io.javalin.http.BadRequestResponse;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
@@ -151,7 +153,12 @@ public final class Listener implements AutoCloseable {
         access.check(request, route.role());
         queryCheck.accept(request);
         try (RequestLimiter.Permit permit = route.limiter().enter()) {
-          route.handler().handle(request);
+          senderOf(request)
+              .during(
+                  () -> {
+                    route.handler().handle(request);
+                    return null;
+                  });
         }
       } finally {
         slowStart.end();
@@ -164,6 +171,16 @@ public final class Listener implements AutoCloseable {
     }
     metrics.answered(
         route.method().name(), route.path(), request.statusCode(), System.nanoTime() - start);
+  }
+
+  private static Sender senderOf(Context request) {
+    String known = request.header(Sender.REFUSALS);
+    if (known != null && !known.matches("[0-9]{1,18}")) {
+      throw new BadRequestResponse("The header %s must be a number.".formatted(Sender.REFUSALS));
+    }
+    return new Sender(
+        known == null ? Sender.SILENT.refusalsKnown() : Long.parseLong(known),
+        "true".equalsIgnoreCase(request.header(Sender.RETRY)));
   }
 
   private ServerConnector connector(Server server, HttpConfiguration http) {

@@ -16,6 +16,7 @@ import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 
 /**
  * Files on a local disk. None is a {@code FileChannel}, which an interrupt of one thread would
@@ -24,7 +25,15 @@ import java.nio.file.Path;
 final class LocalFiles {
   private static final long NEARLY_FULL_BYTES = 1 << 20;
 
+  /** How the system reports a bad sector, a bad inode, and a checksum that fails. */
+  private static final Pattern DAMAGE =
+      Pattern.compile("(?s)(.* \\()?(Input/output error|Structure needs cleaning|Bad message)\\)?");
+
   private LocalFiles() {}
+
+  static boolean isDamage(IOException failure) {
+    return DAMAGE.matcher(String.valueOf(failure.getMessage())).matches();
+  }
 
   /** Makes the names in a folder durable. A folder that is gone has none. */
   static void syncFolder(Path folder) throws IOException {
@@ -112,9 +121,11 @@ final class LocalFiles {
         in = new RandomAccessFile(path.toFile(), "r");
       } catch (FileNotFoundException e) {
         // The same exception reports a lack of permission or of file descriptors.
-        throw Files.notExists(path)
-            ? new DamagedFileException(name, "it is missing")
-            : failure("open", path, e);
+        throw isDamage(e)
+            ? new DamagedFileException(name, "the disk cannot open it")
+            : Files.notExists(path)
+                ? new DamagedFileException(name, "it is missing")
+                : failure("open", path, e);
       }
     }
 
@@ -126,7 +137,7 @@ final class LocalFiles {
       } catch (EOFException e) {
         throw new DamagedFileException(name, "it ends before byte " + (position + length));
       } catch (IOException e) {
-        throw "Input/output error".equals(e.getMessage())
+        throw isDamage(e)
             ? new DamagedFileException(name, "the disk cannot read byte " + position)
             : failure("read", path, e);
       }

@@ -77,7 +77,7 @@ public final class BatchLog implements AutoCloseable {
    * Gives the batch its place, unless its id has one, and returns that id's receipt. If this
    * throws, the batch may have been accepted, or may yet be.
    */
-  public Receipt accept(String upload, Batch batch, Precondition precondition) {
+  public Receipt accept(String upload, Batch batch, Precondition precondition, Attempt attempt) {
     Set<String> adopted = uploadsOf(batch);
     adopted.remove(upload);
     if (!isWholeIn(adopted, batch)) {
@@ -86,7 +86,7 @@ public final class BatchLog implements AutoCloseable {
     }
     for (int checks = 0; checks < MOST_CHECKS; checks++) {
       CheckedPlace place = new CheckedPlace(precondition);
-      Optional<Receipt> receipt = committer.offer(new BatchProposal(batch, upload, adopted, place));
+      Optional<Receipt> receipt = offer(new BatchProposal(batch, upload, adopted, place, attempt));
       if (receipt.isPresent() || !place.wasRefused) {
         return receipt.orElseThrow(() -> BatchProposal.refusal(batch));
       }
@@ -109,9 +109,26 @@ public final class BatchLog implements AutoCloseable {
    * As {@link #accept}, for a batch without files that must get a number of at most {@code
    * lastPlace}. If this returns nothing, the batch was refused and may be offered again.
    */
-  public Optional<Receipt> acceptBy(long lastPlace, String upload, Batch batch) {
+  public Optional<Receipt> acceptBy(long lastPlace, String upload, Batch batch, Attempt attempt) {
     Place place = (logged, sameEntry) -> logged + sameEntry.size() < lastPlace;
-    return committer.offer(new BatchProposal(batch, upload, Set.of(), place));
+    return offer(new BatchProposal(batch, upload, Set.of(), place, attempt));
+  }
+
+  private Optional<Receipt> offer(BatchProposal proposal) {
+    Optional<Receipt> receipt = committer.offer(proposal);
+    if (receipt.isEmpty()) {
+      proposal.attempt().checkMayFollow(knownRefusals());
+    }
+    return receipt;
+  }
+
+  /** Returns them as this process last saw them. */
+  Refusals knownRefusals() {
+    return tail.advanceTo(log.knownHead()).getValue().refusals();
+  }
+
+  void refuse(String request) {
+    committer.refuse(request);
   }
 
   /** Returns the confirmed receipt of an id. */
@@ -340,7 +357,8 @@ public final class BatchLog implements AutoCloseable {
     }
 
     private void add(long slot, BatchEntry entry) {
-      entries.put(slot, entry);
+      entries.put(
+          slot, entries.isEmpty() ? entry : entry.sharingWith(entries.lastEntry().getValue()));
       entry.receipts().forEach(receipt -> receipts.put(receipt.id(), receipt));
     }
 

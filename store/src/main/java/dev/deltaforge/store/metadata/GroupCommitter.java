@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 
 /**
  * Appends to the batch log, one entry for all the batches that are waiting.
@@ -62,24 +63,36 @@ final class GroupCommitter {
       if (before.uploadFence() >= fence) {
         return;
       }
-      BatchEntry entry =
-          new BatchEntry(before.accepted(), List.of(), fence, before.snapshots(), Set.of());
-      append(last.getKey() + 1, entry, List.of());
+      append(last.getKey() + 1, before.next(fence, before.refusals()), List.of());
     }
   }
 
   /** Returns once the log has one more entry of this release, which changes nothing. */
   void raiseFormat() {
-    while (true) {
-      Map.Entry<Long, BatchEntry> last = tail.advanceTo(log.head());
-      BatchEntry before = last.getValue();
-      BatchEntry entry =
-          new BatchEntry(
-              before.accepted(), List.of(), before.uploadFence(), before.snapshots(), Set.of());
-      if (append(last.getKey() + 1, entry, List.of())) {
-        return;
+    changeRefusals(same -> same);
+  }
+
+  /** Returns once the log accepts this request from no attempt that has begun. */
+  void refuse(String request) {
+    changeRefusals(refusals -> refusals.with(request));
+  }
+
+  private void changeRefusals(UnaryOperator<Refusals> change) {
+    RightOfWay turn = new RightOfWay(storage);
+    try {
+      for (long start = System.nanoTime(); !tryToChange(change); start = System.nanoTime()) {
+        turn.lost(Duration.ofNanos(System.nanoTime() - start));
       }
+    } finally {
+      turn.afterCommit();
     }
+  }
+
+  private boolean tryToChange(UnaryOperator<Refusals> change) {
+    Map.Entry<Long, BatchEntry> last = tail.advanceTo(log.head());
+    BatchEntry before = last.getValue();
+    BatchEntry entry = before.next(before.uploadFence(), change.apply(before.refusals()));
+    return append(last.getKey() + 1, entry, List.of());
   }
 
   /**
@@ -125,7 +138,8 @@ final class GroupCommitter {
         continue;
       }
       long number = before.accepted() + added.size() + 1;
-      if (!proposal.place().mayFollow(before.accepted(), batches)) {
+      if (!proposal.attempt().mayFollow(before.refusals())
+          || !proposal.place().mayFollow(before.accepted(), batches)) {
         continue;
       }
       Receipt receipt =
@@ -138,7 +152,12 @@ final class GroupCommitter {
     }
     BatchEntry entry =
         new BatchEntry(
-            before.accepted() + added.size(), added, before.uploadFence(), Map.of(), claimed);
+            before.accepted() + added.size(),
+            added,
+            before.uploadFence(),
+            Map.of(),
+            claimed,
+            before.refusals());
     return added.isEmpty() || append(last.getKey() + 1, entry, batches)
         ? Optional.of(receipts)
         : Optional.empty();
@@ -193,7 +212,8 @@ final class GroupCommitter {
    * @param adopted other uploads whose files it names, which no batch may have named before
    * @param place where in the log it may go
    */
-  record BatchProposal(Batch batch, String upload, Set<String> adopted, Place place) {
+  record BatchProposal(
+      Batch batch, String upload, Set<String> adopted, Place place, Attempt attempt) {
 
     /** Says that clean-up may take files of a batch, which was therefore not accepted. */
     static DeltaForgeException refusal(Batch batch) {

@@ -1,5 +1,6 @@
 package dev.deltaforge.store.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.zset.Segment;
 import java.io.Serializable;
@@ -10,8 +11,14 @@ import java.io.Serializable;
  *
  * @param rawBytes the size of its records before compression
  * @param original what was kept as it came and holds the bodies, or null
+ * @param hasCaptures whether a line of its index names the payload of a web archive's record
  */
-public record Part(Segment index, Segment bodies, long rawBytes, Original original)
+public record Part(
+    Segment index,
+    Segment bodies,
+    long rawBytes,
+    Original original,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasCaptures)
     implements Serializable {
   /**
    * Bytes as their producer wrote them: so many, from {@code start} on, of a file somewhere under
@@ -21,6 +28,10 @@ public record Part(Segment index, Segment bodies, long rawBytes, Original origin
 
   public Part(Segment index, Segment bodies, long rawBytes) {
     this(index, bodies, rawBytes, null);
+  }
+
+  public Part(Segment index, Segment bodies, long rawBytes, Original original) {
+    this(index, bodies, rawBytes, original, false);
   }
 
   /** Returns a position near most of its bytes. */

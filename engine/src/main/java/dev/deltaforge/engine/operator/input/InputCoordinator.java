@@ -160,7 +160,8 @@ public final class InputCoordinator
     }
   }
 
-  private void assignUndone(String input, List<Part> parts) {
+  private void assignUndone(String input, List<Part> undone) {
+    List<Part> parts = undone.stream().filter(Part::hasCaptures).toList();
     if (parts.isEmpty()) {
       return;
     }
