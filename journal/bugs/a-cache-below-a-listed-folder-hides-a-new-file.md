@@ -8,6 +8,6 @@
 
 **Fix.** The topmost of the folders above does not count, so the folder that was there is still compared.
 
-**Test.** The script of this name.
+**Test.** `RedeployTest.aFolderThatItMakesBelowOneThatItListsHidesNoNewFile`, and the script of this name.
 
 **Cost.** None that we know of.

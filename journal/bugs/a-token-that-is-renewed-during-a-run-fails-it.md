@@ -1,9 +1,13 @@
-# A token that is renewed during a run fails it (open)
+# A token that was renewed during a run failed it
 
 **Found by** an independent trial of what a job is seen to read.
 
-**How it shows, and why.** A costly function reads a token through a helper that a step also calls, and that has an object in a static field. `SharedMethods.mayHoldData` takes that for a cache, so a renewal stops the run. That fix stays, since the old bug mixed rows.
+**How it showed.** A costly function read a token through a helper that a step also called, and that had a parser in a static field. A renewal stopped the run.
 
-**Fix.** None has been tried yet. Tell a cache from a parser, or compare only a file that a step's call could have got.
+**Cause.** `SharedMethods.mayHoldData` took any object for [a cache](a-file-that-a-costly-map-puts-in-a-librarys-cache-mixes-rows.md).
 
-**Test.** The script of this name, which is expected to fail.
+**Fix.** An object is no cache if each class that it may have has only final fields, and those hold none either.
+
+**Test.** `RedeployTest.norDoesOneThatHasAParser`, and the script.
+
+**Cost.** None. A helper's object that can change is still taken for a cache.

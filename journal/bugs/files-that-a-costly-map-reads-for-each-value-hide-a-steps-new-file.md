@@ -8,6 +8,6 @@
 
 **Fix.** Those guesses are dropped first.
 
-**Test.** The script of this name.
+**Test.** `RunReadsTest`, and the script of this name.
 
 **Cost.** None that we know of.

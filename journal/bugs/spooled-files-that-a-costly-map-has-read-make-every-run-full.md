@@ -1,9 +1,11 @@
-# Spooled files that a costly map has read make every run full (open)
+# Spooled files that a costly map had read made every run full
 
 **Found by** an independent trial of what a job is seen to read.
 
-**How it shows, and why.** It has the cause of [the renewed token](a-token-that-is-renewed-during-a-run-fails-it.md): files that such a helper has read count as changed once they are removed.
+**How it showed.** A function read one file for each value, through a helper of the steps. The files counted as changed once they were removed.
 
-**Fix.** None has been tried yet. The same as there.
+**Cause and fix.** Those of [the renewed token](a-token-that-is-renewed-during-a-run-fails-it.md).
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** `RedeployTest.norDoesOneThatHasAParser`, and the script.
+
+**Cost.** None.

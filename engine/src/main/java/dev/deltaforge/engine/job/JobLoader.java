@@ -200,22 +200,24 @@ public final class JobLoader extends ClassLoader implements JobClasses {
   @Override
   public List<String> ownStrings() {
     if (ownStrings == null) {
-      Stream<String> literals =
-          jars.stream()
-              .flatMap(JarFile::versionedStream)
-              .map(JarEntry::getName)
-              .filter(name -> name.endsWith(".class"))
-              .map(name -> name.substring(0, name.lastIndexOf('.')).replace('/', '.'))
-              .filter(this::isOwn)
-              // A library that the build has moved into the organization lies deeper as a rule.
-              .sorted(Comparator.comparingLong(name -> name.chars().filter(c -> c == '.').count()))
-              .flatMap(name -> VariablePatterns.stringsOf(this, name).stream());
-      ownStrings =
-          Stream.concat(definition.parameters().values().stream().sorted(), literals)
-              .filter(VariablePatterns::mayBePartOfName)
-              .toList();
+      ownStrings = parametersAndLiterals().filter(VariablePatterns::mayBePartOfName).toList();
     }
     return ownStrings;
+  }
+
+  @Override
+  public Stream<String> parametersAndLiterals() {
+    Stream<String> literals =
+        jars.stream()
+            .flatMap(JarFile::versionedStream)
+            .map(JarEntry::getName)
+            .filter(name -> name.endsWith(".class"))
+            .map(name -> name.substring(0, name.lastIndexOf('.')).replace('/', '.'))
+            .filter(this::isOwn)
+            // A library that the build has moved into the organization lies deeper as a rule.
+            .sorted(Comparator.comparingLong(name -> name.chars().filter(c -> c == '.').count()))
+            .flatMap(name -> VariablePatterns.stringsOf(this, name).stream());
+    return Stream.concat(definition.parameters().values().stream().sorted(), literals);
   }
 
   @Override

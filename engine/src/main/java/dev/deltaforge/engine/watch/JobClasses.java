@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.watch;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A class loader whose job can be loaded again. Code that was stopped or interrupted, or that
@@ -22,6 +23,9 @@ public interface JobClasses {
 
   /** Returns the values of the job's parameters, and the literals of its own classes. */
   List<String> ownStrings();
+
+  /** The same, with those that cannot be part of a variable's name. It reads the jars each time. */
+  Stream<String> parametersAndLiterals();
 
   static boolean areTainted(ClassLoader loader) {
     return loader instanceof JobClasses classes && classes.isTainted();

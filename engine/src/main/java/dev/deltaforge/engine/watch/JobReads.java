@@ -82,6 +82,7 @@ public final class JobReads {
   // How it has named files below the working folder.
   private volatile boolean namesAbsolutely;
   private volatile boolean namesRelatively;
+  private volatile NamedPaths namedPaths;
   private final AtomicInteger foldersUp = new AtomicInteger();
 
   /** The latest programs that it has started, which write files unseen. */
@@ -287,16 +288,25 @@ public final class JobReads {
 
   /**
    * Takes a path that the JDK has made absolute. The next run may start in another folder, so it is
-   * kept as the job has named its other files there, and both ways if it has used both.
+   * kept as the job has named it or its other files there, and both ways if it has used both.
    */
-  void noteResolved(String name, boolean mayStayOpen) {
+  void noteResolved(String name, boolean mayStayOpen, JobClasses job) {
     String relative = relativeTo(name);
-    if (relative != null && (namesRelatively || !namesAbsolutely)) {
+    boolean isSpelledOut = relative != null && pathsOf(job).spellOut(name, relative);
+    boolean isAbsolute = namesAbsolutely || isSpelledOut;
+    if (relative != null && (namesRelatively || !isAbsolute)) {
       noteAsItIs(Kind.FILE, relative, mayStayOpen);
     }
-    if (relative == null || namesAbsolutely) {
+    if (relative == null || isAbsolute) {
       noteAsItIs(Kind.FILE, name, mayStayOpen);
     }
+  }
+
+  private NamedPaths pathsOf(JobClasses job) {
+    if (namedPaths == null) {
+      namedPaths = new NamedPaths(job.parametersAndLiterals());
+    }
+    return namedPaths;
   }
 
   /** Returns null unless it lies in the working folder, or as far above as the job has gone. */

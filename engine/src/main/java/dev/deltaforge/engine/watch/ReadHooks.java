@@ -107,7 +107,7 @@ public final class ReadHooks {
               .flatMap(it -> it instanceof URL[] urls ? Arrays.stream(urls) : Stream.of(it))
               .filter(it -> counts && it instanceof URL)
               .flatMap(url -> fileOf(url).stream())
-              .forEach(it -> noteClassPath(reads, new File(it), MOST_PACKAGES_DEEP));
+              .forEach(it -> noteClassPath(job, new File(it), MOST_PACKAGES_DEEP));
         }
         case ALL_VARIABLES -> {
           if (counts) {
@@ -253,19 +253,19 @@ public final class ReadHooks {
   static void opensFor(Class<?> caller, URL url) {
     if (caller.getClassLoader() instanceof JobClasses job
         && !LOGGING.matcher(caller.getName()).lookingAt()) {
-      fileOf(url).ifPresent(it -> job.settings().reads().noteResolved(it, false));
+      fileOf(url).ifPresent(it -> job.settings().reads().noteResolved(it, false, job));
     }
   }
 
   /** The JDK opens a jar, or a folder's files, whenever the job asks for a class that it lacks. */
-  private static void noteClassPath(JobReads reads, File place, int depth) {
+  private static void noteClassPath(JobClasses job, File place, int depth) {
     File[] inside = depth > 0 ? place.listFiles() : null;
     if (inside == null) {
-      reads.noteResolved(place.getPath(), true);
+      job.settings().reads().noteResolved(place.getPath(), true, job);
     } else if (!FolderWalk.isLeftOut(place.toPath())) {
       for (File file : inside) {
         if (file.isDirectory() || CODE_OR_TEXTS.matcher(file.getName()).matches()) {
-          noteClassPath(reads, file, depth - 1);
+          noteClassPath(job, file, depth - 1);
         }
       }
     }

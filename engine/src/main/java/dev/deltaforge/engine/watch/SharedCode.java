@@ -39,7 +39,14 @@ public final class SharedCode implements Serializable {
     /** It sets what a step reads: a static field, or as an initializer all of its class. */
     LEAVES,
     /** A step can call it, and it looks at a field in which another method may keep something. */
-    LOOKS;
+    LOOKS,
+    /** It calls something in a certain line, and the result may end up where a step gets it. */
+    HANDS_ON;
+
+    /** Takes a negative line for a class without line numbers. */
+    public long about(String className, String method, int line) {
+      return about(className, method + ":" + Math.max(-1, line));
+    }
 
     /** Takes the binary name of the method's class. */
     public long about(String className, String method) {
@@ -85,7 +92,7 @@ public final class SharedCode implements Serializable {
         if (holds(Fact.LEAVES, frame) || (stepsComeHere && keeps)) {
           return Sharing.SHOWN;
         }
-        if (stepsComeHere && holds(Fact.LOOKS, frame)) {
+        if ((stepsComeHere && holds(Fact.LOOKS, frame)) || handsOn(frame)) {
           sharing = Sharing.LIKELY;
         }
         hasOwnLoader |= job.isOwn(type);
@@ -95,6 +102,12 @@ public final class SharedCode implements Serializable {
       }
     }
     return isHelper && hasOwnLoader && stepsComeHere ? Sharing.LIKELY : sharing;
+  }
+
+  private boolean handsOn(StackFrame frame) {
+    long fact =
+        Fact.HANDS_ON.about(frame.getClassName(), frame.getMethodName(), frame.getLineNumber());
+    return Arrays.binarySearch(facts, fact) >= 0;
   }
 
   private boolean holds(Fact fact, StackFrame frame) {

@@ -112,6 +112,14 @@ final class ClassFile {
         .toList();
   }
 
+  List<FieldNode> fields() {
+    return outline.fields;
+  }
+
+  boolean isInterface() {
+    return (outline.access & Opcodes.ACC_INTERFACE) != 0;
+  }
+
   Optional<FieldNode> field(String name) {
     return outline.fields.stream().filter(field -> field.name.equals(name)).findFirst();
   }
@@ -283,19 +291,27 @@ final class ClassFile {
 
   /** Returns the place of one of a {@link #body}'s instructions, such as {@code Geo.java:12}. */
   String lineOf(String selector, AbstractInsnNode instruction) {
+    int line = outline.sourceFile == null ? -1 : lineNumberOf(selector, instruction);
+    return line < 0
+        ? name().replace('/', '.') + "." + declared.get(selector).name
+        : outline.sourceFile + ":" + line;
+  }
+
+  /** Returns -1 if the class has no line numbers. */
+  int lineNumberOf(String selector, AbstractInsnNode instruction) {
     int before = 0;
     for (AbstractInsnNode at = instruction; at != null; at = at.getPrevious()) {
       before += at.getOpcode() < 0 ? 0 : 1;
     }
-    String place = name().replace('/', '.') + "." + declared.get(selector).name;
+    int line = -1;
     for (AbstractInsnNode at : parse(selector, SKIP_FRAMES).instructions) {
-      if (at instanceof LineNumberNode number && outline.sourceFile != null) {
-        place = outline.sourceFile + ":" + number.line;
+      if (at instanceof LineNumberNode number) {
+        line = number.line;
       } else if (at.getOpcode() >= 0 && --before <= 0) {
         break;
       }
     }
-    return place;
+    return line;
   }
 
   Body body(String selector) {

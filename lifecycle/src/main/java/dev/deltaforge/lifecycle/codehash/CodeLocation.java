@@ -1,6 +1,7 @@
 package dev.deltaforge.lifecycle.codehash;
 
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /**
  * An instruction, and one way in which a step gets to it.
@@ -11,6 +12,10 @@ record CodeLocation(
     ClassFile file, String selector, AbstractInsnNode instruction, CodeLocation caller) {
   CodeLocation at(AbstractInsnNode other) {
     return new CodeLocation(file, selector, other, caller);
+  }
+
+  MethodNode code() {
+    return file.body(selector).code();
   }
 
   /** Names the job's own line, and the library if any, as in "Geo.java:12, through a.b.Reader,". */

@@ -123,6 +123,15 @@ final class Jars {
         && ClassLoader.getPlatformClassLoader().getResource(name + CLASS) == null;
   }
 
+  /** Names a field by the class that declares it, which bytecode need not do. */
+  Member declared(Member field) {
+    return hierarchyOf(field.owner()).own().stream()
+        .filter(file -> file.field(field.name()).isPresent())
+        .findFirst()
+        .map(file -> new Member(file.name(), field.name(), field.descriptor()))
+        .orElse(field);
+  }
+
   Hierarchy hierarchyOf(String name) {
     Hierarchy found = hierarchies.get(name);
     if (found == null) {

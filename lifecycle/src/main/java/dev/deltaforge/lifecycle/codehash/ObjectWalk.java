@@ -12,6 +12,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleInfo;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
@@ -20,11 +21,13 @@ import java.security.CodeSource;
 import java.time.Duration;
 import java.time.temporal.Temporal;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -65,6 +69,7 @@ final class ObjectWalk extends ObjectWalker {
   private final HashStream64 out = Hashing.xxh3_64().hashStream();
   private final Map<Object, Integer> numbers = new IdentityHashMap<>();
   private final Deque<Object> unread = new ArrayDeque<>();
+  private final List<Field> statics = new ArrayList<>();
 
   /** Has the class of every object that it has read. */
   private final Map<Class<?>, Boolean> logging = new IdentityHashMap<>();
@@ -132,6 +137,48 @@ final class ObjectWalk extends ObjectWalker {
     return metClosedObject || logging.keySet().stream().anyMatch(classes);
   }
 
+  /** Returns the objects that both walks have met, other than strings and numbers. */
+  List<Object> metAlsoBy(ObjectWalk other) {
+    return numbers.keySet().stream().filter(other.numbers::containsKey).toList();
+  }
+
+  /** Returns the fields of the job's classes by which it has come to the other walk's objects. */
+  Set<Member> fieldsInto(ObjectWalk other) {
+    Set<Member> fields = new HashSet<>();
+    BiConsumer<Field, Object> look =
+        (field, object) -> {
+          if (other.numbers.containsKey(JdkInternals.valueOf(field, object))) {
+            fields.add(
+                new Member(
+                    Type.getInternalName(field.getDeclaringClass()),
+                    field.getName(),
+                    Type.getDescriptor(field.getType())));
+          }
+        };
+    statics.forEach(field -> look.accept(field, null));
+    Map<Class<?>, List<Field>> declared = new IdentityHashMap<>();
+    for (Object object : numbers.keySet()) {
+      for (Class<?> type = object.getClass();
+          type != null && type.getClassLoader() == loader;
+          type = type.getSuperclass()) {
+        declared
+            .computeIfAbsent(type, ObjectWalk::referencesOf)
+            .forEach(it -> look.accept(it, object));
+      }
+    }
+    return fields;
+  }
+
+  private static List<Field> referencesOf(Class<?> type) {
+    try {
+      return Arrays.stream(type.getDeclaredFields())
+          .filter(it -> !Modifier.isStatic(it.getModifiers()) && !it.getType().isPrimitive())
+          .toList();
+    } catch (LinkageError ofAMissingLibrary) {
+      return List.of();
+    }
+  }
+
   void add(Object root) {
     out.putLong(hashOf(root));
     while (!unread.isEmpty()) {
@@ -146,6 +193,7 @@ final class ObjectWalk extends ObjectWalker {
     origin = field;
     out.putString(field.toString());
     add(JdkInternals.valueOf(field, null));
+    statics.add(field);
     origin = null;
   }
 

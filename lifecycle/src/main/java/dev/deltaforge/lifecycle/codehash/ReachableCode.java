@@ -190,6 +190,10 @@ final class ReachableCode {
     return methods;
   }
 
+  Set<String> instantiated() {
+    return instantiated;
+  }
+
   Set<String> initialized() {
     return initialized;
   }

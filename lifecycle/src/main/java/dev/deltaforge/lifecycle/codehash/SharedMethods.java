@@ -4,16 +4,21 @@ import dev.deltaforge.engine.watch.SharedCode;
 import dev.deltaforge.engine.watch.SharedCode.Fact;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
@@ -36,7 +41,12 @@ final class SharedMethods {
   private static final Pattern HOLDS_NOTHING =
       Pattern.compile(
           "\\w|Ljava/(lang/(String|Integer|Long|Double|Boolean|Class|Object|System\\$Logger);|io/File;"
-              + "|(nio/(file|charset)|net|time|text|math|util/(regex|logging|concurrent/locks))/.*|util/Locale;)");
+              + "|(nio/(file|charset)|net|time|text|math|util/(regex|logging|concurrent/locks))/.*|util/(Locale|Base64\\$\\w+);)"
+              + "|Ljavax/xml/.*Factory;");
+
+  private static final Pattern WITHOUT_STATE =
+      Pattern.compile(
+          "java/(lang/(Object|Record|Enum|Comparable|Cloneable|AutoCloseable)|io/(Serializable|Closeable)|util/function/\\w+)");
 
   /** Stands for an object that a method is given. */
   private static final Member GIVEN = new Member("", "", "");
@@ -46,6 +56,7 @@ final class SharedMethods {
   private final ReachableCode costly;
   private final List<Long> facts = new ArrayList<>();
   private final Set<Member> assigned = new HashSet<>();
+  private final Map<String, Boolean> unchanging = new HashMap<>();
 
   SharedMethods(Jars jars, ReachableCode steps, ReachableCode costly) {
     this.jars = jars;
@@ -72,6 +83,64 @@ final class SharedMethods {
         add(Fact.LEAVES, method);
       }
     }
+  }
+
+  /**
+   * Takes the objects that both the steps and the functions hold once the job is defined, and the
+   * fields in which the functions hold them.
+   */
+  void addHandovers(List<Object> heldByBoth, Set<Member> holders) {
+    Set<String> types = new HashSet<>();
+    heldByBoth.stream()
+        .filter(SharedMethods::mayBeFilled)
+        .forEach(it -> addTypes(it.getClass(), types));
+    types.remove("java/lang/Object");
+    for (CodeLocation call :
+        new Handovers(jars, steps, costly, readBySteps(), holders, types::contains).calls()) {
+      int line = call.file().lineNumberOf(call.selector(), call.instruction());
+      facts.add(Fact.HANDS_ON.about(classOf(call), nameOf(call), line));
+    }
+  }
+
+  /** Of the JDK's objects, only those are taken that wait to be filled. */
+  private static boolean mayBeFilled(Object value) {
+    String type = value.getClass().getName();
+    if (!type.startsWith("java.")) {
+      return true;
+    }
+    return type.startsWith("java.util.concurrent.atomic.")
+        || value instanceof CompletableFuture
+        || (!type.matches(
+                "java\\.util\\.(Immutable|Collections\\$(Empty|Unmod|Synch|Check|SetFrom)).*")
+            && (value instanceof Map<?, ?> map
+                ? map.isEmpty()
+                : value instanceof Collection<?> all && all.isEmpty()))
+        || type.matches("java\\.util\\.Collections\\$(Synch|SetFrom).*");
+  }
+
+  private static void addTypes(Class<?> type, Set<String> types) {
+    if (type != null && types.add(Type.getInternalName(type))) {
+      addTypes(type.getSuperclass(), types);
+      Arrays.stream(type.getInterfaces()).forEach(it -> addTypes(it, types));
+    }
+  }
+
+  /** A method that only adds to a field, as to a map of counters, gets nothing from it. */
+  private Set<Member> readBySteps() {
+    Set<Member> fields = new HashSet<>();
+    for (CodeLocation method : steps.methods()) {
+      Set<Member> only =
+          jars.isOwn(method.file().name()) && method.selector().endsWith("V")
+              ? targetsOf(method)
+              : Set.of();
+      fieldsOf(method, Opcodes.GETSTATIC, Opcodes.GETSTATIC)
+          .filter(field -> !only.equals(Set.of(field)))
+          .map(jars::declared)
+          .filter(steps.staticsUsed()::contains)
+          .forEach(fields::add);
+      fieldsOf(method, Opcodes.GETFIELD, Opcodes.GETFIELD).map(jars::declared).forEach(fields::add);
+    }
+    return fields;
   }
 
   private void addOfStep(CodeLocation method) {
@@ -118,11 +187,50 @@ final class SharedMethods {
                         .matches("java/util/(Map|List|Set)\\.(of|copyOf).*"));
   }
 
-  private static boolean mayHoldData(Member field) {
+  private boolean mayHoldData(Member field) {
     String type = field.descriptor();
     return !field.name().startsWith("$")
         && !HOLDS_NOTHING.matcher(type).matches()
-        && !Libraries.isClosed(type.substring(1, type.length() - 1));
+        && !Libraries.isClosed(type.substring(1, type.length() - 1))
+        && !neverChanges(type.substring(1, type.length() - 1));
+  }
+
+  /** Returns whether no object of this type can take anything in once it is made, as a parser. */
+  private boolean neverChanges(String type) {
+    // A class that leads back to itself is not looked into.
+    Boolean known = unchanging.putIfAbsent(type, false);
+    if (known != null || jars.find(type).isEmpty()) {
+      return known != null && known;
+    }
+    // A lambda is known only by its interface, and may hold anything.
+    List<String> classes =
+        Stream.concat(steps.instantiated().stream(), costly.instantiated().stream())
+            .filter(
+                it ->
+                    jars.hierarchyOf(it).own().stream().anyMatch(file -> file.name().equals(type)))
+            .toList();
+    unchanging.put(type, !classes.isEmpty() && classes.stream().allMatch(this::hasOnlyFixedFields));
+    return unchanging.get(type);
+  }
+
+  /** Its static fields count too, since a cache may be a mere front for one. */
+  private boolean hasOnlyFixedFields(String className) {
+    Jars.Hierarchy hierarchy = jars.hierarchyOf(className);
+    return !jars.find(className).orElseThrow().isInterface()
+        && hierarchy.closed().stream().allMatch(WITHOUT_STATE.asMatchPredicate())
+        && hierarchy.own().stream()
+            .allMatch(file -> file.fields().stream().allMatch(it -> isFixed(file, it)));
+  }
+
+  private boolean isFixed(ClassFile file, FieldNode node) {
+    Member field = new Member(file.name(), node.name, node.desc);
+    boolean isStatic = (node.access & Opcodes.ACC_STATIC) != 0;
+    return (node.access & Opcodes.ACC_FINAL) != 0
+        && (isStatic
+            ? node.desc.equals("L" + file.name() + ";") || isConstant(field) || !mayHoldData(field)
+            : !node.desc.equals("Ljava/lang/Object;")
+                && !node.name.startsWith("$")
+                && !mayHoldData(field));
   }
 
   private static Stream<Member> fieldsOf(CodeLocation method, int opcode, int other) {
@@ -132,8 +240,15 @@ final class SharedMethods {
   }
 
   private void add(Fact fact, CodeLocation method) {
-    String name = method.selector().substring(0, method.selector().indexOf('('));
-    facts.add(fact.about(method.file().name().replace('/', '.'), name));
+    facts.add(fact.about(classOf(method), nameOf(method)));
+  }
+
+  private static String classOf(CodeLocation method) {
+    return method.file().name().replace('/', '.');
+  }
+
+  private static String nameOf(CodeLocation method) {
+    return method.selector().substring(0, method.selector().indexOf('('));
   }
 
   /** Returns where a method stores anything, other than in the objects that it makes. */

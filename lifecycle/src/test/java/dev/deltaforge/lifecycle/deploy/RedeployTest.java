@@ -629,6 +629,94 @@ class RedeployTest {
     assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "static class Parser { String parse(String it) { return it.strip(); } } static final Parser PARSER = new Parser();",
+        "interface Parser { String parse(String it); } record Cut(java.util.regex.Pattern at) implements Parser { public String parse(String it) { return at.split(it)[0]; } }"
+            + "static final Parser PARSER = new Cut(java.util.regex.Pattern.compile(\",\"));"
+      })
+  void norDoesOneThatHasAParser(String members) throws IOException {
+    buildAsking(
+        members + "static String file(Path file) { return PARSER.parse(read(file)); }",
+        "file(FILE)",
+        "file(Path.of(\"pom.xml\")).substring(0, 1)");
+    write("new");
+    restart();
+
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  /** In each, only the function calls {@code load()}, and only the step calls {@code text()}. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "static String text; static void set(String it) { text = it; } static String text() { return text; } static void load() { set(LOAD.strip()); }",
+        "static class Labels { String text; void take(String it) { text = it; } } static final Labels ONE = new Labels(); static Labels labels() { return ONE; }"
+            + "static String text() { return labels().text; } static void pass(String it) { labels().take(it); } static void load() { pass(LOAD); }",
+        "static final Map<String, String> ALL = new java.util.concurrent.ConcurrentHashMap<>(); static String text() { return ALL.get(\"en\"); }"
+            + "static void keep(String it) { ALL.put(\"en\", it); } static void load() { LOAD.lines().forEach(Mine::keep); }",
+        "static final Map<String, String> ALL = new java.util.concurrent.ConcurrentHashMap<>(); static String text() { return ALL.get(\"en\"); }"
+            + "static void fill(Map<String, String> it) { it.put(\"en\", LOAD); } static void load() { fill(ALL); }",
+        "record Labels(List<String> all) {} static Labels now; static void set(Labels it) { now = it; } static String text() { return now.all().get(0); }"
+            + "static void load() { var all = new ArrayList<String>();\n all.add(LOAD);\n set(new Labels(all)); }",
+        "static String text, own; static void set(String it) { text = it; } static String text() { return text; }"
+            + "static void fetch() { own = LOAD; }\n static void load() { fetch();\n set(own); }",
+        "static final Map<String, String> MINE = new java.util.concurrent.ConcurrentHashMap<>(), THEIRS = MINE; static String text() { return THEIRS.get(\"en\"); }"
+            + "static void load() { MINE.put(\"en\", LOAD); }",
+        "interface Sink { void take(String it); } static String text; static final Sink SINK = new Sink() { public void take(String it) { text = it; } };"
+            + "static String text() { return text; } static void load() { SINK.take(LOAD); }"
+      })
+  void aFileThatTheFunctionHandsOnMixesNoRows(String members) throws IOException {
+    buildAsking(members + "static String ask() { load(); return \"\"; }", "ask()", "text()");
+    write("new");
+    restart();
+    words.submit("notes", "fox");
+
+    assertThat(words.publish(Mode.INCREMENTAL).reason()).contains("which the job reads, changed");
+  }
+
+  @Test
+  void norDoesOneThatItLeavesInAnObjectThatBothHold() throws IOException {
+    buildAsking(
+        "static class Labels { String text; void set(String it) { text = it; } } final Labels labels = new Labels();"
+            + "String ask() { labels.set(LOAD); return \"\"; }",
+        "ask()",
+        "labels.text");
+    write("new");
+    restart();
+    words.submit("notes", "fox");
+
+    assertThat(words.publish(Mode.INCREMENTAL).reason()).contains("which the job reads, changed");
+  }
+
+  /** In each, the function reads a token in {@code ask()}, and the step calls {@code text()}. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "static String text = \"\"; static void set(String it) { text = it; } static String text() { return text; }"
+            + "static String ask() { String token = LOAD;\n set(read(Path.of(\"pom.xml\")).substring(0, 1));\n return token; }",
+        "static class App { String token, name = \"a\"; void set(String it) { token = it; } } static final App APP = new App();"
+            + "static String text() { return APP.name; } static String ask() { APP.set(LOAD); return APP.token; }",
+        "static class Memo { String it; String get(Path file) { return it == null ? it = read(file) : it; } } static final Memo TOKEN = new Memo(), WORDS = new Memo();"
+            + "static String text() { return WORDS.get(Path.of(\"pom.xml\")).substring(0, 1); } static String ask() { TOKEN.it = LOAD;\n return TOKEN.it + text(); }",
+        "static List<String> tokens = List.of(), names = List.of(); static String text() { return names.toString(); } static String ask() { tokens = List.of(LOAD); return \"\"; }",
+        "String token, name = \"a\"; String text() { return name; } String ask() { token = LOAD; return token; }",
+        "static class Cut { String all; void feed(String it) { all = it; } } static String text() { var it = new Cut(); it.feed(\"a\"); return it.all; }"
+            + "static String ask() { var it = new Cut(); it.feed(LOAD); return it.all; }",
+        "static final Map<String, Integer> COUNTS = new java.util.concurrent.ConcurrentHashMap<>(); static void count(String what, int n) { COUNTS.merge(what, n, Integer::sum); }"
+            + "static String text() { count(\"rows\", 1); return \"a\"; } static String ask() { count(\"bytes\", LOAD.length()); return \"\"; }",
+        "static final Map<String, String> MEMO = new java.util.concurrent.ConcurrentHashMap<>(); static String trim(String it) { return MEMO.computeIfAbsent(it, String::strip); }"
+            + "static String text() { return trim(\"a\"); } static String ask() { return trim(LOAD); }"
+      })
+  void aTokenThatItStoresElsewhereIsNoReasonToRebuild(String members) throws IOException {
+    buildAsking(members, "ask()", "text()");
+    write("new");
+    restart();
+
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
   @Test
   void aJobMayListAndDeleteTheFoldersThatItMakes() throws IOException {
     buildReading(
@@ -642,6 +730,21 @@ class RedeployTest {
         return "same";""");
 
     assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  @Test
+  void aFolderThatItMakesBelowOneThatItListsHidesNoNewFile() throws IOException {
+    Path list =
+        buildReading(
+            """
+            var top = FILE.getParent().toFile();
+            new java.io.File(top, "cache/v1").mkdirs();
+            return "" + top.list((in, name) -> name.endsWith(".rule")).length;""");
+    Files.createFile(list.resolveSibling("first.rule"));
+
+    words.tick();
+
+    assertThat(words.words()).contains("[{\"word\":\"1-fox\",\"count\":2}]");
   }
 
   private void buildAsking(String members, String answer, String word) throws IOException {
@@ -748,6 +851,16 @@ class RedeployTest {
         "return javax.xml.parsers.DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(new java.io.File(\"pom.xml\")).getXmlVersion();");
 
     assertThat(readsOfARun()).containsExactly("the file pom.xml");
+  }
+
+  @Test
+  void oneThatTheJobNamesInFullKeepsThatName() throws IOException {
+    Path file = Path.of("pom.xml").toAbsolutePath();
+    buildReading(
+        "new java.net.URLClassLoader(new java.net.URL[] {new java.io.File(\"%s\").toURI().toURL()}).close(); return \"\";"
+            .formatted(file));
+
+    assertThat(readsOfARun()).containsExactly("the file " + file);
   }
 
   @ParameterizedTest
