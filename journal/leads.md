@@ -32,7 +32,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: the check at a cluster's restore is skipped if either store is renamed, compares only ids, and compares a second restore only with the first.
 - Seen: with clocks days apart, staged receipts keep getting 503. `run --on-poison quarantine` on a store failed on a pending poison record, probably while it built a deployment.
 - Read: a NameNode with a fast clock may stretch a pin.
-- Read: a restore onto a wholly new cluster serves an empty store meanwhile.
 - Not tried: a cluster that goes back to an earlier build on a backup from before its last restore, and is upgraded again, may be refused that store until it is copied to a new name.
 - Read: a file with U+F03A in its name, inside a pending folder from a local inbox, makes `backup` fail if the store goes to HDFS and back before its next run. `Hdfs` lists that character as a colon.
 - Not tried: a run without the shuffle plug-in on links below the 1 Mbit/s [at which it ends](stock-spark.md#slow-links-and-frozen-peers).

@@ -66,10 +66,13 @@ public final class LeftBehind {
   /** Returns their ids, oldest first. */
   static List<String> find(Store restored, Store old, Instant since) {
     List<String> ids = new ArrayList<>();
-    boolean nextIsLate = false;
+    // Nobody has chosen against the batches of a store from which the backup does not come.
+    boolean areAllLate = isCopy(restored) && !restored.id().equals(old.id());
+    boolean nextIsLate = areAllLate;
     for (BatchSummary batch : newestFirst(old)) {
       // Clean-up forgets the times of the oldest. Those may be late too, if the next one is.
-      boolean isLate = batch.received() == null ? nextIsLate : batch.received().isAfter(since);
+      boolean isLate =
+          batch.received() == null ? nextIsLate : areAllLate || batch.received().isAfter(since);
       if (isLate && restored.acceptedAs(batch.id()).isEmpty()) {
         // The restored store's runs find their poison records themselves.
         if (!batch.kind().equals(Batch.Kind.QUARANTINE.toString())
@@ -83,6 +86,10 @@ public final class LeftBehind {
     }
     Collections.reverse(ids);
     return ids;
+  }
+
+  private static boolean isCopy(Store store) {
+    return store.storage().status(Folders.LOGS + "/" + Folders.BACKUP_BEGAN).isPresent();
   }
 
   private static List<BatchSummary> newestFirst(Store old) {

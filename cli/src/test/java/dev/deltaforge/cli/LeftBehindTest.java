@@ -33,6 +33,19 @@ class LeftBehindTest {
   }
 
   @Test
+  void soIsAllOfAStoreThatANewClusterMadeBeforeTheRestore(@TempDir Path folder) {
+    Store empty = Store.create(new LocalStorage(folder.resolve("empty")), 1);
+    accept(empty, "retried", Instant.now().minusSeconds(60));
+    Store made = Store.create(new LocalStorage(folder.resolve("lost")), 1);
+    made.copyTo(new LocalStorage(folder.resolve("restored")));
+    Store restored = Store.open(new LocalStorage(folder.resolve("restored")));
+
+    assertThat(LeftBehind.find(restored, empty, LeftBehind.beginningOf(restored)))
+        .containsExactly("retried");
+    assertThat(LeftBehind.find(made, empty, LeftBehind.beginningOf(made))).isEmpty();
+  }
+
+  @Test
   void theOldStoresVersionsMayBeDamaged(@TempDir Path folder) throws IOException {
     Store old = Store.create(new LocalStorage(folder.resolve("old")), 1);
     old.copyTo(new LocalStorage(folder.resolve("restored")));

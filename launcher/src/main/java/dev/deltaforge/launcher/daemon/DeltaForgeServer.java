@@ -141,6 +141,11 @@ public final class DeltaForgeServer extends Program {
           "a store at %s. The cluster's is %s: correct cluster.toml, or make the other with `backup` or `init`"
               .formatted(path, current.get()));
     }
+    if (!cluster.topology().hasDefaultStore()) {
+      throw new IOException(
+          "a store at %s. Only the default one is made empty: restore this with `backup`, or make it with `init`"
+              .formatted(path));
+    }
     if (daemon.number() != 1) {
       throw new IOException("the first server to make the store");
     }

@@ -63,6 +63,11 @@ public final class Topology {
     return "/" + store;
   }
 
+  /** Returns false if the description names another store, as it does for a restored one. */
+  public boolean hasDefaultStore() {
+    return store.equals(Description.DEFAULTS.store());
+  }
+
   public String storeUrl() {
     return "hdfs://" + NAME_SERVICE + storePath();
   }
