@@ -29,7 +29,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Operating
 
-- Read: the check at a cluster's restore is skipped if either store is renamed, compares only ids, and compares a second restore only with the first.
+- Read: the check at a cluster's restore compares only ids, and compares a second restore only with the first, as the way to do without late batches needs.
 - Seen: with clocks days apart, staged receipts keep getting 503. `run --on-poison quarantine` on a store failed on a pending poison record, probably while it built a deployment.
 - Read: a NameNode with a fast clock may stretch a pin.
 - Not tried: a cluster that goes back to an earlier build on a backup from before its last restore, and is upgraded again, may be refused that store until it is copied to a new name.

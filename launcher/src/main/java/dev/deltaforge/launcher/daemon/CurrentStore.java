@@ -6,9 +6,10 @@ import dev.deltaforge.launcher.description.Topology;
 import dev.deltaforge.launcher.process.Probe;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -68,7 +69,11 @@ public final class CurrentStore {
         numberOf(path)
             .orElseThrow(() -> new IOException("the store " + path + " to be copied whole"));
     Claim mine = new Claim(number, path);
-    boolean isNew = claims().stream().noneMatch(other -> other.number() == number);
+    List<Claim> ofThisStore = claims().stream().filter(it -> it.number() == number).toList();
+    boolean isNew = ofThisStore.isEmpty();
+    for (Claim beforeRename : ofThisStore) {
+      isNew |= !beforeRename.equals(mine) && isUnchecked(beforeRename);
+    }
     // The claim comes before the listing, so of two at once, at least one sees the other.
     ask("PUT", mine.folder() + (isNew ? UNCHECKED : "") + "?op=MKDIRS");
     for (Claim other : claims()) {
@@ -81,22 +86,42 @@ public final class CurrentStore {
     if (claims.isEmpty() || !claims.get(0).path().equals(path)) {
       throw new IOException(replaced(path, claims.isEmpty() ? "another" : claims.get(0).path()));
     }
-    List<String> replaced = new ArrayList<>();
     for (Claim earlier : claims) {
       // A new copy may have taken the name of a store that was deleted.
       if (!earlier.path().equals(path)
           && numberOf(earlier.path()).equals(Optional.of(earlier.number()))) {
         ask("PUT", earlier.path() + "/logs?op=SETQUOTA&namespacequota=1");
         ask("DELETE", earlier.path() + "/logs/served?op=DELETE");
-        replaced.add(earlier.path());
       }
     }
-    if (ask("GET", mine.folder() + UNCHECKED + "?op=GETFILESTATUS").isPresent()) {
-      if (!replaced.isEmpty()) {
-        check.against(replaced.get(0));
+    if (isUnchecked(mine)) {
+      Optional<String> old = latestBefore(mine, claims);
+      if (old.isPresent()) {
+        check.against(old.get());
       }
       ask("DELETE", mine.folder() + UNCHECKED + "?op=DELETE");
     }
+  }
+
+  private boolean isUnchecked(Claim claim) throws IOException {
+    return ask("GET", claim.folder() + UNCHECKED + "?op=GETFILESTATUS").isPresent();
+  }
+
+  /** Returns where the last store before this one is now, which may have been renamed. */
+  private Optional<String> latestBefore(Claim mine, List<Claim> claims) throws IOException {
+    Map<Long, String> stores = new HashMap<>();
+    for (JsonNode entry : ask("GET", "/?op=LISTSTATUS").orElseThrow().findParents("pathSuffix")) {
+      String name = entry.path("pathSuffix").asText();
+      // Another name might not stand in a URL.
+      if (entry.path("type").asText().equals("DIRECTORY") && name.matches("[\\w.-]+")) {
+        numberOf("/" + name).ifPresent(number -> stores.put(number, "/" + name));
+      }
+    }
+    return claims.stream()
+        .map(Claim::number)
+        .filter(number -> number < mine.number() && stores.containsKey(number))
+        .findFirst()
+        .map(stores::get);
   }
 
   private Optional<Long> numberOf(String store) throws IOException {
