@@ -6,7 +6,7 @@
 
 **Cause.** `SharedMethods.mayHoldData` took any object for [a cache](a-file-that-a-costly-map-puts-in-a-librarys-cache-mixes-rows.md).
 
-**Fix.** An object is no cache if each class that it may have has only final fields, and those hold none either.
+**Fix.** An object is no cache if each class that it may have has only final fields, those hold none either, and it reads no static field that can change.
 
 **Test.** `RedeployTest.norDoesOneThatHasAParser`, and the script.
 

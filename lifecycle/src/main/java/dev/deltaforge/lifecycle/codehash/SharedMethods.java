@@ -213,13 +213,19 @@ final class SharedMethods {
     return unchanging.get(type);
   }
 
-  /** Its static fields count too, since a cache may be a mere front for one. */
+  /**
+   * The static fields that it has or reads count too, since a cache may be a mere front for one.
+   */
   private boolean hasOnlyFixedFields(String className) {
     Jars.Hierarchy hierarchy = jars.hierarchyOf(className);
     return !jars.find(className).orElseThrow().isInterface()
         && hierarchy.closed().stream().allMatch(WITHOUT_STATE.asMatchPredicate())
         && hierarchy.own().stream()
-            .allMatch(file -> file.fields().stream().allMatch(it -> isFixed(file, it)));
+            .allMatch(file -> file.fields().stream().allMatch(it -> isFixed(file, it)))
+        && steps.methods().stream()
+            .filter(it -> hierarchy.own().contains(it.file()) && !it.selector().equals(INITIALIZER))
+            .flatMap(it -> fieldsOf(it, Opcodes.GETSTATIC, Opcodes.GETSTATIC))
+            .noneMatch(it -> assigned.contains(it) || (mayHoldData(it) && !isConstant(it)));
   }
 
   private boolean isFixed(ClassFile file, FieldNode node) {

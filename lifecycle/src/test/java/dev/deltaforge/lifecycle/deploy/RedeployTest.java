@@ -546,6 +546,8 @@ class RedeployTest {
         "static final String[] ONE = {null}; static void keep(String it) { ONE[0] = it; } static synchronized String text() { if (ONE[0] == null) keep(LOAD); return ONE[0]; }",
         "static String text; static void keep(String it) { text = it; } static synchronized String text() { if (text == null) keep(LOAD); return text; }",
         "static String text; static synchronized String text() { if (text == null) text = java.util.concurrent.CompletableFuture.supplyAsync(() -> LOAD, it -> new Thread(it).start()).join(); return text; }",
+        "static String kept; static class Front { String known() { return kept; } String remember(String it) { return kept = it; } } static final Front FRONT = new Front();"
+            + "static synchronized String text() { return FRONT.known() != null ? FRONT.known() : FRONT.remember(LOAD); }",
         "static class Lazy { static final String TEXT = LOAD; } static String text() { return Lazy.TEXT; }"
       })
   void norDoesOneThatItKeepsForAStep(String members) throws IOException {
