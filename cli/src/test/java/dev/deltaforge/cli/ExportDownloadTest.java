@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A proxy may turn a response that was cut short into one that ends well. */
 class ExportDownloadTest {
+  private static final String PINNED = "{\"version\": 1, \"until\": \"2027-01-01T00:00:00Z\"}";
   private static final String VERSION =
       """
       {"version": 1, "input_version": 1, "tables": [{"name": "words", "rows": 2}]}""";
@@ -83,7 +84,11 @@ class ExportDownloadTest {
         exchange -> {
           requests.add(exchange.getRequestURI().toString());
           boolean split = exchange.getRequestURI().getPath().contains("/splits/");
-          byte[] body = (split ? rows : VERSION).getBytes(UTF_8);
+          boolean pin = exchange.getRequestURI().getPath().endsWith("/pins");
+          byte[] body = (split ? rows : pin ? PINNED : VERSION).getBytes(UTF_8);
+          exchange
+              .getResponseHeaders()
+              .add("Content-Type", split ? "application/x-ndjson" : "application/json");
           exchange.sendResponseHeaders(200, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();

@@ -7,6 +7,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.protocol.Submitted;
+import java.net.http.HttpResponse.ResponseInfo;
 
 /**
  * Tells a server's answer from other JSON with status 200, such as a gateway's. Fields that are
@@ -22,7 +23,9 @@ final class Answers {
       isOurs = batch.inputVersion() > 0;
     } else if (answer instanceof RolledBack batch) {
       isOurs = batch.inputVersion() > 0;
-    } else if (answer instanceof Record && !request.isRead()) {
+    } else if (answer instanceof Page page) {
+      isOurs = page.rows() != null;
+    } else if (answer instanceof Record) {
       JsonNode fields = WIRE.read(json, JsonNode.class);
       isOurs = WIRE.tree(answer).properties().stream().anyMatch(it -> fields.has(it.getKey()));
     } else {
@@ -40,6 +43,13 @@ final class Answers {
       throw foreign(request, null);
     }
     return answer;
+  }
+
+  /** A stream may rightly be empty, so only its type tells. */
+  static boolean isStream(ResponseInfo response) {
+    String type = response.headers().firstValue("Content-Type").orElse("");
+    return type.startsWith("application/x-ndjson")
+        || type.startsWith("application/vnd.apache.parquet");
   }
 
   static DeltaForgeException foreign(Request request, Exception cause) {

@@ -17,6 +17,7 @@ import dev.deltaforge.protocol.QuarantineList;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.protocol.RunReport;
+import dev.deltaforge.protocol.Sender;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.protocol.Verification;
@@ -171,7 +172,7 @@ public final class Client implements Service {
    */
   public JsonNode run(String mode) {
     Request request = new Request("POST", "/v1/runs").with("mode", mode);
-    return Answers.having(request, "version", servers.ask(request, JsonNode.class));
+    return servers.askFor("version", request);
   }
 
   @Override
@@ -186,7 +187,7 @@ public final class Client implements Service {
 
   /** Describes the work {@linkplain #activeWork under way}, the schedule and the servers. */
   public JsonNode activity() {
-    return servers.ask(new Request("GET", "/v1/activity"), JsonNode.class);
+    return servers.askFor("servers", new Request("GET", "/v1/activity"));
   }
 
   /** Waits, for as long as it takes, until there is a version newer than {@code version}. */
@@ -202,12 +203,12 @@ public final class Client implements Service {
 
   /** Describes a version: its batches, its tables with their rows and digests, and its run. */
   public JsonNode version(long number) {
-    return servers.ask(new Request("GET", "/v1/versions/%s", number), JsonNode.class);
+    return servers.askFor("tables", new Request("GET", "/v1/versions/%s", number));
   }
 
   @Override
   public JsonNode history(int limit) {
-    return servers.ask(new Request("GET", "/v1/versions").with("limit", limit), JsonNode.class);
+    return servers.askFor("versions", new Request("GET", "/v1/versions").with("limit", limit));
   }
 
   @Override
@@ -225,12 +226,12 @@ public final class Client implements Service {
 
   /** Lists the job's inputs under {@code inputs}, with how many records a version keeps of each. */
   public JsonNode keptInputs(long version) {
-    return servers.ask(new Request("GET", "/v1/versions/%s/inputs", version), JsonNode.class);
+    return servers.askFor("inputs", new Request("GET", "/v1/versions/%s/inputs", version));
   }
 
   /** Returns the names of the job's inputs. */
   public List<String> inputs() {
-    return servers.ask(new Request("GET", "/v1/inputs"), JsonNode.class).findValuesAsText("name");
+    return servers.askFor("inputs", new Request("GET", "/v1/inputs")).findValuesAsText("name");
   }
 
   @Override
@@ -255,26 +256,29 @@ public final class Client implements Service {
 
   @Override
   public JsonNode deployments() {
-    return servers.ask(new Request("GET", "/v1/deployments"), JsonNode.class);
+    return servers.askFor("deployments", new Request("GET", "/v1/deployments"));
   }
 
   @Override
   public boolean cancelDeployment() {
-    Request request = new Request("POST", "/v1/deployments/cancellations");
-    return servers.ask(request, JsonNode.class).path("cancelled").asBoolean();
+    long newest = deployments().at("/deployments/0/number").asLong();
+    Request request =
+        new Request("POST", "/v1/deployments/cancellations").withHeader(Sender.UP_TO, newest);
+    return servers.askFor("cancelled", request).path("cancelled").asBoolean();
   }
 
   @Override
   public void pin(long version, Duration lease) {
-    servers.ask(
-        new Request("POST", "/v1/versions/%s/pins", version).with("seconds", lease.toSeconds()),
-        JsonNode.class);
+    servers.askFor(
+        "until",
+        new Request("POST", "/v1/versions/%s/pins", version).with("seconds", lease.toSeconds()));
   }
 
   @Override
   public CleanUp clean(OptionalInt keepVersions, Optional<Duration> age) {
     var request =
         new Request("POST", "/v1/cleanups")
+            .withHeader(Sender.UP_TO, history(1).at("/versions/0/version").asLong())
             .with("keep", keepVersions.isPresent() ? keepVersions.getAsInt() : null);
     return servers.ask(
         request.with("keep_seconds", age.map(Duration::toSeconds).orElse(null)), CleanUp.class);

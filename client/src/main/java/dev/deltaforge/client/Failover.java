@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Sender;
@@ -64,6 +65,11 @@ final class Failover {
     return ask(request, type, 0);
   }
 
+  /** Returns the response, which every server gives with this field. */
+  JsonNode askFor(String field, Request request) {
+    return Answers.having(request, field, ask(request, JsonNode.class));
+  }
+
   <T> T ask(Request request, Class<T> type, int offset) {
     byte[] response = send(request, BodyHandlers.ofByteArray(), offset);
     try {
@@ -83,12 +89,19 @@ final class Failover {
     var began = new AtomicBoolean();
     BodyHandler<Long> saving =
         response -> {
+          if (!Answers.isStream(response)) {
+            return BodySubscribers.replacing(null);
+          }
           began.set(true);
           return new ChecksummedBody(
               BodySubscribers.ofFile(file, CREATE, WRITE, TRUNCATE_EXISTING));
         };
     try {
-      return send(request, saving, offset);
+      Long checksum = send(request, saving, offset);
+      if (checksum == null) {
+        throw Answers.foreign(request, null);
+      }
+      return checksum;
     } catch (RuntimeException failure) {
       try {
         if (began.get() && Files.isRegularFile(file, NOFOLLOW_LINKS)) {

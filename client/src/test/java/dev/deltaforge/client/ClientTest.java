@@ -26,9 +26,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -72,6 +74,53 @@ class ClientTest {
     for (Runnable request : requests) {
       assertThatThrownBy(request::run).hasMessageContaining("not a DeltaForge server's");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'{\"message\": \"down\"}'", "''", "<html>"})
+  void norIsItTheAnswerToAnythingElse(String answer, @TempDir Path folder) throws IOException {
+    Client client = client(serve(call -> reply(call, 200, answer)));
+    Path file = Files.writeString(folder.resolve("kept"), "kept");
+    List<ThrowingCallable> requests =
+        List.of(
+            () -> client.changes("pages", 1, 2),
+            () -> client.downloadSplit("pages", 1, "parquet", 0, 1, file),
+            () -> client.pin(1, Duration.ofMinutes(1)),
+            () -> client.rows(Query.of("pages")),
+            () -> client.history(1),
+            () -> client.version(1),
+            () -> client.keptInputs(1),
+            () -> client.batches(1, 1),
+            client::status,
+            client::inputs,
+            client::activity,
+            client::deployments,
+            client::cancelDeployment);
+
+    for (ThrowingCallable request : requests) {
+      assertThatThrownBy(request).hasMessageContaining("not a DeltaForge server's");
+    }
+    assertThat(file).hasContent("kept");
+  }
+
+  @Test
+  void aCleanUpAndACancellationSayWhatTheyHaveSeen() throws IOException {
+    List<String> seen = new CopyOnWriteArrayList<>();
+    String answer =
+        """
+        {"versions": [{"version": 7}], "deployments": [{"number": 3}], "cancelled": true, "oldest_kept": 7}""";
+    Client client =
+        client(
+            serve(
+                call -> {
+                  seen.addAll(call.getRequestHeaders().getOrDefault("DeltaForge-Up-To", List.of()));
+                  reply(call, 200, answer);
+                }));
+
+    client.clean(1, Optional.empty());
+    client.cancelDeployment();
+
+    assertThat(seen).containsExactly("7", "3");
   }
 
   @Test
@@ -285,12 +334,19 @@ class ClientTest {
     URI breaking =
         serve(
             call -> {
-              call.sendResponseHeaders(200, 0);
+              beginStream(call);
               call.getResponseBody().write("a long first line\n".getBytes(UTF_8));
               call.getResponseBody().flush();
               throw new IOException("the disk failed");
             });
-    Client client = client(breaking, serve(call -> reply(call, 200, "whole\n")));
+    Client client =
+        client(
+            breaking,
+            serve(
+                call -> {
+                  call.getResponseHeaders().add("Content-Type", "application/x-ndjson");
+                  reply(call, 200, "whole\n");
+                }));
 
     try (InputStream changes = client.changes("pages", 1, 2)) {
       assertThat(changes).hasContent("whole\n");
@@ -305,7 +361,7 @@ class ClientTest {
         client(
             serve(
                 call -> {
-                  call.sendResponseHeaders(200, 0);
+                  beginStream(call);
                   call.getResponseBody().write("1\n".getBytes(UTF_8));
                   call.getResponseBody().flush();
                   Path spool = folder.toFile().listFiles()[0].toPath();
@@ -397,7 +453,7 @@ class ClientTest {
     URI breaking =
         serve(
             call -> {
-              call.sendResponseHeaders(200, 0);
+              beginStream(call);
               call.getResponseBody().flush();
               throw new IOException("the disk failed");
             });
@@ -445,6 +501,11 @@ class ClientTest {
     server.start();
     started.add(server);
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  private static void beginStream(HttpExchange call) throws IOException {
+    call.getResponseHeaders().add("Content-Type", "application/x-ndjson");
+    call.sendResponseHeaders(200, 0);
   }
 
   private static void reply(HttpExchange call, int status, String body) throws IOException {

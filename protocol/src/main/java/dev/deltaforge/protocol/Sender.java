@@ -13,6 +13,9 @@ public record Sender(long refusalsKnown, boolean isRetry) {
   /** The header for {@link #isRetry}. */
   public static final String RETRY = "DeltaForge-Retry";
 
+  /** The header that names the newest version, or deployment, that a client means to act on. */
+  public static final String UP_TO = "DeltaForge-Up-To";
+
   /** Its try counts as sent when the work on it begins. */
   public static final Sender SILENT = new Sender(Long.MAX_VALUE, false);
 

@@ -1,6 +1,5 @@
 package dev.deltaforge.server;
 
-import dev.deltaforge.client.Service;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
@@ -80,7 +79,7 @@ public final class Server implements AutoCloseable {
     head = new HeadReader(store, wakeUp, election.pollInterval());
     repairs = new RepairRequester(store, election);
     tables = new TableRoutes(store, backend.files(), head, repairs::onDamage);
-    Service service = LocalService.withoutRunner(store, backend.job());
+    LocalService service = LocalService.withoutRunner(store, backend.job());
     routes =
         Stream.of(
                 new BatchRoutes(backend.ingest(), backend.job(), store.secret(), election)

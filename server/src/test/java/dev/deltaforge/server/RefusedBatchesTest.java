@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A try that was held up must not be accepted once another has been refused. */
+/** A try that was held up must not take effect once another has been refused, or has done so. */
 class RefusedBatchesTest extends ServerCase {
   private static final String EMPTY = "Content-Length: 0";
   private static final String KNOWS_NONE = "DeltaForge-Refusals: 0";
@@ -128,6 +128,18 @@ class RefusedBatchesTest extends ServerCase {
 
     assertThat(Rig.raw(frozen, put.formatted("documents"), EMPTY, KNOWS_NONE).status())
         .isEqualTo(503);
+  }
+
+  @Test
+  void aCleanUpThatWaitedCountsFromTheVersionThatItsClientSaw() throws IOException {
+    for (String text : List.of("a", "b", "c", "d")) {
+      Rig.submit(client, "1", text);
+      client.run("auto");
+    }
+
+    Rig.Raw answer = Rig.raw(frozen, "POST /v1/cleanups?keep=1", "DeltaForge-Up-To: 2");
+
+    assertThat(answer.json().path("oldest_kept").asLong()).isEqualTo(2);
   }
 
   private void refuseTheSnapshotAndGoOn() {

@@ -81,19 +81,21 @@ final class Cleaner {
     }
   }
 
-  CleanUp clean(RetentionOptions options) {
+  CleanUp clean(RetentionOptions options, long upTo) {
     storage.finishDeletes();
-    return new ReservedSpace(storage).spendIfNeeded(() -> expire(options));
+    return new ReservedSpace(storage).spendIfNeeded(() -> expire(options, upTo));
   }
 
-  private CleanUp expire(RetentionOptions options) {
+  private CleanUp expire(RetentionOptions options, long upTo) {
     RetentionState before = logs.retentionState().get();
     Retention retention = options.over(before.policyOrDefault());
     before.holds().forEach(this::shortenIfAbandoned);
     // Version 0 is the empty one of a new store, and nobody counts it.
     long keptBefore = Math.max(logs.versions().after(0), before.oldestKept());
     Version head = logs.versions().head();
-    long wanted = oldestWanted(retention, before.oldestKept(), head.number());
+    long counted =
+        upTo >= head.number() ? head.number() : logs.versions().isSkipped(upTo) ? 0 : upTo;
+    long wanted = oldestWanted(retention, before.oldestKept(), counted);
     LeaseReleaser releaser = new LeaseReleaser(storage);
     List<String> released = before.pins().isEmpty() ? List.of() : releaser.pending();
     Set<String> branchesBefore = new HashSet<>();

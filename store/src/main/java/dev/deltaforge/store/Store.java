@@ -395,7 +395,12 @@ public final class Store implements AutoCloseable {
 
   /** As {@link #clean(Retention)}, by the store's own rules where the options are silent. */
   public CleanUp clean(RetentionOptions options) {
-    return new Cleaner(storage, logs, drafts, clock).clean(options);
+    return clean(options, Long.MAX_VALUE);
+  }
+
+  /** As {@link #clean(RetentionOptions)}, but versions after {@code upTo} displace none. */
+  public CleanUp clean(RetentionOptions options, long upTo) {
+    return new Cleaner(storage, logs, drafts, clock).clean(options, upTo);
   }
 
   /** Makes the rules that the options give the store's own, for the clean-ups of all processes. */

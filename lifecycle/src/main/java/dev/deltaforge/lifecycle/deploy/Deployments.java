@@ -222,8 +222,14 @@ public record Deployments(Store store) {
 
   /** Ends the deployment that is being built, and returns whether there was one to end. */
   public boolean cancel() {
+    return cancel(Long.MAX_VALUE);
+  }
+
+  /** As {@link #cancel()}, unless that deployment has a higher number. */
+  public boolean cancel(long upTo) {
     var cause = new DeltaForgeException(ErrorCode.CANCELLED, "The deployment was cancelled.");
     return underWay()
+        .filter(it -> it.number() <= upTo)
         .filter(it -> it.state() == Phase.BUILDING && failed(it.number(), cause, false))
         .isPresent();
   }

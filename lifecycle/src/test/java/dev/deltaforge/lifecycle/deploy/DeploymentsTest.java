@@ -124,6 +124,8 @@ class DeploymentsTest {
   void aCancelledDeploymentNeverPublishes() {
     one.deploy(second);
 
+    long newest = other.deployments.list().get(0).number();
+    assertThat(other.deployments.cancel(newest - 1)).as("one that was held up").isFalse();
     assertThat(one.build(() -> assertThat(other.deployments.cancel()).isTrue())).isEmpty();
 
     assertThat(one.states()).containsExactly("failed", "live");

@@ -8,7 +8,6 @@ import dev.deltaforge.server.metrics.Metrics;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
-import io.javalin.http.BadRequestResponse;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
@@ -174,12 +173,8 @@ public final class Listener implements AutoCloseable {
   }
 
   private static Sender senderOf(Context request) {
-    String known = request.header(Sender.REFUSALS);
-    if (known != null && !known.matches("[0-9]{1,18}")) {
-      throw new BadRequestResponse("The header %s must be a number.".formatted(Sender.REFUSALS));
-    }
     return new Sender(
-        known == null ? Sender.SILENT.refusalsKnown() : Long.parseLong(known),
+        RequestParameters.limitInHeader(request, Sender.REFUSALS),
         "true".equalsIgnoreCase(request.header(Sender.RETRY)));
   }
 

@@ -63,6 +63,12 @@ public final class RequestParameters {
     return text(name).stream().mapToLong(value -> parse(name, value, 0, Long.MAX_VALUE)).findAny();
   }
 
+  /** Returns a limit that a header gives, or else the highest number. */
+  public static long limitInHeader(Context request, String name) {
+    String value = request.header(name);
+    return value == null ? Long.MAX_VALUE : parse(name, value, 0, Long.MAX_VALUE);
+  }
+
   public long requiredNumber(String name) {
     return parse(name, text(name).orElse(""), 0, Long.MAX_VALUE);
   }

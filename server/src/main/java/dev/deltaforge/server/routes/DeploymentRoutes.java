@@ -5,15 +5,17 @@ import static dev.deltaforge.server.http.AccessRole.READ;
 import static io.javalin.http.HandlerType.GET;
 import static io.javalin.http.HandlerType.POST;
 
-import dev.deltaforge.client.Service;
+import dev.deltaforge.protocol.Sender;
+import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
+import dev.deltaforge.server.service.LocalService;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 
 /** Shows what became of each deployment, and ends one that is being built. No route loads code. */
-public record DeploymentRoutes(Service service) {
+public record DeploymentRoutes(LocalService service) {
   public List<Route> routes(RequestLimiters limiters) {
     return List.of(
         new Route(GET, "/v1/deployments", READ, limiters.waits(), this::list),
@@ -25,6 +27,7 @@ public record DeploymentRoutes(Service service) {
   }
 
   private void cancel(Context request) throws IOException {
-    Responses.json(request, Map.of("cancelled", service.cancelDeployment()));
+    long upTo = RequestParameters.limitInHeader(request, Sender.UP_TO);
+    Responses.json(request, Map.of("cancelled", service.cancelDeployment(upTo)));
   }
 }

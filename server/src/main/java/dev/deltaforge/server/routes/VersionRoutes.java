@@ -7,6 +7,7 @@ import static io.javalin.http.HandlerType.POST;
 
 import dev.deltaforge.client.Service;
 import dev.deltaforge.engine.report.VersionReport;
+import dev.deltaforge.protocol.Sender;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.store.Pin;
@@ -83,7 +84,11 @@ public final class VersionRoutes {
             .mapToObj(Duration::ofSeconds)
             .findAny()
             .or(retention::age);
-    Responses.json(request, service.clean(keep, age));
+    Responses.json(
+        request,
+        store.clean(
+            new RetentionOptions(keep, age),
+            RequestParameters.limitInHeader(request, Sender.UP_TO)));
   }
 
   private synchronized Instant extend(long version, Duration length) {

@@ -92,7 +92,7 @@ public class LocalService implements Service {
   }
 
   /** Returns a service that refuses to run tasks, for a server that may not be the leader. */
-  public static Service withoutRunner(Store store, Supplier<JobCode> job) {
+  public static LocalService withoutRunner(Store store, Supplier<JobCode> job) {
     Supplier<Runner> none =
         () -> {
           throw new IllegalStateException("Only the leader runs tasks.");
@@ -275,7 +275,12 @@ public class LocalService implements Service {
 
   @Override
   public boolean cancelDeployment() {
-    boolean cancelled = deployments.cancel();
+    return cancelDeployment(Long.MAX_VALUE);
+  }
+
+  /** As {@link #cancelDeployment()}, but it leaves a deployment with a higher number alone. */
+  public boolean cancelDeployment(long upTo) {
+    boolean cancelled = deployments.cancel(upTo);
     // A build that was killed cannot end its own lease.
     store.giveUpBranches();
     return cancelled;
