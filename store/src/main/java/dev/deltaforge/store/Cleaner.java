@@ -95,7 +95,10 @@ final class Cleaner {
     Version head = logs.versions().head();
     long counted =
         upTo >= head.number() ? head.number() : logs.versions().isSkipped(upTo) ? 0 : upTo;
-    long wanted = oldestWanted(retention, before.oldestKept(), counted);
+    long wanted =
+        options.equals(RetentionOptions.NONE) && wasCopiedWithin(retention.age())
+            ? before.oldestKept()
+            : oldestWanted(retention, before.oldestKept(), counted);
     LeaseReleaser releaser = new LeaseReleaser(storage);
     List<String> released = before.pins().isEmpty() ? List.of() : releaser.pending();
     Set<String> branchesBefore = new HashSet<>();
@@ -133,6 +136,16 @@ final class Cleaner {
     }
     long expired = Math.max(0, logs.versions().countBetween(keptBefore, fenced.oldestKept()));
     return new CleanUp(fenced.oldestKept(), expired, deleted);
+  }
+
+  /** The runs of a restore's replay must not expire the version to which it rolls back. */
+  private boolean wasCopiedWithin(Duration age) {
+    return !age.isZero()
+        && storage
+            .status(Folders.LOGS + "/" + Folders.BACKUP_BEGAN)
+            .map(it -> Duration.between(Instant.EPOCH.plusNanos(it.modifiedNanos()), now))
+            .filter(since -> since.abs().compareTo(age) < 0)
+            .isPresent();
   }
 
   /** A version's age counts from when the next one replaced it. */

@@ -38,6 +38,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
   @Test
+  void aNewCopyKeepsItsVersionsForTheRememberedTime(@TempDir Path folder) {
+    Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
+    RetentionOptions options = RetentionOptions.of(new Retention(1, Duration.ofDays(1)));
+    store.rememberRetention(options);
+    advance(store, "word", 4);
+    store.copyTo(new LocalStorage(folder.resolve("copy")));
+    Store copy = Store.open(new LocalStorage(folder.resolve("copy")));
+
+    copy.clean(RetentionOptions.NONE);
+    assertThat(copy.version(1).number()).isEqualTo(1);
+
+    copy.clean(options);
+    store.clean(RetentionOptions.NONE);
+    assertThatThrownBy(() -> copy.version(1)).isInstanceOf(DeltaForgeException.class);
+    assertThatThrownBy(() -> store.version(1)).isInstanceOf(DeltaForgeException.class);
+  }
+
+  @Test
   void ofTwoBackupsIntoOneFolderTheOneThatSucceedsIsWhole() {
     Store quick = Store.create(new Disk(0).connect(), 1);
     Store slow = Store.create(new Disk(1).connect(), 1);

@@ -117,13 +117,19 @@ final class HealthCheck {
     try {
       int live = chief.isPresent() ? count.by(chief.get()) : 0;
       if (live < all) {
-        problems.add("%d of %d %ss are live".formatted(live, all, counted));
+        problems.add(tooFew(live, all, counted));
       }
       return live;
     } catch (IOException e) {
       problems.add(chief.get() + " is waiting for " + e.getMessage());
       return 0;
     }
+  }
+
+  /** A node's folder has the list with which it started, and so still counts a retired worker. */
+  private String tooFew(int live, int all, Role role) {
+    return "%d of %d %ss are live, by the list in %s"
+        .formatted(live, all, role, ClusterFolder.descriptionIn(cluster.folder()));
   }
 
   /** Without an answer from an active NameNode the counts are 0, and the cluster is not healthy. */
@@ -138,7 +144,7 @@ final class HealthCheck {
     }
     int all = topology.of(Role.DATANODE).size();
     if (replicas.dataNodes() < all) {
-      problems.add("%d of %d %ss are live".formatted(replicas.dataNodes(), all, Role.DATANODE));
+      problems.add(tooFew(replicas.dataNodes(), all, Role.DATANODE));
     }
     if (replicas.hasDoubt()) {
       problems.add("HDFS still counts replicas on a DataNode that may be gone");
