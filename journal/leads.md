@@ -23,9 +23,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 ## Sending
 
 - Read, of WARC revisits: one whose header names another charset keeps the old decoding. A payload that first came with a 404 or 503, and is revisited with 200, leaves the page missing. After A, an unknown X and A again, a revisit of X passes.
-- Read: a Delta Lake table's partition folder, or Iceberg's `data/`, is read with its superseded files if it is named directly.
-- Seen only with a hand-made hold: a batch that waits under a quarantine's hold can be accepted after a new job has gone live, without that job's new field.
-- Seen: after a link to an empty key, or one with a line feed, the console's Find asks for another key.
 
 ## Operating
 
@@ -55,6 +52,7 @@ YARN and a real Spark installation under faults; TLS on a cluster; an upgrade on
 
 ## Tried, and held
 
+- By reading only: a batch that waits under a quarantine's hold has been read to its end, so it [counts as accepted before](../docs/guides/schemas.md#what-else-a-change-of-schema-touches) a deployment that comes meanwhile, and lacks its new field.
 - A Parquet file of about 100 bytes that describes two billion rows wrote 1.1 GB in 24 s. A heap of 256 MB held, and other uploads took under 0.2 s. [There are no quotas](../docs/operations/security.md), and a limit on the ratio would refuse sound files.
 - A store whose folder inherits an erasure-coding policy: its own files are replicated all the same (`HdfsStorageIT.anErasureCodedFileIsNotTakenForAReplicatedOne`).
 - A bare `clean` can expire an older version that `verify` or `export` is reading on a folder. They then fail with `EXPIRED`, as [documented](../docs/reference/cli.md#reading), and a pin beforehand would break the promise that they only read a store at rest.

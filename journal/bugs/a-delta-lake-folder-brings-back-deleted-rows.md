@@ -6,8 +6,9 @@
 
 **Cause.** Such a table keeps its superseded files, and only `_delta_log` says which count. That folder was skipped for its name, as `_SUCCESS` is.
 
-**Fix.** `BatchFiles.checkNoTable` refuses a folder with `_delta_log`, or with Hudi's `.hoodie`: on this machine, in the inbox and on HDFS. Files that are named one by one are read as before, and so is a partition's folder below the table's.
+**Fix.** `BatchFiles.checkNoTable` refuses a folder with `_delta_log`, or with Hudi's `.hoodie`: on this machine, in the inbox and on HDFS. Files that are named one by one are read as before.
+A lead from reading showed the same for a partition's folder that is named directly, and for Iceberg's `data`. `checkNoTableAbove` now looks above the `name=value` folders, and for a `.metadata.json` beside `data`.
 
-**Test.** `JsonLinesTest.aTableWhoseLogNamesItsFilesIsRefused`.
+**Test.** `JsonLinesTest.aTableWhoseLogNamesItsFilesIsRefused` and `soIsAPartOfOne`.
 
 **Cost.** A table that has no superseded files is refused too, since the log is not read. So is the repeat of a batch that an earlier release took from such a folder, unless it names the files.

@@ -2,6 +2,7 @@ package dev.deltaforge.protocol;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -11,8 +12,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -40,6 +44,7 @@ public final class BatchFiles {
     Set<Path> files =
         new TreeSet<>(Comparator.comparing((Path file) -> fullName(file), BYTE_ORDER));
     paths.forEach(path -> checkNamed(path.toString()));
+    paths.stream().filter(Files::isDirectory).forEach(BatchFiles::checkNoTableAbove);
     paths.forEach(path -> collect(path, files));
     return List.copyOf(files);
   }
@@ -88,15 +93,46 @@ public final class BatchFiles {
   public static void checkNoTable(String folder, List<String> names) {
     for (String log : TABLE_LOGS) {
       if (names.contains(log)) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE,
-            """
+        throw table(folder, log);
+      }
+    }
+  }
+
+  /**
+   * Refuses a folder that is a partition of such a table, or holds the data of an Iceberg table.
+   * The functions take paths like the folder's.
+   */
+  public static void checkNoTableAbove(
+      String folder, Predicate<String> exists, Function<String, List<String>> list) {
+    String top = folder.replaceFirst("(/[^/=]*=[^/]*)+$", "");
+    for (String log : TABLE_LOGS) {
+      if (!top.equals(folder) && exists.test(top + "/" + log)) {
+        throw table(top, log);
+      }
+    }
+    if (top.endsWith("/data")) {
+      String table = top.substring(0, top.lastIndexOf('/'));
+      if (list.apply(table + "/metadata").stream().anyMatch(it -> it.endsWith(".metadata.json"))) {
+        throw table(table, "metadata");
+      }
+    }
+  }
+
+  private static void checkNoTableAbove(Path folder) {
+    checkNoTableAbove(
+        LocalPaths.real(LocalPaths.absolute(folder)).toString(),
+        path -> new File(path).exists(),
+        path -> List.of(Objects.requireNonNullElse(new File(path).list(), new String[0])));
+  }
+
+  private static DeltaForgeException table(String folder, String log) {
+    return new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        """
             %s is a table whose %s says which of its files count. That is not read, so deleted \
             and replaced rows would come back. None of the batch was accepted. Write the table's \
             rows to a plain folder, or name the files that count."""
-                .formatted(folder, log));
-      }
-    }
+            .formatted(folder, log));
   }
 
   /** Refuses a file of an unconfirmed snapshot, if an export has left records out of it. */

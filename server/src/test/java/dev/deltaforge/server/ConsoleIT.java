@@ -443,6 +443,26 @@ class ConsoleIT extends ServerCase {
   }
 
   @Test
+  void findKeepsAKeyThatItsFieldCannotShow() throws Exception {
+    Server server = rig.start();
+    Client client = Rig.client(server);
+    submit(client, "1", "a\nb  ab other");
+    client.run("auto");
+    try (var browser = new Browser()) {
+      for (String key : List.of("a%0Ab", "")) {
+        browser.open(server.url() + "/#tables?table=words");
+        awaitText(browser, "#rows-caption", "4 rows");
+        browser.open(server.url() + "/#tables?table=words&key=" + key);
+        awaitText(browser, "#rows-caption", "1 row");
+
+        browser.click("#find");
+
+        assertThat(browser.evaluate("location.hash").asText()).endsWith("key=" + key);
+      }
+    }
+  }
+
+  @Test
   void aRecordWhoseOptionalKeyIsTheWordNullIsReleased() throws Exception {
     record Note(Optional<String> optional, String required) {}
     Input<Note> notes = Input.of("notes", Note.class, "optional", "required");

@@ -146,9 +146,40 @@ final class FileSources {
       // A deposed NameNode lacks the newest files, so this connection must first leave it.
       parent.confirm(() -> null);
       List<StoredFile> files = under(parent, url.substring(name));
+      if (isFolder(url.substring(name), files)) {
+        BatchFiles.checkNoTableAbove(url, this::exists, this::namesAt);
+      }
       checkClosed(parent, files);
       stored.computeIfAbsent(parent.location(), any -> new ArrayList<>()).addAll(files);
       return List.copyOf(files);
+    }
+  }
+
+  /** Returns whether these files lie under a path, and are not the path itself. */
+  static boolean isFolder(String path, List<StoredFile> files) {
+    return !files.isEmpty() && !files.get(0).path().equals(path);
+  }
+
+  private boolean exists(String url) {
+    int name = url.lastIndexOf('/') + 1;
+    try (Storage parent = store.beside(url.substring(0, name))) {
+      return parent.stamp(url.substring(name)).isPresent();
+    }
+  }
+
+  private List<String> namesAt(String url) {
+    int name = url.lastIndexOf('/') + 1;
+    try (Storage parent = store.beside(url.substring(0, name))) {
+      return namesIn(parent, url.substring(name));
+    }
+  }
+
+  /** What lies beside a batch need not be a folder, nor be readable. */
+  static List<String> namesIn(Storage storage, String path) {
+    try {
+      return storage.list(path);
+    } catch (DeltaForgeException e) {
+      return List.of();
     }
   }
 

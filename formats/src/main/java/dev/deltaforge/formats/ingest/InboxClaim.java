@@ -140,6 +140,10 @@ final class InboxClaim {
       refuseLinks(found, entries);
     }
     List<StoredFile> files = FileSources.under(storage, found);
+    if (FileSources.isFolder(found, files)) {
+      BatchFiles.checkNoTableAbove(
+          path, it -> storage.stamp(it).isPresent(), it -> FileSources.namesIn(storage, it));
+    }
     refuseIfPartlyLost(found, entries);
     boolean stays = mustStay(found, entries);
     // A try that was given up can no longer commit, so its files may be moved.

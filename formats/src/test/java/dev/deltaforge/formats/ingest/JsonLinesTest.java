@@ -74,6 +74,25 @@ class JsonLinesTest extends SiteTest {
   }
 
   @Test
+  void soIsAPartOfOne() throws IOException {
+    for (String root : List.of("", "store/inbox/")) {
+      site.file(root + "delta/day=1/hour=2/part", Site.page("a", ""));
+      site.file(root + "delta/_delta_log/0.json", "{}");
+      site.file(root + "iceberg/data/day=1/part", Site.page("a", ""));
+      site.file(root + "iceberg/metadata/00001-a.metadata.json", "{}");
+      site.file(root + "plain/data/day=1/part", Site.page("b", ""));
+      site.file(root + "plain/metadata/notes.json", "{}");
+
+      assertRefused(() -> site.submit(root + "delta/day=1"), BAD_USAGE, "_delta_log");
+      assertRefused(() -> site.submit(root + "delta/day=1/hour=2"), BAD_USAGE, "_delta_log");
+      assertRefused(() -> site.submit(root + "iceberg/data"), BAD_USAGE, "metadata");
+      assertRefused(() -> site.submit(root + "iceberg/data/day=1"), BAD_USAGE, "metadata");
+      site.submit(root + "plain/data");
+    }
+    assertThat(site.publish()).containsOnlyKeys("b");
+  }
+
+  @Test
   void lastLineWinsAcrossFilesInTheByteOrderOfTheirNames() throws IOException {
     site.file("in/B.jsonl", page("a", "first") + page("b", "first") + page("c", "first"));
     site.file("in/a/deep.jsonl.zst", page("a", "second") + delete("b") + delete("absent"));

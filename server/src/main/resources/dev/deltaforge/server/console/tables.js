@@ -112,6 +112,9 @@ byId("version").onchange = ({ target }) => (location.hash = addressWith({ versio
 byId("since").onchange = ({ target }) => (location.hash = addressWith({ since: target.value || null, key: [] }));
 byId("query").onsubmit = (event) => {
   event.preventDefault();
-  const key = [...byId("keys").querySelectorAll("input")].map((input) => input.value);
-  location.hash = addressWith({ key: key.slice(0, key.findLastIndex(Boolean) + 1) });
+  // A field drops line breaks, and cannot tell an empty key from none, so one that was not edited keeps its key.
+  const isKept = (input, i) => input.value === place.key[i]?.replace(/[\r\n]/g, "");
+  const inputs = [...byId("keys").querySelectorAll("input")];
+  const key = inputs.map((input, i) => (isKept(input, i) ? place.key[i] : input.value));
+  location.hash = addressWith({ key: key.slice(0, inputs.findLastIndex((input, i) => input.value || isKept(input, i)) + 1) });
 };
