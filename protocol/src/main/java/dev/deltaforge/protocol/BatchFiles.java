@@ -110,7 +110,8 @@ public final class BatchFiles {
         throw table(top, log);
       }
     }
-    if (top.endsWith("/data")) {
+    // A URL's host may have that name too.
+    if (top.endsWith("/data") && !top.endsWith("://data")) {
       String table = top.substring(0, top.lastIndexOf('/'));
       if (list.apply(table + "/metadata").stream().anyMatch(it -> it.endsWith(".metadata.json"))) {
         throw table(table, "metadata");
