@@ -50,6 +50,8 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A cleaner with a slow clock shortened others' pins](a-cleaner-with-a-slow-clock-shortens-pins.md)
 - [A client waited for ever after a reboot of its server](client-waits-for-ever-after-a-reboot.md)
 - [A client waited for ever on a dropped connection](client-waits-for-ever-on-a-dropped-connection.md)
+- [A clone in its original's place deletes its input (open)](a-clone-in-its-originals-place-deletes-its-input.md)
+- [A clone that went on first deleted its original's input](a-clone-that-goes-on-first-deletes-its-originals-input.md)
 - [A cloned volume deleted its original's input](a-cloned-volume-deletes-its-originals-input.md)
 - [A command gave up on a restarting server](command-gives-up-on-a-restarting-server.md)
 - [A copy at the root of another volume deleted its original's input](a-copy-on-another-volume-deletes-its-originals-input.md)
@@ -76,12 +78,12 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A dozen slow clients shut out large uploads](a-dozen-slow-clients-shut-out-large-uploads.md)
 - [A dropped input uses up the quarantine limit](dropped-input-uses-up-the-quarantine-limit.md)
 - [A failed deployment's answers went to a corrected function](abandoned-answers-return-unannounced.md)
-- [A file that a costly map hands to a setter mixes rows (open)](a-file-that-a-costly-map-hands-to-a-setter-mixes-rows.md)
+- [A file that a costly map handed to a setter mixed rows](a-file-that-a-costly-map-hands-to-a-setter-mixes-rows.md)
 - [A file that a costly map loaded lazily mixed rows](a-file-that-a-costly-map-loads-lazily-mixes-rows.md)
 - [A file that a costly map put in a library's cache mixed rows](a-file-that-a-costly-map-puts-in-a-librarys-cache-mixes-rows.md)
 - [A file that a step read by a channel could change during a run](a-file-read-by-a-channel-may-change-during-a-run.md)
 - [A file that a step read by random access mixed rows](a-file-read-by-random-access-mixes-rows.md)
-- [A file that another program reads mixes rows (open)](a-file-that-another-program-reads-mixes-rows.md)
+- [A file that another program reads mixes rows](a-file-that-another-program-reads-mixes-rows.md)
 - [A file that plain literals named mixed rows](a-file-named-by-plain-literals-mixes-rows.md)
 - [A file that the JDK opened by itself mixed rows](a-file-that-the-jdk-opens-mixes-rows.md)
 - [A file that was added below a walked folder mixed rows](a-file-added-below-a-walked-folder-mixes-rows.md)
@@ -95,6 +97,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A frozen server deleted the export that had replaced its own](frozen-server-deletes-the-export-that-replaced-its-own.md)
 - [A full ext4 disk kept the files of dead runs](a-full-ext4-disk-keeps-the-files-of-dead-runs.md)
 - [A full temporary folder called sound Parquet bad](full-temporary-folder-calls-sound-parquet-bad.md)
+- [A gateway's 200 passed for no changes, or for a pin](a-gateways-200-passes-for-no-changes-or-a-pin.md)
 - [A gateway's 403, 302, 499 or page of HTML called a batch refused that may have been accepted](a-gateways-own-answer-is-taken-for-a-refusal.md)
 - [A gateway's 404 or 408 called a batch refused that may have been accepted](a-gateway-refuses-an-accepted-batch.md)
 - [A half-closed connection called a sound batch wrong](half-closed-connection-calls-a-sound-batch-wrong.md)
@@ -163,7 +166,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A plain copy deleted its original's kept input](a-plain-copy-deletes-its-originals-input.md)
 - [A plain copy deleted the input of a renamed original](a-plain-copy-deletes-the-input-of-a-renamed-original.md)
 - [A plain copy from HDFS to a local disk used version numbers again](a-plain-copy-from-hdfs-uses-version-numbers-again.md)
-- [A plug-in below the working folder makes runs elsewhere full (open)](a-plugin-below-the-working-folder-makes-runs-elsewhere-full.md)
+- [A plug-in below the working folder made runs elsewhere full](a-plugin-below-the-working-folder-makes-runs-elsewhere-full.md)
 - [A poison record with a long key is not named](a-poison-record-with-a-long-key-is-not-named.md)
 - [A property that the JDK reads is silently ignored](a-property-that-the-jdk-reads-is-silently-ignored.md)
 - [A property that was set by reflection reached the JVM](a-property-set-by-reflection-reaches-the-jvm.md)
@@ -178,21 +181,23 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A record that kills the process is never named](a-record-that-kills-the-process-is-never-named.md)
 - [A record that waits stops runs for ever](a-record-that-waits-stops-runs-for-ever.md)
 - [A refused batch barred the way back](refused-batch-bars-the-way-back.md)
-- [A refused batch is accepted by its first try once its pages are sent (open)](a-refused-batch-is-accepted-by-its-first-try-once-its-pages-are-sent.md)
+- [A refused batch was accepted by its first try once its pages were sent](a-refused-batch-is-accepted-by-its-first-try-once-its-pages-are-sent.md)
 - [A refused costly function ran all the same](a-refused-costly-function-runs-all-the-same.md)
 - [A refused first batch froze the schema](refused-first-batch-freezes-the-schema.md)
 - [A relative XML file was tied to the first working folder](a-relative-xml-file-is-tied-to-the-first-working-folder.md)
+- [A renamed store left its late batches behind](a-renamed-store-leaves-its-late-batches-behind.md)
 - [A repeat from the inbox failed after a cancelled deployment](inbox-repeat-fails-after-a-cancelled-deployment.md)
 - [A repeat spent its id on other files than the first try took](repeated-inbox-glob-accepts-part-of-the-batch.md)
 - [A repeat was refused after a deployment](accepted-batch-is-called-refused.md)
 - [A repeat without --input was refused after a deployment](repeat-without-input-is-refused-after-a-deployment.md)
 - [A replayed deployment that had never gone live dropped a field](a-replayed-deployment-that-never-went-live-drops-a-field.md)
-- [A replayed rollback after a cutover drops a field of the good batches (open)](a-replayed-rollback-after-a-cutover-drops-a-field-of-the-good-batches.md)
+- [A replayed rollback after a cutover dropped a field of the good batches](a-replayed-rollback-after-a-cutover-drops-a-field-of-the-good-batches.md)
 - [A replayed rollback kept a mistake that the backup had pending](a-replayed-rollback-keeps-a-mistake-that-the-backup-has-pending.md)
 - [A restore after lost disks was never served](a-restore-after-lost-disks-is-never-served.md)
 - [A restore by the runbook dropped a newer field for good](a-restore-by-the-runbook-drops-a-field-for-good.md)
-- [A restore leaves a late quarantine or deployment behind (open)](a-restore-leaves-a-late-quarantine-or-deployment-behind.md)
+- [A restore left a late quarantine or deployment behind](a-restore-leaves-a-late-quarantine-or-deployment-behind.md)
 - [A restore left a late rollback behind](a-restore-leaves-a-late-rollback-behind.md)
+- [A restore onto a new cluster served an empty store](a-restore-onto-a-new-cluster-serves-an-empty-store.md)
 - [A restore under an earlier name was fenced for good](a-restore-under-an-earlier-name-is-fenced-for-good.md)
 - [A restore used version numbers again](a-restore-uses-version-numbers-again.md)
 - [A restored plain copy used version numbers again](a-restored-plain-copy-uses-version-numbers-again.md)
@@ -200,6 +205,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A restored store could not free its full disk](a-restored-store-cannot-clean-a-full-disk.md)
 - [A restored store forgot a failed run's answers](a-restored-store-forgets-a-failed-runs-answers.md)
 - [A retired job refused batches](retired-job-refuses-batches.md)
+- [A retired worker kept a node's status unhealthy](a-retired-worker-keeps-a-nodes-status-unhealthy.md)
 - [A revisit of a fetch in an earlier batch left a stale page](warc-revisit-of-an-earlier-batch-leaves-a-stale-page.md)
 - [A revisit of an earlier fetch left a stale page](warc-revisit-of-an-older-capture-leaves-a-stale-page.md)
 - [A revisit of another URL left a stale page](warc-revisit-of-another-url-leaves-a-stale-page.md)
@@ -213,6 +219,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A server of 0.1 accepted batches after the upgrade](old-server-accepts-batches-after-upgrade.md)
 - [A server on a replaced store answered reads](a-server-on-a-replaced-store-answers-reads.md)
 - [A server that was elected again while it started Spark never published again](a-server-elected-again-while-it-starts-spark-hangs.md)
+- [A server that woke up repeated an old `clean`, and expired newer versions](a-server-that-wakes-repeats-an-old-clean-and-expires-newer-versions.md)
 - [A server went on reading a damaged file that had been replaced](a-server-ignores-a-file-restored-from-a-backup.md)
 - [A shallow walk above the store failed every run](a-shallow-walk-above-the-store-fails-every-run.md)
 - [A slow sender of a long line held up other uploads](a-slow-sender-of-a-long-line-holds-up-other-uploads.md)
@@ -227,15 +234,16 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A stream of slow poison records was never published](a-stream-of-slow-poison-records-is-never-published.md)
 - [A stream with poison records is never published](a-stream-with-poison-records-is-never-published.md)
 - [A stream with poison records through another server was never published](a-poison-stream-through-another-server-is-never-published.md)
+- [A stylesheet that includes one from a service mixes rows (open)](a-stylesheet-that-includes-one-from-a-service-mixes-rows.md)
 - [A team's own Spark rebuilt every step that uses Jackson](own-spark-rebuilds-every-step-that-uses-jackson.md)
 - [A test of upload counts failed now and then](a-test-of-upload-counts-fails-now-and-then.md)
-- [A thorough replay hides the late batches of a restore (open)](a-thorough-replay-hides-the-late-batches-of-a-restore.md)
+- [A thorough replay hid the late batches of a restore](a-thorough-replay-hides-the-late-batches-of-a-restore.md)
 - [A token that a shared helper read failed every run](a-token-that-a-shared-helper-reads-fails-every-run.md)
-- [A token that is renewed during a run fails it (open)](a-token-that-is-renewed-during-a-run-fails-it.md)
+- [A token that was renewed during a run failed it](a-token-that-is-renewed-during-a-run-fails-it.md)
 - [A transient static field mixed rows](a-transient-static-field-mixes-rows.md)
-- [A trial restore makes the original's version numbers jump (open)](a-trial-restore-makes-the-originals-version-numbers-jump.md)
+- [A trial restore made the original's version numbers jump](a-trial-restore-makes-the-originals-version-numbers-jump.md)
 - [A user without a name got a folder called `?`](a-user-without-a-name-gets-a-folder-called-question-mark.md)
-- [A variable that a record picks from a copy of all mixes rows (open)](a-variable-that-a-record-picks-from-a-copy-of-all-mixes-rows.md)
+- [A variable that a record picks from a copy of all mixes rows](a-variable-that-a-record-picks-from-a-copy-of-all-mixes-rows.md)
 - [A verified backup could not be restored onto HDFS](verified-backup-cannot-be-restored-onto-hdfs.md)
 - [A verified backup was refused by the restore](a-verified-backup-is-refused-by-the-restore.md)
 - [A version lacks records that its input version has](a-version-lacks-records-that-its-input-version-has.md)
@@ -250,7 +258,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [After a restore, published inbox files came back as unaccepted](a-restore-returns-published-inbox-files-as-unaccepted.md)
 - [After an upgrade, a new job that failed stopped every run](a-failing-job-after-an-upgrade-stops-every-run.md)
 - [After an upgrade, batches passed by the live job while another was built](after-an-upgrade-batches-pass-by-the-live-job.md)
-- [An XPath expression from a service mixes rows (open)](an-xpath-expression-from-a-service-mixes-rows.md)
+- [An XPath expression from a service mixes rows](an-xpath-expression-from-a-service-mixes-rows.md)
 - [An `Optional` in an `Optional` was shown as one value](nested-optionals-read-as-one-value.md)
 - [An accepted inbox batch was reported as refused](accepted-inbox-batch-is-reported-refused.md)
 - [An array's new interface kept stale rows](an-arrays-new-interface-keeps-stale-rows.md)
@@ -258,7 +266,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [An edited request kept a costly map's answers](an-edited-request-keeps-a-costly-maps-answers.md)
 - [An emptied shuffle file failed a sound deployment](an-emptied-shuffle-file-fails-a-sound-deployment.md)
 - [An empty argument submitted the current folder](an-empty-argument-submits-the-current-folder.md)
-- [An endless recursion before a long chain is not quarantined (open)](an-endless-recursion-before-a-chain-is-not-quarantined.md)
+- [An endless recursion before a long chain was not quarantined](an-endless-recursion-before-a-chain-is-not-quarantined.md)
 - [An erasure-coded inbox file was lost with two disks](erasure-coded-inbox-file-is-lost-with-two-disks.md)
 - [An exception leaves a buffer in another record's row](exception-leaves-a-buffer-in-another-row.md)
 - [An export deleted a user's converted copy of its file](export-deletes-a-converted-file.md)
@@ -280,7 +288,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [An open inbox file was accepted cut short through a server](open-inbox-file-is-accepted-through-a-server.md)
 - [An overtaken run quarantines a good record](an-overtaken-run-quarantines-a-good-published-record.md)
 - [An undeclared Russian page was read in the Macintosh's encoding](undeclared-russian-is-read-as-the-macintoshs.md)
-- [An undone batch that cannot be opened stops every run (open)](an-undone-batch-that-cannot-be-opened-stops-every-run.md)
+- [An undone batch that could not be opened stopped every run](an-undone-batch-that-cannot-be-opened-stops-every-run.md)
 - [An undone edit of a file stayed in the server](an-undone-edit-of-a-file-stays-in-the-server.md)
 - [An unlawful invertible reducer published what no rerun gives](unlawful-reducer-publishes-what-no-rerun-gives.md)
 - [An unlawful merge depended on when its key turned hot](an-unlawful-merge-depends-on-when-its-key-turned-hot.md)
@@ -321,7 +329,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [One job's library changes another job's time zone](library-changes-the-live-jobs-time-zone.md)
 - [One long number in a key kept a core busy](long-number-in-a-key-hangs-a-server.md)
 - [One lost executor failed a sound deployment for good](lost-executor-fails-a-sound-deployment.md)
-- [One poison record holds all uploads during a sound batch's calls (open)](one-poison-record-holds-all-uploads-for-a-sound-batchs-calls.md)
+- [One poison record held all uploads during a sound batch's calls](one-poison-record-holds-all-uploads-for-a-sound-batchs-calls.md)
 - [One unreadable derived file stopped every backup](an-unreadable-derived-file-stops-every-backup.md)
 - [One variable from the map made runs full under a scheduler](one-variable-from-the-map-makes-runs-full-under-a-scheduler.md)
 - [One version from a fast clock stopped `--keep-for`](a-version-from-a-fast-clock-stops-keep-for.md)
@@ -350,13 +358,14 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [Snappy stayed broken after a full temporary folder](snappy-stays-broken-after-a-full-temporary-folder.md)
 - [Some pages were decoded unlike a browser does](warc-page-is-decoded-unlike-a-browser.md)
 - [Spark's interrupt spoils an executor's classes](killed-attempt-spoils-executor-and-wrong-rows-are-published.md)
-- [Spooled files that a costly map has read make every run full (open)](spooled-files-that-a-costly-map-has-read-make-every-run-full.md)
+- [Spooled files that a costly map had read made every run full](spooled-files-that-a-costly-map-has-read-make-every-run-full.md)
 - [Swapped values mixed rows without a warning](swapped-values-mix-rows-without-warning.md)
 - [The Java client could ask for another key, or deliver damaged changes](the-client-alters-keys-and-changes.md)
 - [The answer to a `HEAD`, an `OPTIONS` or a `POST` emptied or deleted a page](answer-to-a-head-request-empties-a-page.md)
 - [The answer to a `POST` replaced a page, if its request was not next to it](a-post-that-is-apart-from-its-response-replaces-a-page.md)
 - [The client took any JSON for an acknowledgement](submit-believes-any-json-answer.md)
 - [The column names of Parquet uploads stayed in the heap](parquet-column-names-stay-in-the-heap.md)
+- [The console's Find asked for another key](the-consoles-find-asks-for-another-key.md)
 - [The console's link for the optional key "null" led to the absent key](the-consoles-link-misses-the-key-null.md)
 - [The folder of a Delta Lake table brought back deleted rows](a-delta-lake-folder-brings-back-deleted-rows.md)
 - [The inbox missed a writer in a container](inbox-misses-a-writer-in-a-container.md)
@@ -368,7 +377,9 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [The printed `quarantine` command removes the fixed page](quarantine-removes-the-fixed-page.md)
 - [The quarantines of a failed run took effect](a-build-applies-a-void-quarantine.md)
 - [The repeat of a folder with `_day=1` got the wrong advice](a-folder-with-an-underscore-partition-is-refused-when-repeated.md)
+- [The run of a replay expired the version of its rollback](the-run-of-a-replay-expires-the-version-of-its-rollback.md)
 - [The runbook's restore let a running producer get ahead](a-restore-lets-a-producer-get-ahead.md)
+- [The way back to an expired version discarded quarantined records](the-way-back-to-an-expired-version-discards-quarantined-records.md)
 - [Three unrelated kills quarantine a sound record](three-unrelated-kills-quarantine-a-sound-record.md)
 - [Tiny header fields without a token exhausted the heap](tiny-headers-without-a-token-exhaust-the-heap.md)
 - [Too long a job was accepted, and never ran](too-long-a-job-is-accepted-and-never-runs.md)
@@ -399,7 +410,8 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [`init` failed for a job whose `define` kept a port](init-fails-for-a-job-whose-define-keeps-a-port.md)
 - [`node` restarted the servers that a restore had stopped](node-restarts-the-servers-that-a-restore-has-stopped.md)
 - [`submit` called a sound batch bad if a deployment came between its files and its commit](submit-calls-a-sound-batch-bad-if-a-deploy-comes-between.md)
-- [`tryFlatMap` gives every row the last contents of a refilled list (open)](try-flat-map-gives-every-row-the-last-contents-of-a-refilled-buffer.md)
+- [`tryFlatMap` gave every row the last contents of a refilled list](try-flat-map-gives-every-row-the-last-contents-of-a-refilled-buffer.md)
+- [`tryFlatMap` gives every row the last contents of a reused map (open)](try-flat-map-gives-every-row-the-last-contents-of-a-reused-map.md)
 - [`tryFlatMap` lost rows of a parallel stream](try-flat-map-loses-rows-of-a-parallel-stream.md)
 - [`tryMap` behind a reducer leaves a buffer in the next row (open)](trymap-after-a-reducer-leaves-a-buffer-in-the-next-row.md)
 - [`tryMap` copied a large array, and a sound record was quarantined](trymap-copies-a-large-array-and-quarantines-a-sound-record.md)
