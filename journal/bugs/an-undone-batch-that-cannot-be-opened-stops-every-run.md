@@ -6,8 +6,8 @@
 
 **Cause.** A run [reads the payload digests](a-page-that-no-run-took-in-hides-a-stale-revisit.md) of undone batches, even of those that have none, and passes only over damage. An I/O error was damage in a read, but not in an open.
 
-**Fix.** A part says whether it has digests, and no other is read once it is undone. A file that the local disk cannot open, for an I/O error or a corrupt file system, is damaged. So one of derived state is now rebuilt, too.
-An undone web archive that is out of reach for another reason, such as DataNodes that are down, still stops runs until it is back or deleted: to go on would let its stale revisits pass.
+**Fix.** A part says whether it has digests, and no other is read once it is undone. We also took a failed open for damage, and [undid that](one-failed-open-hides-a-stale-revisit.md).
+An undone web archive that is out of reach, for a bad inode or DataNodes that are down, still stops runs until it is back or deleted: to go on would let its stale revisits pass.
 
 **Test.** `CapturesTest.anUndoneBatchThatHasNoneIsNotRead`, and the script of this name.
 

@@ -16,7 +16,6 @@ import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.regex.Pattern;
 
 /**
  * Files on a local disk. None is a {@code FileChannel}, which an interrupt of one thread would
@@ -25,15 +24,7 @@ import java.util.regex.Pattern;
 final class LocalFiles {
   private static final long NEARLY_FULL_BYTES = 1 << 20;
 
-  /** How the system reports a bad sector, a bad inode, and a checksum that fails. */
-  private static final Pattern DAMAGE =
-      Pattern.compile("(?s)(.* \\()?(Input/output error|Structure needs cleaning|Bad message)\\)?");
-
   private LocalFiles() {}
-
-  static boolean isDamage(IOException failure) {
-    return DAMAGE.matcher(String.valueOf(failure.getMessage())).matches();
-  }
 
   /** Makes the names in a folder durable. A folder that is gone has none. */
   static void syncFolder(Path folder) throws IOException {
@@ -108,38 +99,55 @@ final class LocalFiles {
     }
   }
 
-  /** A finished file. */
+  /** Opens a file for reading. */
+  interface Opener {
+    RandomAccessFile open(Path path) throws FileNotFoundException;
+  }
+
+  /**
+   * A finished file. Callers pass over damage, or delete what has it. So a failure to open the file
+   * is never damage, and a failure to read it only if that repeats.
+   */
   static final class Reader implements OpenFile {
+    private static final int READS = 3;
+
     private final String name;
     private final Path path;
     private final RandomAccessFile in;
 
     Reader(String name, Path path) {
+      this(name, path, it -> new RandomAccessFile(it.toFile(), "r"));
+    }
+
+    Reader(String name, Path path, Opener opener) {
       this.name = name;
       this.path = path;
       try {
-        in = new RandomAccessFile(path.toFile(), "r");
+        in = opener.open(path);
       } catch (FileNotFoundException e) {
         // The same exception reports a lack of permission or of file descriptors.
-        throw isDamage(e)
-            ? new DamagedFileException(name, "the disk cannot open it")
-            : Files.notExists(path)
-                ? new DamagedFileException(name, "it is missing")
-                : failure("open", path, e);
+        throw Files.notExists(path)
+            ? new DamagedFileException(name, "it is missing")
+            : failure("open", path, e);
       }
     }
 
     @Override
     public synchronized void read(long position, byte[] into, int offset, int length) {
-      try {
-        in.seek(position);
-        in.readFully(into, offset, length);
-      } catch (EOFException e) {
-        throw new DamagedFileException(name, "it ends before byte " + (position + length));
-      } catch (IOException e) {
-        throw isDamage(e)
-            ? new DamagedFileException(name, "the disk cannot read byte " + position)
-            : failure("read", path, e);
+      for (int reads = 1; ; reads++) {
+        try {
+          in.seek(position);
+          in.readFully(into, offset, length);
+          return;
+        } catch (EOFException e) {
+          throw new DamagedFileException(name, "it ends before byte " + (position + length));
+        } catch (IOException e) {
+          if (!"Input/output error".equals(e.getMessage())) {
+            throw failure("read", path, e);
+          } else if (reads == READS) {
+            throw new DamagedFileException(name, "the disk cannot read byte " + position);
+          }
+        }
       }
     }
 
