@@ -11,4 +11,4 @@ So a token that the same method reads in another line does not, nor one in a fie
 
 **Test.** `RedeployTest.aFileThatTheFunctionHandsOnMixesNoRows`, `norDoesOneThatItLeavesInAnObjectThatBothHold` and `aTokenThatItStoresElsewhereIsNoReasonToRebuild`, and the script.
 
-**Cost.** The state has a new format, so that a store which has missed such a file gets one full run. Reflection, a stored lambda, the calls within a library and methods that store in over 64 places are not followed. With all of H2 as its own code, a job takes some seconds longer to inspect.
+**Cost.** The state has a new format, so that a store which has missed such a file gets one full run. [A later fix](a-file-that-a-costly-map-hands-on-from-afar-mixes-rows.md) follows reflection, stored lambdas and large methods too, but not the calls within a library. With all of H2 as its own code, a job takes some seconds longer to inspect.

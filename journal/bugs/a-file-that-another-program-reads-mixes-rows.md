@@ -8,7 +8,7 @@
 
 **Fix.** Nothing in the JVM tells what another process reads, and its arguments need not name it. So once a step is seen to start a program, each later run is a full one, and its reason names the program.
 Left out are programs that ask about the machine, such as `uname`, those that a library starts as its class loads, and those of `define` and of costly maps (`Programs`).
-An edit in the middle of a run is still not seen, and nor is a file that native code reads: no call of the JVM shows it.
+An edit in the middle of a run is still not seen, and nor is [a file that only native code names](a-file-that-only-native-code-names-mixes-rows.md).
 
 **Test.** `RedeployTest.norDoesAFileThatAnotherProgramReads` and `aProgramThatAsksAboutTheMachineOrThatALibraryStartsAsItLoadsMakesNoRunFull`, and the script.
 

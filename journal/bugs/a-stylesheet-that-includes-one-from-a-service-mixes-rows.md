@@ -1,13 +1,14 @@
-# A stylesheet that includes one from a service mixes rows (open)
+# A stylesheet that included one from a service mixed rows
 
-**Found by** the fix of [an XPath expression](an-xpath-expression-from-a-service-mixes-rows.md), as what that leaves.
+**Found by** the fix of [an XPath expression](an-xpath-expression-from-a-service-mixes-rows.md), as what that left.
 
-**How it shows.** `define` compiles a stylesheet whose `xsl:include` names an HTTP address. The included text changes, and the next run publishes rows of both.
+**How it showed.** `define` compiled a stylesheet whose `xsl:include` names an HTTP address. The included text changed, and the next run published rows of both.
 
-**Cause.** The JDK fetches it, and the compiled object cannot be inspected. The same holds for a parameter that is set on a `Transformer`, for which of the JDK's lambdas was chosen, and for the DOM nodes above a held one.
+**Cause.** The JDK fetches it, and the compiled object cannot be inspected.
 
-**Fix.** Open. Hashing the text that the job gives the compiler ended the common cases, but does not reach this one.
+**Fix.** While `define` compiles a stylesheet or a schema, the engine stands in for the JDK's handlers of HTTP and for the job's resolver, and hashes the very bytes that the compiler reads (`XmlIncludes`, `HttpUrls`). Nothing is fetched twice any more.
+To fetch the includes a second time lost, since a resolver may keep the compiler off the network. [A `Transformer`'s parameters](a-parameter-of-a-held-transformer-mixes-rows.md) are still not compared.
 
-**Test.** The script is expected to fail.
+**Test.** `RedeployTest.soIsWhatThatIncludes`, and the script.
 
-**Cost.** None.
+**Cost.** A JVM that embeds the engine needs `--add-opens=java.base/java.net=ALL-UNNAMED` for any such address.

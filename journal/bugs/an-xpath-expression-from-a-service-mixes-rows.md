@@ -8,8 +8,8 @@
 
 **Fix.** When a job has the JDK compile an expression, a stylesheet or a schema, the text is hashed as the compiler reads it, and stands for the object in each comparison (`CompiledXml`).
 To rebuild in each new load whose `define` has opened a socket lost: jobs that capture the answer too would never run incrementally, and workers with different answers would go unseen.
-[What the compiler fetches by itself is still not seen](a-stylesheet-that-includes-one-from-a-service-mixes-rows.md).
+[What the compiler fetches by itself came later](a-stylesheet-that-includes-one-from-a-service-mixes-rows.md).
 
 **Test.** `RedeployTest.theTextThatDefineHasCompiledIsCompared`, and the script.
 
-**Cost.** A stylesheet or schema that `define` gives by an HTTP address is fetched twice.
+**Cost.** A stylesheet or schema that `define` gives by an HTTP address was fetched twice until then.

@@ -7,51 +7,69 @@ import java.io.FilterReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
-import java.net.URL;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import javax.xml.transform.Source;
+import javax.xml.transform.TransformerFactory;
 import javax.xml.transform.dom.DOMSource;
 import javax.xml.transform.sax.SAXSource;
+import javax.xml.transform.stax.StAXSource;
 import javax.xml.transform.stream.StreamSource;
+import javax.xml.validation.SchemaFactory;
 import org.xml.sax.InputSource;
 
 /**
  * Remembers from what a job has had the JDK compile an XPath expression, a stylesheet or a schema.
- * Such an object cannot be inspected, and a service may have given its text. Thread-safe.
+ * Such an object cannot be inspected, and a service may have given its text.
  */
 public final class CompiledXml {
   /** The JDK's classes for these compare by identity. */
   private static final Map<Object, List<?>> SOURCES =
       Collections.synchronizedMap(new WeakHashMap<>());
 
-  private CompiledXml() {}
+  /** Null unless the JDK's own factory compiles a stylesheet or a schema for {@code define}. */
+  private final XmlIncludes includes;
+
+  private final boolean isByJdk;
+  private final List<Object> parts;
+
+  /**
+   * Begins a compilation, which is confined to its thread.
+   *
+   * @param maker a factory, or a compiled object that makes another
+   */
+  CompiledXml(Object maker, boolean isInDefine) {
+    isByJdk = isOfJdk(maker);
+    parts = new ArrayList<>(sourcesOf(maker));
+    boolean mayInclude = maker instanceof TransformerFactory || maker instanceof SchemaFactory;
+    includes = isInDefine && isByJdk && mayInclude ? XmlIncludes.begin(maker) : null;
+  }
 
   /** Returns the texts, hashes of texts and DOM nodes that an object was made from, if known. */
   public static List<?> sourcesOf(Object compiled) {
     return isOfJdk(compiled) ? SOURCES.getOrDefault(compiled, List.of()) : List.of();
   }
 
-  /**
-   * Has the streams of a source hashed as the compiler reads them. Returns the argument for {@link
-   * #after}.
-   *
-   * @param maker a factory, or a compiled object that makes another
-   */
-  static List<?> before(Object maker, Object source, boolean isInDefine) {
-    List<Object> parts = new ArrayList<>(sourcesOf(maker));
-    if (isOfJdk(maker)) {
-      for (Object it : source instanceof Source[] all ? all : new Object[] {source}) {
-        parts.add(partOf(it, isInDefine));
-      }
+  /** Returns what the compiler gets in place of its argument. */
+  Object watched(Object argument) {
+    if (!isByJdk) {
+      return argument;
+    } else if (argument instanceof Source[] all) {
+      return Arrays.stream(all).map(it -> watched(it, parts)).toArray(Source[]::new);
+    } else if (argument instanceof String text) {
+      parts.add(text);
     }
-    return parts;
+    return argument instanceof Source source ? watched(source, parts) : argument;
   }
 
-  static void after(List<?> parts, Object compiled) {
+  void end(Object compiled) {
+    if (includes != null) {
+      parts.addAll(includes.end());
+    }
     if (isOfJdk(compiled)) {
       SOURCES.put(
           compiled,
@@ -65,63 +83,62 @@ public final class CompiledXml {
     return value != null && "java.xml".equals(value.getClass().getModule().getName());
   }
 
-  private static Object partOf(Object source, boolean isInDefine) {
-    if (source instanceof String text) {
-      return text;
-    } else if (source instanceof DOMSource dom) {
+  /**
+   * Returns a source that is hashed as the compiler reads it, and adds that hash to the parts. The
+   * job's own stays as it is, since a subclass may refuse its setters.
+   */
+  static Source watched(Source source, List<Object> parts) {
+    if (source instanceof DOMSource dom) {
       // A library's node would keep its job in memory.
-      return isOfJdk(dom.getNode()) ? dom.getNode() : null;
+      parts.add(isOfJdk(dom.getNode()) ? dom.getNode() : null);
+      return source;
     }
     HashStream64 hash = Hashing.xxh3_64().hashStream();
-    String address = source instanceof URL url ? url.toString() : null;
+    parts.add(hash);
     if (source instanceof StreamSource it) {
-      address = it.getInputStream() == null && it.getReader() == null ? it.getSystemId() : null;
-      it.setInputStream(hashed(it.getInputStream(), hash));
-      it.setReader(hashed(it.getReader(), hash));
-    } else if (source instanceof SAXSource sax && sax.getInputSource() != null) {
+      StreamSource copy = new StreamSource(it.getSystemId());
+      copy.setPublicId(it.getPublicId());
+      copy.setInputStream(hashed(it.getInputStream(), hash));
+      copy.setReader(hashed(it.getReader(), hash));
+      return copy;
+    } else if (source instanceof SAXSource sax) {
       InputSource it = sax.getInputSource();
-      address =
-          it.getByteStream() == null && it.getCharacterStream() == null ? it.getSystemId() : null;
-      it.setByteStream(hashed(it.getByteStream(), hash));
-      it.setCharacterStream(hashed(it.getCharacterStream(), hash));
+      if (it == null || (it.getClass() != InputSource.class && sax.getXMLReader() != null)) {
+        // The job's reader may need its own kind of input.
+        return source;
+      }
+      InputSource copy =
+          new InputSource(it.getSystemId() == null ? sax.getSystemId() : it.getSystemId());
+      copy.setPublicId(it.getPublicId());
+      copy.setEncoding(it.getEncoding());
+      copy.setByteStream(hashed(it.getByteStream(), hash));
+      copy.setCharacterStream(hashed(it.getCharacterStream(), hash));
+      return new SAXSource(sax.getXMLReader(), copy);
     }
-    if (isInDefine && address != null && address.matches("https?://.*")) {
-      fetch(address, hash);
-    }
-    return hash;
+    return source instanceof StAXSource stax ? HashedEvents.of(stax, hash) : source;
   }
 
-  /** The JDK fetches it unseen. If it changes between the two requests, the next load differs. */
-  private static void fetch(String address, HashStream64 hash) {
-    try (InputStream in = new URL(address).openStream()) {
-      hash.putBytes(in.readAllBytes());
-    } catch (IOException ignored) {
-      // The compiler will say so.
-    }
-  }
-
-  private static InputStream hashed(InputStream source, HashStream64 hash) {
+  static InputStream hashed(InputStream source, HashStream64 hash) {
     return source == null ? null : new HashedBytes(source, hash);
   }
 
-  private static Reader hashed(Reader source, HashStream64 hash) {
+  static Reader hashed(Reader source, HashStream64 hash) {
     return source == null ? null : new HashedChars(source, hash);
   }
 
   private static final class HashedBytes extends FilterInputStream {
-    private final HashStream64 hash;
+    private final XmlTextHash hash;
 
-    /** A job may rewind a source and compile it again. */
     HashedBytes(InputStream source, HashStream64 hash) {
-      super(source instanceof HashedBytes earlier ? earlier.in : source);
-      this.hash = hash;
+      super(source);
+      this.hash = new XmlTextHash(hash);
     }
 
     @Override
     public int read() throws IOException {
       int next = in.read();
       if (next >= 0) {
-        hash.putByte((byte) next);
+        hash.put((char) next);
       }
       return next;
     }
@@ -129,24 +146,26 @@ public final class CompiledXml {
     @Override
     public int read(byte[] into, int from, int most) throws IOException {
       int count = in.read(into, from, most);
-      hash.putBytes(into, from, Math.max(count, 0));
+      for (int i = 0; i < count; i++) {
+        hash.put((char) Byte.toUnsignedInt(into[from + i]));
+      }
       return count;
     }
   }
 
   private static final class HashedChars extends FilterReader {
-    private final HashStream64 hash;
+    private final XmlTextHash hash;
 
     HashedChars(Reader source, HashStream64 hash) {
-      super(source instanceof HashedChars earlier ? earlier.in : source);
-      this.hash = hash;
+      super(source);
+      this.hash = new XmlTextHash(hash);
     }
 
     @Override
     public int read() throws IOException {
       int next = in.read();
       if (next >= 0) {
-        hash.putChar((char) next);
+        hash.put((char) next);
       }
       return next;
     }
@@ -154,7 +173,9 @@ public final class CompiledXml {
     @Override
     public int read(char[] into, int from, int most) throws IOException {
       int count = in.read(into, from, most);
-      hash.putChars(into, from, Math.max(count, 0));
+      for (int i = 0; i < count; i++) {
+        hash.put(into[from + i]);
+      }
       return count;
     }
   }

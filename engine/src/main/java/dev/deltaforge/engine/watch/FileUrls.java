@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * Notes the files that the JDK's XML parsers open for a job: an included stylesheet or schema, a
@@ -31,15 +32,19 @@ final class FileUrls extends URLStreamHandler {
   }
 
   /** May be repeated, since a library that sets a factory of handlers makes the JDK forget this. */
+  static void watch() {
+    replaceHandler("file", it -> it instanceof FileUrls ? it : new FileUrls(it));
+  }
+
   @SuppressWarnings("unchecked")
-  static synchronized void watch() {
+  static synchronized void replaceHandler(String protocol, UnaryOperator<URLStreamHandler> by) {
     try {
       Field table = URL.class.getDeclaredField("handlers");
       if (table.trySetAccessible()) {
         // The first URL of a protocol puts its handler there.
-        var unused = new URL("file:/");
+        var unused = new URL(protocol + ":/");
         ((Map<String, URLStreamHandler>) table.get(null))
-            .computeIfPresent("file", (key, it) -> it instanceof FileUrls ? it : new FileUrls(it));
+            .computeIfPresent(protocol, (key, it) -> by.apply(it));
       }
     } catch (ReflectiveOperationException | IOException e) {
       throw new IllegalStateException("This Java keeps its handlers of URLs elsewhere.", e);
@@ -76,7 +81,7 @@ final class FileUrls extends URLStreamHandler {
   /**
    * Any other part of the JDK may be opening a jar of the engine's, which is not the job's read.
    */
-  private static Optional<Class<?>> parsersCaller() {
+  static Optional<Class<?>> parsersCaller() {
     List<Class<?>> callers =
         STACK.walk(
             frames ->
@@ -95,6 +100,9 @@ final class FileUrls extends URLStreamHandler {
   }
 
   private static boolean opensUrls(Class<?> type) {
-    return type == FileUrls.class || type == URL.class || type.getName().startsWith("sun.net.");
+    return type == FileUrls.class
+        || type == HttpUrls.class
+        || type == URL.class
+        || type.getName().startsWith("sun.net.");
   }
 }

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,6 +34,7 @@ public final class JobReads {
   public static final int MOST = 4_096;
 
   private static final int MOST_PROGRAMS = 256;
+  private static final int MOST_UNSET = 64;
   private static final String WORKING_FOLDER =
       new File("").getAbsolutePath().replaceFirst("/?$", "/");
 
@@ -73,6 +75,12 @@ public final class JobReads {
    * The classes whose call for all variables has been noted, since {@code define} if it is over.
    */
   private final Set<String> takersOfVariables = ConcurrentHashMap.newKeySet();
+
+  /** The first names that it has looked up in vain in a copy of the variables. */
+  private final Set<String> unset = ConcurrentHashMap.newKeySet();
+
+  /** The programs of threads that may work for a step, by the job's first method on each. */
+  private final Map<Long, JobRead> programsByEntry = new ConcurrentHashMap<>();
 
   private volatile SharedCode shared = SharedCode.UNKNOWN;
   private volatile int ofDefine;
@@ -186,6 +194,12 @@ public final class JobReads {
     known.values().stream()
         .filter(seen -> (withDefine || !seen.read.byDefine()) && !isOwn(seen.read))
         .forEach(seen -> hashes.put(seen.read, seen.hash()));
+    programsByEntry.forEach(
+        (entry, program) -> {
+          if (shared.mayBeOfSteps(entry)) {
+            hashes.put(program, program.hash());
+          }
+        });
     return hashes;
   }
 
@@ -213,6 +227,7 @@ public final class JobReads {
   }
 
   void noteDefined() {
+    XmlIncludes.endAll();
     FileUrls.watch();
     takersOfVariables.clear();
     ofDefine = known.size();
@@ -229,8 +244,15 @@ public final class JobReads {
 
   /** What {@code define} has from a program is compared where the steps hold it. */
   void noteReadsOfProgram(String name) {
-    if (isDefined) {
-      note(new JobRead(Kind.PROGRAM, name, false));
+    if (isDefined && sharingWithSteps() == Sharing.SHOWN) {
+      JobRead program = new JobRead(Kind.PROGRAM, name, false);
+      // A thread of define's may get here before a run has said what the steps reach.
+      OptionalLong entry = SharedCode.entryOfThisThread();
+      if (entry.isPresent() && shared.ofThisCall(false) != Sharing.SHOWN) {
+        programsByEntry.putIfAbsent(entry.getAsLong(), program);
+      } else {
+        keep(program);
+      }
     }
   }
 
@@ -263,6 +285,18 @@ public final class JobReads {
           .forEach(it -> keep(new JobRead(Kind.POSSIBLE_SETTING, it, !isDefined)));
       takersOfVariables.add(caller.getName());
     }
+  }
+
+  /**
+   * Records may give any number of names, so a pattern stands for the later ones that are unset.
+   */
+  void notePick(String name) {
+    if (unset.size() < MOST_UNSET && !VariableCopies.isSet(name)) {
+      unset.add(name);
+    }
+    boolean isExact = name.isEmpty() || VariableCopies.isSet(name) || unset.contains(name);
+    // It may be only logged, as a library's may.
+    noteSetting(isExact ? name : VariablePatterns.like(name), true, false);
   }
 
   /** Spares a step that computes a name for each record the search for it. */

@@ -159,22 +159,26 @@ public final class ReadHooks {
       if (caller.getClassLoader() instanceof JobClasses job
           && job.settings().reads().mayHaveCopiedVariables()
           && !LOGGING.matcher(caller.getName()).lookingAt()) {
-        // It may be only logged, as a library's may.
-        job.settings().reads().noteSetting(name, true, false);
+        job.settings().reads().notePick(name);
       }
     }
   }
 
   /** Comes before a call that may have the JDK compile XML, whose result {@link #compiled} gets. */
-  public static List<?> compiles(Object maker, Object source) {
+  public static Object compiles(Object maker) {
     boolean isInDefine =
         STACK.getCallerClass().getClassLoader() instanceof JobClasses job
             && !job.settings().reads().isDefined();
-    return CompiledXml.before(maker, source, isInDefine);
+    return new CompiledXml(maker, isInDefine);
   }
 
-  public static void compiled(List<?> sources, Object result) {
-    CompiledXml.after(sources, result);
+  /** Gives the argument for that call. */
+  public static Object toCompile(Object source, Object compilation) {
+    return ((CompiledXml) compilation).watched(source);
+  }
+
+  public static void compiled(Object compilation, Object result) {
+    ((CompiledXml) compilation).end(result);
   }
 
   // These five replace their namesakes in Files.

@@ -150,14 +150,18 @@ final class ReadNotes extends MethodVisitor {
     }
     constants = 0;
     if (compiles) {
-      beforeCompiling(Type.getArgumentCount(descriptor) > 0);
+      beforeCompiling(Type.getArgumentTypes(descriptor));
     }
     boolean walks = isJdk && Use.WALKS.calls.matcher(call).lookingAt();
     super.visitMethodInsn(opcode, walks ? HOOKS : owner, name, descriptor, isInterface);
     if (compiles) {
       super.visitInsn(Opcodes.DUP_X1);
       super.visitMethodInsn(
-          Opcodes.INVOKESTATIC, HOOKS, "compiled", "(Ljava/util/List;Ljava/lang/Object;)V", false);
+          Opcodes.INVOKESTATIC,
+          HOOKS,
+          "compiled",
+          "(Ljava/lang/Object;Ljava/lang/Object;)V",
+          false);
     }
     boolean starts = isJdk && Use.STARTS_PROGRAM.calls.matcher(call).lookingAt();
     if (starts || (isJdk && MAKES_TEMPORARY.matcher(call).lookingAt())) {
@@ -179,14 +183,23 @@ final class ReadNotes extends MethodVisitor {
         Opcodes.INVOKESTATIC, HOOKS, "picks", "(Ljava/lang/Object;Ljava/lang/Object;)V", false);
   }
 
-  /** Leaves the hook's result below the call's operands. */
-  private void beforeCompiling(boolean hasArgument) {
-    Type object = Type.getType(Object.class);
-    hasNote = copyFirstTwo(mv, Collections.nCopies(hasArgument ? 2 : 1, object));
-    String descriptor = "(Ljava/lang/Object;Ljava/lang/Object;)Ljava/util/List;";
-    super.visitMethodInsn(Opcodes.INVOKESTATIC, HOOKS, "compiles", descriptor, false);
-    super.visitInsn(hasArgument ? Opcodes.DUP_X2 : Opcodes.DUP_X1);
+  /**
+   * Leaves the hook's result below the call's operands, and replaces its argument if it has one.
+   */
+  private void beforeCompiling(Type[] arguments) {
+    String object = "Ljava/lang/Object;";
+    hasNote = copyFirstTwo(mv, Collections.nCopies(arguments.length + 1, Type.getType(object)));
     super.visitInsn(Opcodes.POP);
+    super.visitMethodInsn(
+        Opcodes.INVOKESTATIC, HOOKS, "compiles", "(" + object + ")" + object, false);
+    if (arguments.length == 0) {
+      super.visitInsn(Opcodes.SWAP);
+    } else {
+      super.visitInsn(Opcodes.DUP_X2);
+      super.visitMethodInsn(
+          Opcodes.INVOKESTATIC, HOOKS, "toCompile", "(" + object + object + ")" + object, false);
+      super.visitTypeInsn(Opcodes.CHECKCAST, arguments[0].getInternalName());
+    }
   }
 
   private static Optional<Use> useOf(String call) {

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.objectweb.asm.ClassReader;
 
@@ -25,6 +26,8 @@ public final class VariablePatterns {
   /** The compiler marks the variables of a concatenation with U+0001. */
   private static final Pattern PREFIX =
       Pattern.compile("(?<!\\w)([A-Za-z]\\w*_(?!\\w)|[A-Z][A-Z0-9_]{2,}(?=\\x01|\\.[*+]))");
+
+  private static final Pattern UP_TO_A_SEPARATOR = Pattern.compile("[A-Za-z0-9]+[._]");
 
   private static final Pattern PART = Pattern.compile("(?<!\\w)_[A-Z][A-Z0-9_]+");
 
@@ -57,6 +60,14 @@ public final class VariablePatterns {
                     || JobReads.namesThisProcess(name)
                     || OF_A_SESSION.matcher(name).matches());
     return all;
+  }
+
+  /**
+   * Returns a pattern that fits this name and many like it: {@code rate.*} for {@code rate.eur}.
+   */
+  static String like(String name) {
+    Matcher first = UP_TO_A_SEPARATOR.matcher(name);
+    return (first.lookingAt() ? first.group() : name.substring(0, 1)) + "*";
   }
 
   public static boolean mayBePartOfName(String text) {

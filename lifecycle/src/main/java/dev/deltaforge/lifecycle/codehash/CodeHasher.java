@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.engine.job.JobCopy;
 import dev.deltaforge.engine.job.ValueHasher;
+import dev.deltaforge.engine.watch.JdkInternals;
 import dev.deltaforge.engine.watch.SharedCode;
 import dev.deltaforge.lifecycle.codehash.ReachableCode.Ability;
 import java.lang.reflect.Field;
@@ -102,6 +103,7 @@ public final class CodeHasher {
       costly.attempt(costly::addRoots);
       SharedMethods shared = new SharedMethods(jars, steps.reachable, costly.reachable);
       shared.addThoseThatKeep(costly.isKnownWhole());
+      shared.addThoseOfSteps(steps.isKnownWhole());
       shared.addHandovers(
           steps.objects.metAlsoBy(costly.objects), costly.objects.fieldsInto(steps.objects));
       return shared.code();
@@ -349,8 +351,12 @@ public final class CodeHasher {
             .forEach(name -> mayRead.add(new ExternalRead(ExternalRead.Kind.SETTING, "", name)));
       }
       // A file that the step writes itself, such as a log, changes in every run.
-      if (reachable.can(Ability.READS_FILES) && !reachable.can(Ability.WRITES_FILES_IN_OWN_CODE)) {
-        List<ExternalRead> ofExisting = reachable.can(Ability.WRITES_FILES) ? mayRead : reads;
+      if ((reachable.can(Ability.READS_FILES) || reachable.can(Ability.CALLS_NATIVE_CODE))
+          && !reachable.can(Ability.WRITES_FILES_IN_OWN_CODE)) {
+        // Native code may do either.
+        boolean onlyReads =
+            reachable.can(Ability.READS_FILES) && !reachable.can(Ability.WRITES_FILES);
+        List<ExternalRead> ofExisting = onlyReads ? reads : mayRead;
         reachable.files().existing().forEach(path -> ofExisting.add(fileAt(path)));
         reachable.files().missing().forEach(path -> mayRead.add(fileAt(path)));
       }

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.engine.job.ValueHasher;
 import dev.deltaforge.engine.watch.FileHashes;
+import dev.deltaforge.engine.watch.JdkInternals;
 import dev.deltaforge.engine.watch.JobSettings;
 import java.nio.charset.Charset;
 import java.util.Collections;

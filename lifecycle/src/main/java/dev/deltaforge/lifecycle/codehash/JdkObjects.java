@@ -3,6 +3,7 @@ package dev.deltaforge.lifecycle.codehash;
 import dev.deltaforge.engine.job.ObjectWalker;
 import dev.deltaforge.engine.job.SerialForm;
 import dev.deltaforge.engine.watch.CompiledXml;
+import dev.deltaforge.engine.watch.JdkInternals;
 import java.io.Serializable;
 import java.lang.invoke.SerializedLambda;
 import java.lang.ref.Reference;

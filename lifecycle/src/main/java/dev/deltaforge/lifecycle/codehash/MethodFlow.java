@@ -50,6 +50,22 @@ final class MethodFlow {
   private static final Pattern ONLY_COUNTS =
       Pattern.compile("java/util/concurrent/atomic/\\w+\\.(add|getAndAdd)\\w*");
 
+  /** No call stores anything in these, whatever its name. */
+  private static final Pattern IMMUTABLE =
+      Pattern.compile(
+          "java/(lang/(String|Integer|Long|Double|Boolean|Class)|(math|time)/\\w+|io/File|net/UR[IL]"
+              + "|nio/(charset/Charset|file/Path)|util/(Locale|regex/Pattern))"
+              + "|\\[Ljava/nio/file/\\w+Option;");
+
+  /** Nothing tells where these put what they are given. */
+  private static final Pattern REFLECTS =
+      Pattern.compile(
+          "java/lang/(reflect/(Method|Field)|invoke/(Method|Var)Handle)"
+              + "\\.(invoke|set(?!Accessible)|compareAnd|getAndSet)\\w*");
+
+  /** Stands for a static field that any step may read. */
+  static final Member ANYWHERE = new Member("", "anywhere", "");
+
   /**
    * An object that outlives the call, or a field of it.
    *
@@ -95,7 +111,15 @@ final class MethodFlow {
     return stores;
   }
 
-  /** Callers follow no other, or the places in a large program would multiply with each call. */
+  Set<Place> returnedPlaces() {
+    return returnedPlaces;
+  }
+
+  Set<Object> returnedFields() {
+    return returnedFields;
+  }
+
+  /** Callers copy no other, or the places in a large program would multiply with each call. */
   boolean isSimple() {
     return isSimple;
   }
@@ -193,19 +217,26 @@ final class MethodFlow {
   private void call(MethodInsnNode site, Member call, boolean hasObject, List<Set<Object>> given) {
     List<MethodFlow> callees = all.calledBy(method, call);
     callees.forEach(callee -> take(callee, site, given));
+    all.deferred(method, call).ifPresent(it -> defer(it, site, given));
+    if (isOwn() && REFLECTS.matcher(call.owner() + "." + call.name()).matches()) {
+      found.add(new Store(Set.of(ANYWHERE), List.of(), union(given)));
+    }
     if (given.isEmpty()
         || (!callees.isEmpty() && jars.isOwn(call.owner()))
         || Libraries.isLogging(call.owner())
         || ONLY_COUNTS.matcher(call.owner() + "." + call.name()).matches()) {
       return;
     }
-    if (hasObject && (call.name().equals("<init>") || STORES.matcher(call.name()).matches())) {
+    if (hasObject
+        && (call.name().equals("<init>")
+            || (STORES.matcher(call.name()).matches()
+                && canChange(Type.getObjectType(call.owner()))))) {
       found.add(new Store(given.get(0), List.of(), Set.of(site)));
     }
     if (FILLS_AN_ARGUMENT.matcher(call.name()).matches()) {
       Type[] types = Type.getArgumentTypes(call.descriptor());
       for (int i = 0; i < types.length; i++) {
-        if (types[i].getSort() >= Type.ARRAY && !types[i].getDescriptor().contains("lang/String")) {
+        if (canChange(types[i])) {
           found.add(new Store(given.get(i + (hasObject ? 1 : 0)), List.of(), Set.of(site)));
         }
       }
@@ -237,12 +268,31 @@ final class MethodFlow {
     feed(site, callee.returnedFields);
   }
 
+  private void defer(DeferredCall call, MethodInsnNode site, List<Set<Object>> given) {
+    Type[] types = Type.getArgumentTypes(call.call().descriptor());
+    boolean returnsObject = canChange(Type.getReturnType(call.call().descriptor()));
+    for (int i = 0; i < given.size(); i++) {
+      found.add(new Store(Set.of(call.operand(i)), List.of(), given.get(i)));
+      int argument = i - (given.size() - types.length);
+      if (argument < 0 || canChange(types[argument])) {
+        found.add(new Store(given.get(i), List.of(call.storedIn(i)), Set.of(site)));
+        liesIn(site, returnsObject ? given.get(i) : Set.of(), List.of(call.returnedFrom(i)));
+      }
+    }
+    liesIn(site, returnsObject ? Set.of(call.returnedObject()) : Set.of(), List.of());
+    feed(site, Set.of(call.fieldsRead()));
+  }
+
+  private static boolean canChange(Type type) {
+    return type.getSort() >= Type.ARRAY && !IMMUTABLE.matcher(type.getInternalName()).matches();
+  }
+
   private boolean isOwn() {
     return jars.isOwn(method.file().name());
   }
 
   /** A step's function of one value may have a memo or a buffer, which changes no result. */
-  private boolean keepsOnlyForItself(Set<Object> sources) {
+  boolean keepsOnlyForItself(Set<Object> sources) {
     MethodNode code = method.code();
     int first = (code.access & Opcodes.ACC_STATIC) == 0 ? 1 : 0;
     String name = method.selector().substring(0, method.selector().indexOf('('));

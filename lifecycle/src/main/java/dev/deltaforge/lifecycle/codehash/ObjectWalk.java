@@ -7,6 +7,7 @@ import dev.deltaforge.engine.job.JobLoader;
 import dev.deltaforge.engine.job.Lambdas;
 import dev.deltaforge.engine.job.ObjectWalker;
 import dev.deltaforge.engine.watch.FileHashes;
+import dev.deltaforge.engine.watch.JdkInternals;
 import java.io.File;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleInfo;
@@ -381,14 +382,17 @@ final class ObjectWalk extends ObjectWalker {
     }
     MethodHandleInfo method = called.get();
     checkFromJars(method.getDeclaringClass());
-    return interfaces
-        + reachable.lambda(
-            new Handle(
-                method.getReferenceKind(),
-                Type.getInternalName(method.getDeclaringClass()),
-                method.getName(),
-                method.getMethodType().toMethodDescriptorString(),
-                method.getDeclaringClass().isInterface()));
+    Handle body =
+        new Handle(
+            method.getReferenceKind(),
+            Type.getInternalName(method.getDeclaringClass()),
+            method.getName(),
+            method.getMethodType().toMethodDescriptorString(),
+            method.getDeclaringClass().isInterface());
+    for (Class<?> face : type.getInterfaces()) {
+      reachable.noteLambda(Type.getInternalName(face), body);
+    }
+    return interfaces + reachable.lambda(body);
   }
 
   private void unknownDependency(Class<?> type) {

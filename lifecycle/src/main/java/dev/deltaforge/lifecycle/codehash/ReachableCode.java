@@ -51,6 +51,7 @@ final class ReachableCode {
     READS_ANY_SETTING,
     COPIES_SETTINGS,
     READS_FILES,
+    CALLS_NATIVE_CODE,
     WRITES_FILES,
     WRITES_FILES_IN_OWN_CODE,
     CHANGES_COLLECTIONS
@@ -70,6 +71,7 @@ final class ReachableCode {
   private final Set<String> initialized = new HashSet<>();
   private final Set<String> instantiated = new HashSet<>();
   private final Set<String> mentioned = new HashSet<>();
+  private final Map<String, Set<Member>> lambdas = new HashMap<>();
   private final Set<String> called = new HashSet<>();
   private final Map<String, List<ClassFile>> uncalled = new HashMap<>();
   private final Set<Member> staticsRead = new HashSet<>();
@@ -192,6 +194,17 @@ final class ReachableCode {
 
   Set<String> instantiated() {
     return instantiated;
+  }
+
+  /** Returns the methods that the lambdas of each interface call. */
+  Map<String, Set<Member>> lambdas() {
+    return lambdas;
+  }
+
+  void noteLambda(String face, Handle body) {
+    lambdas
+        .computeIfAbsent(face, none -> new HashSet<>())
+        .add(new Member(body.getOwner(), body.getName(), body.getDesc()));
   }
 
   Set<String> initialized() {
@@ -337,6 +350,10 @@ final class ReachableCode {
     }
     if (result.getSort() == Type.OBJECT) {
       instantiate(result.getInternalName());
+      if (bootstrap.getOwner().equals("java/lang/invoke/LambdaMetafactory")
+          && arguments[1] instanceof Handle body) {
+        noteLambda(result.getInternalName(), body);
+      }
     }
   }
 
@@ -562,6 +579,7 @@ final class ReachableCode {
       unread.add(new CodeLocation(file, selector, null, current));
       methods.add(unread.getLast());
       if (Modifier.isNative(body.code().access)) {
+        abilities.add(Ability.CALLS_NATIVE_CODE);
         unknownDependency(
             "%s can call native code in %s".formatted(place(), file.name().replace('/', '.')));
       }

@@ -10,15 +10,19 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
@@ -56,6 +60,7 @@ final class SharedMethods {
   private final ReachableCode costly;
   private final List<Long> facts = new ArrayList<>();
   private final Set<Member> assigned = new HashSet<>();
+  private final Map<String, List<CodeLocation>> ofStepsBySelector = new HashMap<>();
   private final Map<String, Boolean> unchanging = new HashMap<>();
 
   SharedMethods(Jars jars, ReachableCode steps, ReachableCode costly) {
@@ -66,6 +71,15 @@ final class SharedMethods {
 
   SharedCode code() {
     return new SharedCode(facts);
+  }
+
+  void addThoseOfSteps(boolean areAllKnown) {
+    steps.methods().stream()
+        .filter(it -> jars.isOwn(it.file().name()))
+        .forEach(it -> add(Fact.REACHED, it));
+    if (areAllKnown) {
+      facts.add(SharedCode.STEPS_ARE_KNOWN);
+    }
   }
 
   /** Unless all that the functions reach is known, they may call any method of the steps. */
@@ -148,8 +162,6 @@ final class SharedMethods {
     if (method.selector().equals(INITIALIZER)) {
       add(Fact.LEAVES, method);
       return;
-    } else if (isOwn) {
-      add(Fact.REACHED, method);
     }
     Set<Member> targets = targetsOf(method);
     if (!targets.isEmpty()) {
@@ -214,7 +226,7 @@ final class SharedMethods {
   }
 
   /**
-   * The static fields that it has or reads count too, since a cache may be a mere front for one.
+   * The static fields that it has or gets at count too, since a cache may be a mere front for one.
    */
   private boolean hasOnlyFixedFields(String className) {
     Jars.Hierarchy hierarchy = jars.hierarchyOf(className);
@@ -222,10 +234,48 @@ final class SharedMethods {
         && hierarchy.closed().stream().allMatch(WITHOUT_STATE.asMatchPredicate())
         && hierarchy.own().stream()
             .allMatch(file -> file.fields().stream().allMatch(it -> isFixed(file, it)))
-        && steps.methods().stream()
-            .filter(it -> hierarchy.own().contains(it.file()) && !it.selector().equals(INITIALIZER))
+        && withCallees(
+                steps.methods().stream()
+                    .filter(
+                        it ->
+                            hierarchy.own().contains(it.file())
+                                && !it.selector().equals(INITIALIZER))
+                    .toList())
             .flatMap(it -> fieldsOf(it, Opcodes.GETSTATIC, Opcodes.GETSTATIC))
             .noneMatch(it -> assigned.contains(it) || (mayHoldData(it) && !isConstant(it)));
+  }
+
+  /** Adds the steps' methods that these may call, directly or not, through a type of the jars. */
+  private Stream<CodeLocation> withCallees(List<CodeLocation> first) {
+    if (ofStepsBySelector.isEmpty()) {
+      ofStepsBySelector.putAll(
+          steps.methods().stream().collect(Collectors.groupingBy(CodeLocation::selector)));
+    }
+    List<CodeLocation> all = new ArrayList<>(first);
+    Set<Member> calls = new HashSet<>();
+    for (int i = 0; i < all.size(); i++) {
+      for (AbstractInsnNode instruction : all.get(i).code().instructions) {
+        callOf(instruction)
+            .filter(call -> calls.add(call) && jars.find(call.owner()).isPresent())
+            .ifPresent(
+                call ->
+                    ofStepsBySelector.getOrDefault(call.selector(), List.of()).stream()
+                        .filter(it -> Handovers.mayAnswer(jars, it.file(), call))
+                        .forEach(all::add));
+      }
+    }
+    return all.stream();
+  }
+
+  private static Optional<Member> callOf(AbstractInsnNode instruction) {
+    if (instruction instanceof InvokeDynamicInsnNode lambda
+        && lambda.bsmArgs.length > 1
+        && lambda.bsmArgs[1] instanceof Handle body) {
+      return Optional.of(new Member(body.getOwner(), body.getName(), body.getDesc()));
+    }
+    return instruction instanceof MethodInsnNode call
+        ? Optional.of(Member.of(call))
+        : Optional.empty();
   }
 
   private boolean isFixed(ClassFile file, FieldNode node) {

@@ -2,6 +2,7 @@ package dev.deltaforge.lifecycle.codehash;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.engine.watch.JdkInternals;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;

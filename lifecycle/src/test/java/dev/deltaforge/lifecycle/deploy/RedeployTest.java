@@ -1,8 +1,10 @@
 package dev.deltaforge.lifecycle.deploy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.watch.JobClasses;
@@ -14,6 +16,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,6 +26,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -448,25 +455,84 @@ class RedeployTest {
         "xslt.newTemplates(new StreamSource(new StringReader(sheet)))",
         "xslt.newTemplates(new StreamSource(new ByteArrayInputStream(sheet.getBytes()))).newTransformer()",
         "xslt.newTransformer(new javax.xml.transform.sax.SAXSource(new org.xml.sax.InputSource(new StringReader(sheet))))",
+        "xslt.newTemplates(new StreamSource() { public Reader getReader() { return new StringReader(sheet); } public void setReader(Reader it) { throw new UnsupportedOperationException(); } })",
+        "xslt.newTemplates(new StAXSource(XMLInputFactory.newInstance().createXMLStreamReader(new StringReader(sheet))))",
+        "xslt.newTemplates(new StAXSource(XMLInputFactory.newInstance().createXMLEventReader(new StringReader(sheet))))",
+        "xsd.newSchema(new StAXSource(XMLInputFactory.newInstance().createXMLStreamReader(new StringReader(schema))))",
+        "xsd.newSchema(new StAXSource(XMLInputFactory.newInstance().createXMLEventReader(new StringReader(schema))))",
         "xsd.newSchema(new StreamSource(new StringReader(schema))).newValidator()",
         "xsd.newSchema(new Source[] {new StreamSource(new StringReader(schema))})"
       })
   void theTextThatDefineHasCompiledIsCompared(String compile) throws IOException {
+    assertCompared("return " + compile + ";");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "return xslt.newTemplates(new StreamSource(SERVICE + \"sheet\"));",
+        "return xslt.newTemplates(new StreamSource(SERVICE + \"moved\"));",
+        "return xslt.newTransformer(new StreamSource(new StringReader(OUTER_SHEET), SERVICE));",
+        "return xsd.newSchema(new java.net.URL(SERVICE + \"schema\"));",
+        "return xsd.newSchema(new StreamSource(new StringReader(OUTER_SCHEMA), SERVICE));",
+        "try { xslt.newTemplates(new StreamSource(new StringReader(\"<\"))); } catch (TransformerException expected) {}"
+            + "return xslt.newTemplates(new StreamSource(new StringReader(OUTER_SHEET), SERVICE));",
+        "xslt.setURIResolver((href, base) -> new StreamSource(new StringReader(sheet)));"
+            + "return xslt.newTemplates(new StreamSource(new StringReader(OUTER_SHEET)));",
+        "var dom = (org.w3c.dom.ls.DOMImplementationLS) javax.xml.parsers.DocumentBuilderFactory.newInstance().newDocumentBuilder().getDOMImplementation();"
+            + "xsd.setResourceResolver((a, b, c, d, e) -> { var it = dom.createLSInput(); it.setStringData(schema); return it; });"
+            + "return xsd.newSchema(new StreamSource(new StringReader(OUTER_SCHEMA)));"
+      })
+  void soIsWhatThatIncludes(String compile) throws IOException {
+    String outerSheet =
+        "<stylesheet xmlns='http://www.w3.org/1999/XSL/Transform' version='1.0'><include href='sheet'/></stylesheet>";
+    String outerSchema =
+        "<schema xmlns='http://www.w3.org/2001/XMLSchema'><include schemaLocation='schema'/></schema>";
+    Map<String, String> texts =
+        Map.of(
+            "/sheet",
+            "<stylesheet xmlns='http://www.w3.org/1999/XSL/Transform' version='1.0'><template match='/'>ANSWER</template></stylesheet>",
+            "/schema",
+            "<schema xmlns='http://www.w3.org/2001/XMLSchema'><element name='ANSWER'/></schema>");
+    HttpServer service = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    service.createContext(
+        "/",
+        exchange -> {
+          String text = texts.getOrDefault(exchange.getRequestURI().getPath(), "");
+          String answer = Files.readSymbolicLink(folder.resolve("link")).toString();
+          exchange.getResponseHeaders().set("Location", "/sheet");
+          exchange.sendResponseHeaders(text.isEmpty() ? 302 : 200, 0);
+          exchange.getResponseBody().write(text.replace("ANSWER", answer).getBytes(UTF_8));
+          exchange.close();
+        });
+    service.start();
+    try {
+      assertCompared(
+          compile
+              .replace("SERVICE", "\"http://127.0.0.1:" + service.getAddress().getPort() + "/\"")
+              .replace("OUTER_SHEET", '"' + outerSheet + '"')
+              .replace("OUTER_SCHEMA", '"' + outerSchema + '"'));
+    } finally {
+      service.stop(0);
+    }
+  }
+
+  private void assertCompared(String compile) throws IOException {
     Path link = Files.createSymbolicLink(folder.resolve("link"), Path.of("old"));
     String job =
         """
         import java.io.*; import java.nio.file.*; import javax.xml.xpath.*;
-        import javax.xml.transform.*; import javax.xml.transform.stream.*;
+        import javax.xml.transform.*; import javax.xml.transform.stream.*; import javax.xml.transform.stax.*; import javax.xml.stream.*;
         public class Mine implements Job {
           record Note(String id, String text) {}
           static Object compile() {
             try {
               String answer = Files.readSymbolicLink(Path.of("%s")).toString();
-              String sheet = "<a xmlns:xsl='http://www.w3.org/1999/XSL/Transform' xsl:version='1.0'>" + answer + "</a>";
+              String sheet = "<stylesheet xmlns='http://www.w3.org/1999/XSL/Transform' version='1.0'><template match='/'>" + answer + "</template></stylesheet>";
               String schema = "<schema xmlns='http://www.w3.org/2001/XMLSchema'><element name='" + answer + "'/></schema>";
               var xslt = TransformerFactory.newInstance();
               var xsd = javax.xml.validation.SchemaFactory.newDefaultInstance();
-              return %s;
+              %s
             } catch (Exception e) { throw new IllegalStateException(e); }
           }
           public void define(Pipeline job) {
@@ -547,6 +613,9 @@ class RedeployTest {
         "static String text; static void keep(String it) { text = it; } static synchronized String text() { if (text == null) keep(LOAD); return text; }",
         "static String text; static synchronized String text() { if (text == null) text = java.util.concurrent.CompletableFuture.supplyAsync(() -> LOAD, it -> new Thread(it).start()).join(); return text; }",
         "static String kept; static class Front { String known() { return kept; } String remember(String it) { return kept = it; } } static final Front FRONT = new Front();"
+            + "static synchronized String text() { return FRONT.known() != null ? FRONT.known() : FRONT.remember(LOAD); }",
+        "static class Store { static String kept; static String get() { return kept; } static String keep(String it) { return kept = it; } }"
+            + "static class Front { String known() { return Store.get(); } String remember(String it) { return Store.keep(it); } } static final Front FRONT = new Front();"
             + "static synchronized String text() { return FRONT.known() != null ? FRONT.known() : FRONT.remember(LOAD); }",
         "static class Lazy { static final String TEXT = LOAD; } static String text() { return Lazy.TEXT; }"
       })
@@ -678,6 +747,112 @@ class RedeployTest {
     assertThat(words.publish(Mode.INCREMENTAL).reason()).contains("which the job reads, changed");
   }
 
+  /**
+   * Each is a way to call {@code BODY} that is too long, wide or indirect for its effects to be
+   * copied into the caller. It gives {@code go}, which has the parameters {@code box} and {@code
+   * it}.
+   */
+  private static Stream<String> farCalls() {
+    String go = "static Box go(Box box, String it) { %s }\n";
+    return Stream.of(
+        go.formatted("return go0(box, it);")
+            + times(
+                60,
+                n ->
+                    "static Box go%d(Box box, String it) { return go%d(box, it); }\n"
+                        .formatted(n, n + 1))
+            + "static Box go60(Box box, String it) { BODY }",
+        go.formatted("return SINKS.get(0).take(box, it);")
+            + "interface Sink { Box take(Box box, String it); } static final List<Sink> SINKS = List.of("
+            + times(20, n -> "new Sink() { public Box take(Box box, String it) { BODY } },\n")
+            + "new Sink() { public Box take(Box box, String it) { return null; } });",
+        go.formatted(times(70, n -> "count%d = it.length();\n".formatted(n)) + "BODY")
+            + times(70, n -> "static int count%d;".formatted(n)),
+        go.formatted("first(new Box(), \"\", 1);\n return second(box, it, 0);")
+            + "static Box first(Box box, String it, int n) { if (n > 0) second(new Box(), \"\", n - 1); BODY }\n"
+            + "static Box second(Box box, String it, int n) { return first(box, it, n); }",
+        go.formatted("return SINK.apply(box, it);")
+            + "static final java.util.function.BiFunction<Box, String, Box> SINK = (box, it) -> { BODY };");
+  }
+
+  private static String times(int count, IntFunction<String> text) {
+    return IntStream.range(0, count).mapToObj(text).collect(Collectors.joining());
+  }
+
+  private void buildCallingFar(String call, String body, String use) throws IOException {
+    buildAsking(
+        "static class Box { String text = \"\", other; } static final Box SHARED = new Box(), OWN = new Box(); static String own;\n"
+            + call.replace("BODY", body)
+            + "static String ask() { %s;\n return \"\"; }".formatted(use),
+        "ask()",
+        "SHARED.text");
+    write("new");
+    restart();
+  }
+
+  static Stream<Arguments> farHandovers() {
+    return farCalls()
+        .flatMap(
+            call ->
+                Stream.of(
+                    Arguments.of(call, "SHARED.text = it; return null;", "go(null, LOAD)"),
+                    Arguments.of(call, "box.text = it; return null;", "go(SHARED, LOAD)"),
+                    Arguments.of(call, "return SHARED;", "go(null, \"\").text = LOAD"),
+                    Arguments.of(call, "return box;", "go(SHARED, \"\").text = LOAD"),
+                    Arguments.of(
+                        call, "box.text = own; return null;", "own = LOAD;\n go(SHARED, \"\")")));
+  }
+
+  @ParameterizedTest(name = "[{index}] {1}")
+  @MethodSource("farHandovers")
+  void norDoesOneThatItHandsOnFromAfar(String call, String body, String use) throws IOException {
+    buildCallingFar(call, body, use);
+    words.submit("notes", "fox");
+
+    assertThat(words.publish(Mode.INCREMENTAL).reason()).contains("which the job reads, changed");
+  }
+
+  @ParameterizedTest(name = "[{index}]")
+  @MethodSource("farCalls")
+  void aTokenThatGoesFarButToNoStepIsNoReasonToRebuild(String call) throws IOException {
+    buildCallingFar(call, "box.other = own = it; return OWN;", "go(SHARED, LOAD).text = LOAD");
+
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Mine.class.getDeclaredField(\"text\").set(null, LOAD)",
+        "Mine.class.getDeclaredMethod(\"set\", String.class).invoke(null, LOAD)"
+      })
+  void aFileThatTheFunctionHandsOnByReflectionMixesNoRows(String handover) throws IOException {
+    buildAsking(
+        "static String text; static void set(String it) { text = it; }\n"
+            + "static String ask() { try { %s; } catch (Exception e) { throw new IllegalStateException(e); } return \"\"; }"
+                .formatted(handover),
+        "ask()",
+        "text");
+    write("new");
+    restart();
+    words.submit("notes", "fox");
+
+    assertThat(words.publish(Mode.INCREMENTAL).reason()).contains("which the job reads, changed");
+  }
+
+  /** The call is never made, so the test needs no library. */
+  @Test
+  void norDoesAFileThatAStepNamesForNativeCode() throws IOException {
+    build(
+        "word(note.text())",
+        "static native String score(String model); static String word(String text) { return text.isEmpty() ? score(\"%s\") : \"\"; }"
+            .formatted(Files.writeString(folder.resolve("model"), "old")));
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+    Files.writeString(folder.resolve("model"), "new");
+
+    assertThat(words.tick().reason()).contains("model of step");
+  }
+
   @Test
   void norDoesOneThatItLeavesInAnObjectThatBothHold() throws IOException {
     buildAsking(
@@ -703,6 +878,8 @@ class RedeployTest {
         "static class Memo { String it; String get(Path file) { return it == null ? it = read(file) : it; } } static final Memo TOKEN = new Memo(), WORDS = new Memo();"
             + "static String text() { return WORDS.get(Path.of(\"pom.xml\")).substring(0, 1); } static String ask() { TOKEN.it = LOAD;\n return TOKEN.it + text(); }",
         "static List<String> tokens = List.of(), names = List.of(); static String text() { return names.toString(); } static String ask() { tokens = List.of(LOAD); return \"\"; }",
+        "static final java.math.BigDecimal FEE = new java.math.BigDecimal(2); static String text() { return FEE.toString(); }"
+            + "static String ask() { return FEE.add(new java.math.BigDecimal(LOAD.length())).toString(); }",
         "String token, name = \"a\"; String text() { return name; } String ask() { token = LOAD; return token; }",
         "static class Cut { String all; void feed(String it) { all = it; } } static String text() { var it = new Cut(); it.feed(\"a\"); return it.all; }"
             + "static String ask() { var it = new Cut(); it.feed(LOAD); return it.all; }",
@@ -886,6 +1063,7 @@ class RedeployTest {
         "Rates.ALL.get(note.text())",
         "Rates.SORTED.getOrDefault(note.text(), \"\")",
         "Rates.ITSELF.containsKey(note.text())",
+        "Collections.synchronizedMap(Collections.unmodifiableSortedMap(Rates.SORTED)).get(note.text())",
         "Optional.of(note.text()).map(Rates.ALL::get)"
       })
   void aVariableThatARecordPicksFromACopyOfAllIsCompared(String pick) throws IOException {
@@ -900,6 +1078,89 @@ class RedeployTest {
     assertThat(readsOfARun())
         .contains("the system property or environment variable fox")
         .noneMatch(it -> it.endsWith("foxs"));
+  }
+
+  @Test
+  void aCopyOfTheVariablesMayBeAskedForAnyNumberOfNames() throws IOException {
+    build(
+        "Rates.sum()",
+        """
+        static class Rates {
+          static final Map<String, String> ALL = new HashMap<>(System.getenv());
+          static int sum() { int sum = 0; for (int i = 0; i < 5000; i++) sum += ALL.getOrDefault("rate." + i, "").length(); return sum; }
+        }""");
+
+    assertThat(readsOfARun()).contains("one of the environment variables rate.*");
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sorted", "Collections.unmodifiableMap(sorted)"})
+  void theSearchForSuchACopyCallsNoComparatorOfTheJobs(String map) throws IOException {
+    build(
+        "Rates.met()",
+        """
+        static class Rates {
+          static final Map<String, String> ALL = new HashMap<>(System.getenv());
+          static String met() {
+            var met = new TreeSet<String>();
+            var sorted = new TreeMap<String, String>((a, b) -> { met.add(a); return a.compareTo(b); });
+            sorted.put("a", "");
+            return %s.get("a") + met;
+          }
+        }"""
+            .formatted(map));
+
+    assertThat(words.words()).contains("[{\"word\":\"[a]-fox\",\"count\":1}]");
+  }
+
+  @Test
+  void norDoesItGoRoundInAMapOfGuavas() throws IOException {
+    String guava =
+        """
+        package com.google.common.collect;
+        public class ImmutableMap extends java.util.AbstractMap<String, String> {
+          public String get(Object key) { return key.equals("fox") ? "red" : null; }
+          public boolean containsKey(Object key) { return get(key) != null; }
+          public java.util.Set<Entry<String, String>> entrySet() { return java.util.Set.of(); }
+        }""";
+    String word =
+        "new HashMap<>(System.getenv()).getOrDefault(\"\", \"\") + new com.google.common.collect.ImmutableMap().get(note.text())";
+    jar =
+        JobJars.of(
+            folder,
+            "mine.jar",
+            Map.of("Mine.java", SOURCE.formatted(word), "ImmutableMap.java", guava),
+            List.of());
+    deployer().deployTo(store);
+
+    words.tick();
+
+    assertThat(words.words()).contains("red-fox");
+  }
+
+  private static final String ON_A_POOL =
+      """
+      static final java.util.concurrent.ExecutorService POOL = java.util.concurrent.Executors.newSingleThreadExecutor(
+          it -> { var thread = new Thread(it); thread.setDaemon(true); return thread; });
+      static { POOL.execute(() -> {}); }
+      static String cat() {
+        try { return POOL.submit(() -> new String(new ProcessBuilder("cat", "" + FILE).start().getInputStream().readAllBytes())).get(); }
+        catch (Exception e) { throw new IllegalStateException(e); }
+      }""";
+
+  @Test
+  void aProgramThatACostlyMapStartsOnAPoolOfDefinesMakesNoRunFull() throws IOException {
+    buildAsking(ON_A_POOL, "cat()", "note.text()");
+
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  @Test
+  void oneThatAStepStartsThereDoes() throws IOException {
+    buildAsking(ON_A_POOL, "id", "cat()");
+
+    assertThat(words.tick().reason()).contains("starts the program");
   }
 
   private List<String> readsOfARun() {

@@ -1,5 +1,6 @@
-package dev.deltaforge.lifecycle.codehash;
+package dev.deltaforge.engine.watch;
 
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -14,17 +15,17 @@ import java.util.Optional;
  * sun.misc.Unsafe} where that prints no warning. Failing both, such objects are unknown
  * dependencies. That causes needless backfills, but never a wrong row.
  */
-final class JdkInternals {
+public final class JdkInternals {
   private static final int FIRST_JAVA_TO_WARN_OF_UNSAFE = 24;
   private static final Optional<Lookup> TRUSTED = trustedLookup();
 
   private JdkInternals() {}
 
-  static boolean areReadable() {
+  public static boolean areReadable() {
     return TRUSTED.isPresent();
   }
 
-  static Object valueOf(Field field, Object object) {
+  public static Object valueOf(Field field, Object object) {
     try {
       return field.trySetAccessible()
           ? field.get(object)
@@ -36,8 +37,19 @@ final class JdkInternals {
     }
   }
 
+  /** For a field that is read too often for {@link #valueOf}. */
+  static Optional<MethodHandle> getterOf(Class<?> type, String field) {
+    try {
+      return areReadable()
+          ? Optional.of(TRUSTED.orElseThrow().unreflectGetter(type.getDeclaredField(field)))
+          : Optional.empty();
+    } catch (ReflectiveOperationException e) {
+      return Optional.empty();
+    }
+  }
+
   /** Returns false if that cannot be known. */
-  static boolean isInitialized(Class<?> type) {
+  public static boolean isInitialized(Class<?> type) {
     try {
       Class<?> unsafe = Class.forName("jdk.internal.misc.Unsafe");
       Method isPending = unsafe.getMethod("shouldBeInitialized", Class.class);
@@ -48,7 +60,7 @@ final class JdkInternals {
   }
 
   /** Returns whether this thread has a value, without making one as {@code get} would. */
-  static boolean hasValue(ThreadLocal<?> local) {
+  public static boolean hasValue(ThreadLocal<?> local) {
     try {
       Method getMap = ThreadLocal.class.getDeclaredMethod("getMap", Thread.class);
       Method getEntry = getMap.getReturnType().getDeclaredMethod("getEntry", ThreadLocal.class);
@@ -59,7 +71,8 @@ final class JdkInternals {
     }
   }
 
-  static Object call(Method method, Object... arguments) throws ReflectiveOperationException {
+  public static Object call(Method method, Object... arguments)
+      throws ReflectiveOperationException {
     try {
       return TRUSTED.orElseThrow().unreflect(method).invokeWithArguments(arguments);
     } catch (Error e) {
