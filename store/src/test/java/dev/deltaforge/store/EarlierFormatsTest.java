@@ -41,7 +41,8 @@ class EarlierFormatsTest {
     "1, version until halts",
     "2, version until halts freezes",
     "3, version until halts freezes",
-    "4, version until halts freezes seconds"
+    "4, version until halts freezes seconds",
+    "5, version until halts freezes seconds"
   })
   void pinsAndBackupsAddNothingThatTheFormatLacks(int format, String fieldsOfAPin)
       throws IOException {

@@ -145,7 +145,7 @@ record RevisitGuard(Store store, String input, Shape.Struct key, ParsedFile batc
     PendingInput pending = PendingInput.of(rollback.later(), rollback.undoneAmong(batches));
     for (Map<String, List<Part>> undone : List.of(pending.rolledBack(), pending.superseded())) {
       undone.getOrDefault(input, List.of()).stream()
-          .filter(Part::hasCaptures)
+          .filter(Part::mayHaveCaptures)
           .forEach(part -> readUndone(part, pages, head));
     }
     for (Part part : pending.parts().getOrDefault(input, List.of())) {

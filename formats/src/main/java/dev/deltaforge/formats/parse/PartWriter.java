@@ -106,7 +106,7 @@ final class PartWriter {
         index.finish().stream()
             .map(
                 keys ->
-                    new Part(keys, bodies.finish().orElseThrow(), rawBytes, original, hasCaptures))
+                    new Part(keys, bodies.finish().orElseThrow(), rawBytes, original, !hasCaptures))
             .toList();
     List<Revisits> named =
         revisits == null ? List.of() : List.of(new Revisits(revisits.finish().orElseThrow(), 0));

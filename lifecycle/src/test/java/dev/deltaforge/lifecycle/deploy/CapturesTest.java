@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.log.SavedJson;
+import dev.deltaforge.store.model.Part;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -95,6 +98,16 @@ class CapturesTest {
     site.publish(Mode.AUTO);
 
     assertThat(site.store.head().inputVersion()).isEqualTo(4);
+  }
+
+  @Test
+  void aPartOfAnEarlierFormatMayHaveSome() {
+    send("response", "b", 2);
+    Part part = site.store.batches(1, 2).get(0).parts().get(0);
+    ObjectNode saved = SavedJson.read(SavedJson.write(part), ObjectNode.class);
+    saved.retain("index", "bodies", "raw_bytes", "original");
+
+    assertThat(SavedJson.read(SavedJson.write(saved), Part.class).mayHaveCaptures()).isTrue();
   }
 
   private void undo(boolean byRollback) {

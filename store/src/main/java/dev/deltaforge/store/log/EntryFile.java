@@ -25,9 +25,10 @@ public final class EntryFile implements AutoCloseable {
    * An earlier build stops at a later format, before it can do harm. From format 2 on, a version
    * names blob files, which the clean-up of release 0.1 would take for garbage. From format 3 on,
    * quarantined rows point into them too, and an earlier build would take a pointer for a note.
-   * From format 4 on, a restored store's versions are numbered apart from their entries.
+   * From format 4 on, a restored store's versions are numbered apart from their entries. From
+   * format 5 on, the batch log holds refusals, and says which parts have no captures.
    */
-  static final int FORMAT = 4;
+  static final int FORMAT = 5;
 
   private static final int OLDEST_FORMAT = 1;
   private static final int HEADER = 32;
@@ -85,6 +86,11 @@ public final class EntryFile implements AutoCloseable {
   /** Returns the bytes of a file in the same format and with the same summary, as this entry. */
   public byte[] withBody(long number, byte[] body) {
     return encode(format, number, writer, summary(), body);
+  }
+
+  /** Returns whether an earlier release can read it. */
+  public boolean hasEarlierFormat() {
+    return format < FORMAT;
   }
 
   int format() {

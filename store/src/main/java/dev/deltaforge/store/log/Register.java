@@ -79,9 +79,13 @@ public final class Register<T> {
 
   /** Returns whether an earlier release can read it. Only the first call costs a read. */
   public boolean hasEarlierFormat() {
+    return hasFormatBefore(EntryFile.FORMAT);
+  }
+
+  /** Returns whether its last entry has a format below this one. */
+  public boolean hasFormatBefore(int format) {
     Held<T> last = held;
-    return (last == null || last.format < EntryFile.FORMAT)
-        && current(log::head).format < EntryFile.FORMAT;
+    return (last == null || last.format < format) && current(log::head).format < format;
   }
 
   /** Commits the same value in this release's format, unless it is in that. */

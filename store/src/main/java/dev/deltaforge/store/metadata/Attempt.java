@@ -52,8 +52,9 @@ public final class Attempt {
    * Does the work as an attempt of the current {@link Sender}.
    *
    * @param kind tells requests under one id apart, so that a refusal does not delay a confirmation
-   * @param hasEarlierFormat whether an entry would shut out an earlier release, which no refusal
-   *     may
+   * @param hasEarlierFormat whether the store has yet to be upgraded. If this release has not
+   *     written to the batch log either, an entry would shut out the earlier one, which only the
+   *     refusal of a retry may
    */
   public static <T> T make(
       BatchLog log,
@@ -75,7 +76,7 @@ public final class Attempt {
           && (attempt.isJudged || sender.isRetry())
           && earlier.isEmpty()
           && e.code() != ErrorCode.ID_REUSED
-          && !hasEarlierFormat.getAsBoolean()) {
+          && (sender.isRetry() || !hasEarlierFormat.getAsBoolean() || !log.hasEarlierFormat())) {
         log.refuse(request);
         if (log.receipt(id).isPresent()) {
           throw new DeltaForgeException(

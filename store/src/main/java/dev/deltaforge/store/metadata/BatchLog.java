@@ -6,6 +6,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.CommitLog;
+import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
@@ -125,6 +126,11 @@ public final class BatchLog implements AutoCloseable {
   /** Returns them as this process last saw them. */
   Refusals knownRefusals() {
     return tail.advanceTo(log.knownHead()).getValue().refusals();
+  }
+
+  /** Returns whether an earlier release can read its last entry. */
+  boolean hasEarlierFormat() {
+    return log.read(log.head(), EntryFile::hasEarlierFormat).orElse(false);
   }
 
   void refuse(String request) {

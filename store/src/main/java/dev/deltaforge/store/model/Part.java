@@ -11,14 +11,15 @@ import java.io.Serializable;
  *
  * @param rawBytes the size of its records before compression
  * @param original what was kept as it came and holds the bodies, or null
- * @param hasCaptures whether a line of its index names the payload of a web archive's record
+ * @param lacksCaptures whether it is known that no line of its index names the payload of a web
+ *     archive's record. A part of an earlier format does not say
  */
 public record Part(
     Segment index,
     Segment bodies,
     long rawBytes,
     Original original,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasCaptures)
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksCaptures)
     implements Serializable {
   /**
    * Bytes as their producer wrote them: so many, from {@code start} on, of a file somewhere under
@@ -32,6 +33,10 @@ public record Part(
 
   public Part(Segment index, Segment bodies, long rawBytes, Original original) {
     this(index, bodies, rawBytes, original, false);
+  }
+
+  public boolean mayHaveCaptures() {
+    return !lacksCaptures;
   }
 
   /** Returns a position near most of its bytes. */

@@ -161,7 +161,7 @@ public final class InputCoordinator
   }
 
   private void assignUndone(String input, List<Part> undone) {
-    List<Part> parts = undone.stream().filter(Part::hasCaptures).toList();
+    List<Part> parts = undone.stream().filter(Part::mayHaveCaptures).toList();
     if (parts.isEmpty()) {
       return;
     }
