@@ -136,6 +136,7 @@ final class Failover {
     for (int round = 0; ; round++) {
       var problems = new StringBuilder();
       boolean wasWorkedOn = false;
+      boolean knewOfRefusals = refusalsKnown > 0;
       long pauseMillis = 50L << Math.min(round, 5);
       for (int i = 0; i < servers.size(); i++) {
         int index = (first + i) % servers.size();
@@ -185,7 +186,9 @@ final class Failover {
         firstFailureNanos = System.nanoTime();
         outages++;
       }
-      if (System.nanoTime() - firstFailureNanos >= retryTimeout.toNanos()
+      // The caller's own repeat would begin at 0 again, so the number is used at least once.
+      boolean hasJustLearnt = !knewOfRefusals && refusalsKnown > 0;
+      if ((!hasJustLearnt && System.nanoTime() - firstFailureNanos >= retryTimeout.toNanos())
           || (!isWorthWaitingFor && round == ROUNDS_WITH_ONLY_FAILED_HANDSHAKES)) {
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE,

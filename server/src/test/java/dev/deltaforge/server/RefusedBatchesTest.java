@@ -16,6 +16,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -78,7 +79,7 @@ class RefusedBatchesTest extends ServerCase {
     assertRefused(ErrorCode.BAD_USAGE, () -> client.submit(SNAPSHOT, new byte[0]));
     client.submit(BATCH.withKind(Kind.CONFIRMED_SNAPSHOT), new byte[0]);
 
-    assertThat(Rig.raw(frozen, PUT_SNAPSHOT, EMPTY, KNOWS_NONE).status()).isEqualTo(503);
+    assertThat(Rig.raw(frozen, PUT_SNAPSHOT, EMPTY, KNOWS_NONE).status()).isEqualTo(429);
     assertThat(client.submit(SNAPSHOT, new byte[0]).duplicate()).isFalse();
     assertThat(Rig.raw(frozen, PUT_SNAPSHOT, EMPTY, KNOWS_NONE).status()).isEqualTo(200);
   }
@@ -93,6 +94,15 @@ class RefusedBatchesTest extends ServerCase {
 
     assertThat(Rig.raw(frozen, PUT_SNAPSHOT, EMPTY).status()).isEqualTo(200);
     assertThat(client.takeOver(SNAPSHOT.withId("inbox"), inbox).duplicate()).isFalse();
+  }
+
+  @Test
+  void aClientWithoutRetriesCanSendARefusedBatchAgain() {
+    Client once = new Client(List.of(URI.create(frozen.url())), null, Duration.ZERO);
+    assertRefused(ErrorCode.BAD_USAGE, () -> once.submit(SNAPSHOT, new byte[0]));
+    client.submit(BATCH.withKind(Kind.CONFIRMED_SNAPSHOT), new byte[0]);
+
+    assertThat(once.submit(SNAPSHOT, new byte[0]).duplicate()).isFalse();
   }
 
   @Test
@@ -116,7 +126,7 @@ class RefusedBatchesTest extends ServerCase {
     client.run("auto");
 
     for (String request : requests) {
-      assertThat(Rig.raw(frozen, request, EMPTY, KNOWS_NONE).status()).isEqualTo(503);
+      assertThat(Rig.raw(frozen, request, EMPTY, KNOWS_NONE).status()).isEqualTo(429);
     }
   }
 
@@ -127,7 +137,7 @@ class RefusedBatchesTest extends ServerCase {
         .isIn(400, 404);
 
     assertThat(Rig.raw(frozen, put.formatted("documents"), EMPTY, KNOWS_NONE).status())
-        .isEqualTo(503);
+        .isEqualTo(429);
   }
 
   @Test

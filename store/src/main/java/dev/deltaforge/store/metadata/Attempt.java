@@ -117,8 +117,10 @@ public final class Attempt {
 
   void checkMayFollow(Refusals refusals) {
     if (!mayFollow(refusals)) {
+      // Such a sender must read the number, and a gateway may put its own page in a 503.
+      boolean isSenderBehind = refusalsKnown < refusalsAtStart;
       throw new DeltaForgeException(
-          ErrorCode.UNAVAILABLE,
+          isSenderBehind ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE,
           """
           This try at batch '%s' may be older than a refusal of it, so it was not accepted. If the \
           batch is still wanted, send it again (%s: %d)."""
