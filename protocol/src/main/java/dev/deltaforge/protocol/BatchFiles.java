@@ -37,6 +37,14 @@ public final class BatchFiles {
   /** What marks the folder of a Delta Lake or a Hudi table. */
   private static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie");
 
+  /** Begins the name of a file in each partition of a Hudi table, however that is named. */
+  private static final String HUDI_PARTITION = ".hoodie_partition_metadata";
+
+  private static final Pattern ICEBERG_METADATA =
+      Pattern.compile(
+          "(v[0-9]+|[0-9]{5,}-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})"
+              + "(\\.gz)?\\.metadata\\.json(\\.gz)?");
+
   private BatchFiles() {}
 
   /** Returns these files and those under these folders, in the byte order of their full names. */
@@ -96,6 +104,9 @@ public final class BatchFiles {
         throw table(folder, log);
       }
     }
+    if (names.stream().anyMatch(name -> name.startsWith(HUDI_PARTITION))) {
+      throw table("A folder above " + folder, ".hoodie");
+    }
   }
 
   /**
@@ -113,7 +124,7 @@ public final class BatchFiles {
     // A URL's host may have that name too.
     if (top.endsWith("/data") && !top.endsWith("://data")) {
       String table = top.substring(0, top.lastIndexOf('/'));
-      if (list.apply(table + "/metadata").stream().anyMatch(it -> it.endsWith(".metadata.json"))) {
+      if (list.apply(table + "/metadata").stream().anyMatch(ICEBERG_METADATA.asMatchPredicate())) {
         throw table(table, "metadata");
       }
     }

@@ -79,14 +79,19 @@ class JsonLinesTest extends SiteTest {
       site.file(root + "delta/day=1/hour=2/part", Site.page("a", ""));
       site.file(root + "delta/_delta_log/0.json", "{}");
       site.file(root + "iceberg/data/day=1/part", Site.page("a", ""));
-      site.file(root + "iceberg/metadata/00001-a.metadata.json", "{}");
+      site.file(
+          root + "iceberg/metadata/00001-5f1c2a9e-0b1d-4c3e-8a7f-0123456789ab.metadata.json", "{}");
       site.file(root + "plain/data/day=1/part", Site.page("b", ""));
       site.file(root + "plain/metadata/notes.json", "{}");
+      site.file(root + "plain/metadata/part.metadata.json", "{}");
+      site.file(root + "hudi/2027/01/part", Site.page("a", ""));
+      site.file(root + "hudi/2027/01/.hoodie_partition_metadata", "");
 
       assertRefused(() -> site.submit(root + "delta/day=1"), BAD_USAGE, "_delta_log");
       assertRefused(() -> site.submit(root + "delta/day=1/hour=2"), BAD_USAGE, "_delta_log");
       assertRefused(() -> site.submit(root + "iceberg/data"), BAD_USAGE, "metadata");
       assertRefused(() -> site.submit(root + "iceberg/data/day=1"), BAD_USAGE, "metadata");
+      assertRefused(() -> site.submit(root + "hudi/2027"), BAD_USAGE, ".hoodie");
       site.submit(root + "plain/data");
     }
     assertThat(site.publish()).containsOnlyKeys("b");
