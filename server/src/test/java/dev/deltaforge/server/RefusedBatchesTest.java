@@ -3,6 +3,7 @@ package dev.deltaforge.server;
 import static dev.deltaforge.server.Rig.BATCH;
 import static dev.deltaforge.server.Rig.document;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.client.Client;
 import dev.deltaforge.client.NewBatch;
@@ -103,6 +104,14 @@ class RefusedBatchesTest extends ServerCase {
     client.submit(BATCH.withKind(Kind.CONFIRMED_SNAPSHOT), new byte[0]);
 
     assertThat(once.submit(SNAPSHOT, new byte[0]).duplicate()).isFalse();
+  }
+
+  @Test
+  void theRefusalOfAnOldReceiptSaysThatItsIdWasAccepted() {
+    client.submit(BATCH.withId("monday"), document("4", "new"));
+
+    assertThatThrownBy(() -> client.accept(BATCH.withId("monday"), List.of("of-release-0.1")))
+        .hasMessageContaining("'monday' was accepted before");
   }
 
   @Test

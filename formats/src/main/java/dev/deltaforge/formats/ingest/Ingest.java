@@ -304,15 +304,24 @@ public final class Ingest implements AutoCloseable {
       } else if (first.isEmpty() || e.code() == ErrorCode.ID_REUSED) {
         throw e;
       }
-      throw new DeltaForgeException(
-          e.code(),
-          """
-          %s
-          The id '%s' was accepted before, as input version %d. That batch stands: do not send its \
-          records under another id."""
-              .formatted(e.getMessage(), submission.id(), first.get().number()),
-          e);
+      throw withWordOf(first.get(), e);
     }
+  }
+
+  /** Adds to the refusal of a request that could not be read, if a batch has its id. */
+  public DeltaForgeException withWordOf(String id, DeltaForgeException e) {
+    return blamesTheBatch(e) ? store.receiptOf(id).map(first -> withWordOf(first, e)).orElse(e) : e;
+  }
+
+  private static DeltaForgeException withWordOf(Receipt first, DeltaForgeException e) {
+    return new DeltaForgeException(
+        e.code(),
+        """
+        %s
+        The id '%s' was accepted before, as input version %d. That batch stands: do not send its \
+        records under another id."""
+            .formatted(e.getMessage(), first.id(), first.number()),
+        e);
   }
 
   private static boolean blamesTheBatch(DeltaForgeException e) {

@@ -8,6 +8,7 @@ import static io.javalin.http.HandlerType.POST;
 import static io.javalin.http.HandlerType.PUT;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.stream.StreamCompression;
@@ -90,10 +91,15 @@ public final class BatchRoutes {
 
   private void accept(Context request) throws IOException {
     Submission submission = submission(request);
-    List<StagedBatch> files =
-        ingest.readWhole(
-            request.bodyInputStream(),
-            body -> receipts.redeemAll(body, json -> WIRE.read(json, StagedBatch.class)));
+    List<StagedBatch> files;
+    try {
+      files =
+          ingest.readWhole(
+              request.bodyInputStream(),
+              body -> receipts.redeemAll(body, json -> WIRE.read(json, StagedBatch.class)));
+    } catch (DeltaForgeException e) {
+      throw ingest.withWordOf(submission.id(), e);
+    }
     answer(request, () -> ingest.accept(submission, files));
   }
 
