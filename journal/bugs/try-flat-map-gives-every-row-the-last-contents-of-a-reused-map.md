@@ -1,8 +1,8 @@
 # `tryFlatMap` gives every row the last contents of a reused map (open)
 
-**Found by** the author of [the fix for refilled lists](try-flat-map-gives-every-row-the-last-contents-of-a-refilled-buffer.md).
+**Found by** the author of [a check for refilled lists](try-flat-map-gives-every-row-the-last-contents-of-a-refilled-buffer.md).
 
-**How it shows.** A function puts each word into one map, and passes that on. `flatMap` publishes each word, and `tryFlatMap` the last for all. The same goes for any other object, for a list that only grows, and for a refill that misses the sampled places.
+**How it shows.** A function puts each word into one map, and passes that on. `flatMap` publishes each word, and `tryFlatMap` the last for all. The same goes for any other object.
 
 **Cause.** The results are held back until the function has returned.
 

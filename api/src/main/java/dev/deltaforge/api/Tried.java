@@ -77,7 +77,6 @@ public final class Tried<T, U> {
     List<U> results = new ArrayList<>();
     Thread own = Thread.currentThread();
     AtomicBoolean strayed = new AtomicBoolean();
-    RefillCheck refills = new RefillCheck(row);
     Outcome<T, U> outcome;
     try {
       function.accept(
@@ -85,7 +84,6 @@ public final class Tried<T, U> {
           result -> {
             if (Thread.currentThread() == own) {
               results.add(result);
-              refills.note(result);
             } else {
               strayed.set(true);
             }
@@ -102,9 +100,6 @@ public final class Tried<T, U> {
     }
     if (strayed.get()) {
       throw new IllegalStateException("rows were passed on in another thread");
-    } else if (!outcome.threw() && refills.hasSeenRefill()) {
-      throw new IllegalStateException(
-          "a list or an array was refilled after it had been passed on. tryFlatMap holds its results back until the function returns, so give each a copy");
     }
     return outcome;
   }

@@ -1,7 +1,6 @@
 package dev.deltaforge.testkit.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.input.Input;
@@ -11,83 +10,51 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
-/** A function under {@code tryFlatMap} may complete what its results hold, but not refill it. */
-class RefilledResultsTest {
+/** A function under {@code tryFlatMap} may complete what its results hold. */
+class CompletedResultsTest {
   record Text(long id, List<String> words) {}
 
   record Part(List<String> words) {}
 
   record Slice(byte[] bytes, int at) {}
 
-  record Wrapped(Optional<Part> part) {}
-
   record Line(String text) {}
 
   @Test
-  void aSlidingWindowStopsTheRun() {
-    assertIsStopped(
-        Wrapped.class,
-        (text, out) -> {
-          List<String> window = new ArrayList<>(List.of("", ""));
-          for (String word : text.words()) {
-            window.remove(0);
-            window.add(word);
-            out.accept(new Wrapped(Optional.of(new Part(window))));
-          }
-        });
+  void theBlankCellsOfAListThatResultsShareMayBeSet() {
+    assertThat(
+            lines(
+                Part.class,
+                (text, out) -> {
+                  List<String> cells = new ArrayList<>(Collections.nCopies(3, ""));
+                  for (int at = 0; at < 3; at++) {
+                    cells.set(at, text.words().get(at));
+                    out.accept(new Part(cells));
+                  }
+                },
+                part -> String.join("", part.words())))
+        .containsExactly("abc", "abc", "abc");
   }
 
   @Test
-  void soDoesAListThatIsClearedAfterItsOnlyResult() {
-    assertIsStopped(
-        Part.class,
-        (text, out) -> {
-          List<String> chunk = new ArrayList<>(text.words());
-          out.accept(new Part(chunk));
-          chunk.clear();
-        });
-  }
-
-  @Test
-  void soDoesALongStackOfWhichOnlyTheTopChanges() {
-    assertIsStopped(
-        Part.class,
-        (text, out) -> {
-          List<String> path = new ArrayList<>(Collections.nCopies(1000, "up"));
-          for (String word : text.words()) {
-            path.add(word);
-            out.accept(new Part(path));
-            path.remove(path.size() - 1);
-          }
-        });
-  }
-
-  @Test
-  void soDoesAnArrayThatIsOverwritten() {
-    assertIsStopped(
-        Slice.class,
-        (text, out) -> {
-          byte[] buffer = new byte[4096];
-          for (String word : text.words()) {
-            buffer[0] = (byte) word.charAt(0);
-            out.accept(new Slice(buffer, 0));
-          }
-        });
-    assertIsStopped(
-        String[].class,
-        (text, out) -> {
-          String[] fields = {"same", null};
-          for (String word : text.words()) {
-            fields[1] = word;
-            out.accept(fields);
-          }
-        });
+  void anArrayThatResultsShareMayHoldACount() {
+    assertThat(
+            lines(
+                Slice.class,
+                (text, out) -> {
+                  byte[] count = new byte[1];
+                  for (int at = 0; at < 3; at++) {
+                    count[0]++;
+                    out.accept(new Slice(count, at));
+                  }
+                },
+                it -> it.at() + " of " + it.bytes()[0]))
+        .containsExactlyInAnyOrder("0 of 3", "1 of 3", "2 of 3");
   }
 
   @Test
@@ -169,10 +136,6 @@ class RefilledResultsTest {
                 },
                 Part::toString))
         .isEmpty();
-  }
-
-  private static <U> void assertIsStopped(Class<U> type, BiConsumer<Text, Consumer<U>> function) {
-    assertThatThrownBy(() -> lines(type, function, result -> "")).hasMessageContaining("refilled");
   }
 
   private static <U> List<String> lines(
