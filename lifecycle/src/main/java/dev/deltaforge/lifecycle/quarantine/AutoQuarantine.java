@@ -305,8 +305,11 @@ public final class AutoQuarantine {
                   record ->
                       record.cause() == FailedRecord.Cause.TIME
                           || record.cause() == FailedRecord.Cause.EXECUTOR_DIED);
-      quarantines.clear();
-      failed.values().forEach(this::addQuarantine);
+      // Otherwise the outcome stands, and its state has the ids of these very batches.
+      if (any) {
+        quarantines.clear();
+        failed.values().forEach(this::addQuarantine);
+      }
       return any;
     }
 

@@ -102,6 +102,7 @@ class QuarantineTest {
         .as("what `batches` tells the kind by")
         .allMatch(batch -> batch.content().startsWith("quarantine-"));
     assertThat(listed()).allSatisfy(entry -> assertThat(entry.reason()).contains("poison"));
+    assertThatTheLogNamesWhatIsQuarantined();
     assertThat(sum()).isEqualTo(18 + 5);
     assertThat(driver.engine().verify(driver.job(), 2).ok()).isTrue();
   }
@@ -358,8 +359,9 @@ class QuarantineTest {
         .noneMatch(batch -> batch.kind() == Batch.Kind.QUARANTINE);
   }
 
-  @Test
-  void soHasOneWhoseAttemptsAreFollowedByThoseOfAnotherProcess() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soHasOneWhoseAttemptsAreFollowedByThoseOfAnotherProcess(boolean isOvertaken) {
     upsert(20, 21, BAD);
     Store other = Store.open(new LocalStorage(folder.resolve("store")));
     ExecutorService thread = Executors.newSingleThreadExecutor();
@@ -369,7 +371,7 @@ class QuarantineTest {
       Runnable send = () -> producer.submit("items", items(20, 21, value.decrementAndGet()));
       onMap =
           item -> {
-            if (item.value() < 0) {
+            if (isOvertaken && item.value() < 0) {
               uploadDuringAttempt(send, thread);
             }
             return item;
@@ -379,7 +381,7 @@ class QuarantineTest {
         RunReport report = runWithLimit(1);
         CompletableFuture.runAsync(send, thread).join();
 
-        assertThat(landedDuringAttempts.getAndSet(0)).isPositive();
+        assertThat(landedDuringAttempts.getAndSet(0) > 0).isEqualTo(isOvertaken);
         assertThat(report.version()).isEqualTo(version);
         assertThat(report.quarantinedRecords()).isEqualTo(1);
         assertThat(store.version(version).batchIds()).last().asString().startsWith("quarantine-");
