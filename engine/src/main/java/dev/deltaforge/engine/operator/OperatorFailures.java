@@ -7,7 +7,9 @@ import dev.deltaforge.errors.ErrorCode;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Turns what goes wrong deep inside a step into a message that names the step and the key. */
@@ -19,6 +21,9 @@ public final class OperatorFailures {
 
   /** How many frames the JVM puts into a stack trace. */
   private static final int FULL_TRACE = 1024;
+
+  /** So many frames take about half of a task's stack until they are compiled. */
+  private static final int FRAMES_OF_A_DEEP_CHAIN = 32 * FULL_TRACE;
 
   /** Explains a null from one of the job's functions, which no codec can write. */
   public static final String NULL_RESULT =
@@ -80,25 +85,31 @@ public final class OperatorFailures {
    * A trace has only the innermost frames. If rows are passed on even in the outer half of those,
    * it is the chain of maps that has filled the stack, and not one function's work on its row. But
    * such a function may also come before the chain, and then fills the trace of its own callback.
+   * Its depth is unknown, so it is blamed only if the rest of the chain is too short to matter.
    */
   private static boolean isOfChain(Throwable overflow) {
-    boolean isOfChain = isFull(overflow) && passesRowsOn(overflow, FULL_TRACE / 2);
+    boolean hasDeepFunction = false;
+    int framesOfChain = 0;
     Queue<Throwable> callbacks = TaskMonitor.current().overflowTraces();
     for (Throwable callback; (callback = callbacks.poll()) != null; ) {
-      isOfChain = isOfChain && (!isFull(callback) || passesRowsOn(callback, 1));
+      OptionalInt next = whereRowsArePassedOn(callback, 1);
+      hasDeepFunction |= isFull(callback) && next.isEmpty();
+      framesOfChain += next.orElse(0);
     }
-    return isOfChain;
+    return isFull(overflow)
+        && whereRowsArePassedOn(overflow, FULL_TRACE / 2).isPresent()
+        && (!hasDeepFunction || framesOfChain >= FRAMES_OF_A_DEEP_CHAIN);
   }
 
   private static boolean isFull(Throwable trace) {
     return trace.getStackTrace().length >= FULL_TRACE;
   }
 
-  private static boolean passesRowsOn(Throwable trace, int fromFrame) {
-    return Stream.of(trace.getStackTrace())
-        .limit(FULL_TRACE)
-        .skip(fromFrame)
-        .anyMatch(frame -> frame.getClassName().equals(CallbackGuard.class.getName()));
+  private static OptionalInt whereRowsArePassedOn(Throwable trace, int fromFrame) {
+    StackTraceElement[] frames = trace.getStackTrace();
+    return IntStream.range(fromFrame, Math.min(frames.length, FULL_TRACE))
+        .filter(at -> frames[at].getClassName().equals(CallbackGuard.class.getName()))
+        .findFirst();
   }
 
   /** Returns what the job's own code threw. */

@@ -75,6 +75,17 @@ class LargeShapesTest {
     }
   }
 
+  @Test
+  void norIfADeepFunctionComesBeforeThatChain() {
+    try (JobDriver driver = JobDriver.of(chainWithFrames(1100, 480))) {
+      driver.submit("items", items(5));
+
+      assertThatThrownBy(driver::run)
+          .isNotInstanceOf(PoisonRecordException.class)
+          .hasMessageContaining("StackOverflowError");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {5, 150, 740})
   void aRecordIsBlamedForAnEndlessRecursionBeforeAChain(int maps) {
@@ -105,9 +116,14 @@ class LargeShapesTest {
   }
 
   private static Job chainWithFrames(int frames) {
+    return chainWithFrames(frames, frames);
+  }
+
+  private static Job chainWithFrames(int inFirst, int inOthers) {
     return pipeline -> {
       Rows<Item> items = pipeline.input(ITEMS);
       for (int i = 0; i < 745; i++) {
+        int frames = i == 0 ? inFirst : inOthers;
         items = items.flatMap(Item.class, (item, out) -> passOn(item, out, frames));
       }
       pipeline.output("items", items, "id");
