@@ -80,6 +80,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // What a job or its libraries print is a log, and must not land among the results.
+    System.setOut(System.err);
     bindLogger();
     Witness.keepInHome();
     System.exit(run(Output.standard(), Output.standardError(), args));
