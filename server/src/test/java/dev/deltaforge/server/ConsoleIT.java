@@ -333,6 +333,23 @@ class ConsoleIT extends ServerCase {
   }
 
   @Test
+  void aClickThatComesAfterTheRunIsNotSaidToHaveCancelledIt() throws Exception {
+    Server server = rig.start();
+    Client client = Rig.client(server);
+    submit(client, "1", "a");
+    client.run("auto");
+    try (var browser = new Browser()) {
+      browser.open(server.url());
+      awaitText(browser, "#runs", "first version");
+
+      // The button stays on show until the page's next poll.
+      browser.evaluate("document.getElementById('cancel').click()");
+
+      awaitText(browser, "#notice", "Nothing was under way");
+    }
+  }
+
+  @Test
   void anotherSitesPageCannotStartARunOnAServerWithoutTokens() throws Exception {
     Server server = rig.start();
     Client client = Rig.client(server);

@@ -58,9 +58,10 @@ function bind(id, path, describe) {
 bind("run", "runs", ({ mode, version }) =>
   mode === "none" ? "Nothing to do: no batch is pending." : `Published version ${count(version)}.`,
 );
-bind("cancel", "cancellations", ({ cancelled }) =>
-  cancelled ? "Cancelled. The batches stay pending." : "Nothing was under way.",
-);
+bind("cancel", "cancellations", ({ cancelled }) => {
+  if (cancelled.includes("run")) return "Cancelled. The batches stay pending.";
+  return cancelled.length ? "Cancelled the verification." : "Nothing was under way.";
+});
 bind("cancel-deployment", "deployments/cancellations", ({ cancelled }) =>
   cancelled ? "The deployment is cancelled. The old job stays live." : "No deployment was being built.",
 );
