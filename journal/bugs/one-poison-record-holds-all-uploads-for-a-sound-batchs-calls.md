@@ -10,4 +10,4 @@
 
 **Test.** `QuarantineTest.uploadsDoNotWaitForTheCostlyCallsOfABatchThatCameDuringTheRun`, and the script of this name.
 
-**Cost.** None. Uploads still wait for the ordinary maps of those batches.
+**Cost.** None. Uploads still waited for [the ordinary maps of those batches](one-poison-record-holds-all-uploads-for-a-sound-batchs-maps.md).

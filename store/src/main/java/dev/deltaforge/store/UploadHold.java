@@ -36,13 +36,25 @@ public final class UploadHold {
    */
   public void place(Duration lease) {
     if (holds().isEmpty()) {
-      String hold = "hold-" + lease.toSeconds() + "-" + UUID.randomUUID() + ".";
-      storage.putIfAbsent(hold + 0, new byte[0]);
+      String hold = create(lease);
       own = hold;
       Thread renewer = new Thread(() -> keepRenewing(hold, lease), "deltaforge-upload-hold");
       renewer.setDaemon(true);
       renewer.start();
     }
+  }
+
+  /** As {@link #place}, but the hold is not renewed: it ends once an upload has waited so long. */
+  public void placeBriefly(Duration longestWait) {
+    if (holds().isEmpty()) {
+      create(longestWait);
+    }
+  }
+
+  private String create(Duration lease) {
+    String hold = "hold-" + lease.toSeconds() + "-" + UUID.randomUUID() + ".";
+    storage.putIfAbsent(hold + 0, new byte[0]);
+    return hold;
   }
 
   /** Lifts all holds, also those of runs that have died. This never fails. */

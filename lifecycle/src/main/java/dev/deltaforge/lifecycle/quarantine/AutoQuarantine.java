@@ -123,9 +123,7 @@ public final class AutoQuarantine {
   private long catchUp(long tried, Attempts last) {
     try {
       for (int step = 0; ; step++) {
-        if (last.successTook.compareTo(BRIEF) < 0 || step >= STEPS_WITHOUT_HOLD) {
-          store.holdOnUploads().place(LEASE);
-        }
+        holdUploads(step, last);
         long end = store.accepted();
         Attempts attempts = search(store.batches(tried, end));
         if (attempts.quarantines.isEmpty()) {
@@ -138,6 +136,20 @@ public final class AutoQuarantine {
       }
     } finally {
       store.holdOnUploads().lift();
+    }
+  }
+
+  /**
+   * A large batch may have arrived even during a brief step, so the first holds give way. But not
+   * if the poison records are slow to fail, since each further step would wait for one.
+   */
+  private void holdUploads(int step, Attempts last) {
+    boolean wasBrief = last.successTook.compareTo(BRIEF) < 0;
+    boolean isPoisonSlow = last.longestFailure.minus(last.successTook).compareTo(BRIEF) >= 0;
+    if (step >= STEPS_WITHOUT_HOLD || (wasBrief && isPoisonSlow)) {
+      store.holdOnUploads().place(LEASE);
+    } else if (wasBrief) {
+      store.holdOnUploads().placeBriefly(BRIEF);
     }
   }
 
@@ -260,6 +272,9 @@ public final class AutoQuarantine {
     /** This depends on how much has arrived, and not on its poison. */
     private Duration successTook = Duration.ZERO;
 
+    /** The longest of the attempts that met a poison record. */
+    private Duration longestFailure = Duration.ZERO;
+
     Attempts(List<Batch> logged, ModeChoice choice) {
       this.pending =
           logged.stream().map(it -> own.contains(it.id()) ? it : seenByOthers(it)).toList();
@@ -329,6 +344,8 @@ public final class AutoQuarantine {
         successTook = Duration.ofNanos(System.nanoTime() - begin);
         return true;
       } catch (PoisonRecordException e) {
+        longestFailure =
+            Duration.ofNanos(Math.max(longestFailure.toNanos(), System.nanoTime() - begin));
         boolean progress = false;
         for (FailedRecord record : e.records()) {
           progress |=

@@ -2,6 +2,7 @@ package dev.deltaforge.testkit.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
@@ -453,6 +454,35 @@ class QuarantineTest {
     assertThat(calls).containsExactly("1", "7");
     assertThat(driver.rows("twice", Item.class)).hasSize(21).contains(new Item(21, 14));
     assertThatTheLogNamesWhatIsQuarantined();
+  }
+
+  @Test
+  void norUntilTheEndOfItsSlowMaps() {
+    upsert(20, 21, BAD);
+    AtomicBoolean sent = new AtomicBoolean();
+    CompletableFuture<Boolean> gotThrough = new CompletableFuture<>();
+    long start = System.nanoTime();
+    AtomicLong reached = new AtomicLong();
+    onMap =
+        item -> {
+          if (!sent.getAndSet(true)) {
+            upsert(21, 22, 7);
+          } else if (item.value() == 7 && reached.compareAndSet(0, System.nanoTime())) {
+            CompletableFuture.runAsync(() -> upsert(22, 23, 1), work -> new Thread(work).start())
+                .thenRun(() -> gotThrough.complete(true));
+            gotThrough.completeOnTimeout(false, 1, TimeUnit.MINUTES).join();
+          }
+          return item;
+        };
+
+    assertThat(runWithLimit(1).quarantinedRecords()).isEqualTo(1);
+
+    assertThat(sum()).isEqualTo(27);
+    assertThatTheLogNamesWhatIsQuarantined();
+    assumeTrue(
+        Duration.ofNanos(reached.get() - start).toSeconds() < 5,
+        "The machine stalled, so the poison record may have passed for a slow one.");
+    assertThat(gotThrough).isCompletedWithValue(true);
   }
 
   @Test
