@@ -40,6 +40,9 @@ import org.slf4j.LoggerFactory;
 final class InboxClaim {
   private static final Logger LOG = LoggerFactory.getLogger(InboxClaim.class);
 
+  /** Clean-up renames an upload, and then empties it. Each step can spoil one look at it. */
+  private static final int MOST_LOOKS = 3;
+
   private final Store store;
   private final Storage storage;
   private final Upload upload;
@@ -321,9 +324,17 @@ final class InboxClaim {
 
   /** Returns where a path's files are: in the inbox, or where an earlier try took them. */
   private Optional<String> find(String path) {
-    return storage.stamp(path).isPresent()
-        ? Optional.of(path)
-        : upload.findTaken(name -> names.isOf(path, name)).stream().map(Taken::path).findFirst();
+    if (storage.stamp(path).isPresent()) {
+      return Optional.of(path);
+    }
+    for (int looks = 1; ; looks++) {
+      Optional<String> taken =
+          upload.findTaken(name -> names.isOf(path, name)).stream().map(Taken::path).findFirst();
+      // Files that clean-up takes away during a look seem unaccepted, since their list is gone.
+      if (taken.isEmpty() || looks == MOST_LOOKS || storage.status(taken.get()).isPresent()) {
+        return taken;
+      }
+    }
   }
 
   private static DeltaForgeException missing(String path) {

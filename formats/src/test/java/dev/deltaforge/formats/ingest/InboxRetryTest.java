@@ -298,6 +298,20 @@ class InboxRetryTest extends SiteTest {
     assertThat(site.returned()).containsOnlyKeys("_notes");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void aRepeatBesideTheCleanUpOfItsBatchIsADuplicate(int listing) throws IOException {
+    submitPausingAfter(0, DIE);
+    Runnable publishAndClean =
+        () -> {
+          new Engine(site.store, site.runner, Phases.NONE).run(site.job, Mode.AUTO);
+          site.store.clean(1);
+        };
+
+    assertThat(submitPausing(Set.of("listEach"), listing, publishAndClean).duplicate()).isTrue();
+    assertThat(site.publish()).isEqualTo(PUBLISHED);
+  }
+
   private void write(String name, String lines) {
     try {
       site.file(name, lines);
