@@ -4,6 +4,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -207,6 +208,8 @@ public final class BatchFiles {
       checkNoTable(
           folder.toString(), entries.stream().map(it -> it.getFileName().toString()).toList());
       return entries.stream().filter(entry -> isData(entry.getFileName().toString())).toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 }

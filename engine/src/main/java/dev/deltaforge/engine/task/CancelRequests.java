@@ -116,8 +116,9 @@ public final class CancelRequests {
         List<String> requests = filesOf(storage, PREFIX);
         earlier = earlier == null ? requests : earlier;
         requests.stream().filter(this::applies).findAny().ifPresent(this::obey);
-      } catch (DeltaForgeException ignored) {
-        // The operation itself reports a storage that stays unavailable.
+      } catch (RuntimeException ignored) {
+        // The operation itself reports a storage that stays unavailable. If the first poll threw,
+        // nobody would get this listener, and so end it.
       } finally {
         LATER.execute(this::poll);
       }

@@ -4,6 +4,7 @@ import dev.deltaforge.zset.io.Descriptors;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -169,6 +170,8 @@ public final class CacheFolder {
           LOG.debug("{} was dropped meanwhile", path);
         }
       }
+    } catch (DirectoryIteratorException e) {
+      throw e.getCause();
     }
     copies.sort(Comparator.comparing(Held::used));
     long held = copies.stream().mapToLong(Held::bytes).sum();

@@ -14,6 +14,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AtomicMoveNotSupportedException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -296,6 +297,8 @@ public final class LocalStorage implements Storage {
       return List.of();
     } catch (IOException e) {
       throw failure("list", resolve(folder), e);
+    } catch (DirectoryIteratorException e) {
+      throw failure("list", resolve(folder), e.getCause());
     }
   }
 

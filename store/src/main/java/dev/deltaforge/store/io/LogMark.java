@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -63,6 +64,8 @@ record LogMark(Path folder, Path log) {
       return files.mapToLong(file -> numberIn(file.getFileName().toString())).max().orElse(-1);
     } catch (NoSuchFileException dropped) {
       return -1;
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.deltaforge.store.io;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -69,6 +70,8 @@ record OriginalMark(Path folder, Ownership ownership) {
           .map(file -> file.getFileName().toString())
           .filter(name -> name.startsWith(PREFIX))
           .toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 }

@@ -1,9 +1,16 @@
 package dev.deltaforge.store.io;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import java.io.BufferedReader;
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,6 +21,34 @@ class LocalStorageTest extends StorageContract {
   @Override
   protected Storage connect() {
     return Storage.at(folder.resolve("new/store").toString());
+  }
+
+  /** The folder net of a process that has ended, and not been waited for, opens and then fails. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  @Timeout(60)
+  void aFolderThatOpensButCannotBeReadIsUnavailable() throws IOException {
+    Process parent = new ProcessBuilder("sh", "-c", "sleep 60 & echo $!; exec cat").start();
+    try (BufferedReader said = parent.inputReader();
+        Storage processes = Storage.at("/proc")) {
+      String child = said.readLine();
+      // Once cat answers, no shell is left to wait for the child.
+      parent.outputWriter().append('\n').flush();
+      assertThat(said.readLine()).isEmpty();
+      ProcessHandle.of(Long.parseLong(child)).orElseThrow().destroyForcibly();
+
+      assertThatThrownBy(
+              () -> {
+                while (!Thread.currentThread().isInterrupted()) {
+                  processes.list(child + "/net");
+                }
+              })
+          .isInstanceOfSatisfying(
+              DeltaForgeException.class,
+              e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+    } finally {
+      parent.destroyForcibly();
+    }
   }
 
   /** Like squashfs, the kernel's folder of settings cannot be written and has no fsync. */
