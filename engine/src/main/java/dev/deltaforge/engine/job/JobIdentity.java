@@ -66,6 +66,11 @@ public final class JobIdentity {
     return withoutPlan(identity).replaceFirst(" java\\d+ state\\d+", "");
   }
 
+  /** Returns whether two identities have the same code and revision, whatever loaded them. */
+  public static boolean areOfOneDeployment(String one, String other) {
+    return codeOf(one).equals(codeOf(other)) && revisionOf(one).equals(revisionOf(other));
+  }
+
   public static String planOf(String identity) {
     return wordAfter(PLAN, identity);
   }

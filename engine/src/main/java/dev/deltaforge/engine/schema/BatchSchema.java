@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.schema;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.store.Store;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -56,7 +57,7 @@ public record BatchSchema(Store store, String job, Input<?> input) {
       return false;
     }
     var head = store.head();
-    return head.number() == 0 || head.job().equals(job);
+    return head.number() == 0 || JobIdentity.areOfOneDeployment(head.job(), job);
   }
 
   /**

@@ -160,6 +160,19 @@ class SchemaChangesTest {
   }
 
   @Test
+  void anUpgradeDoesNotUndoACutoverThatNoBatchHasFollowed() {
+    start(PLAIN, "{'id':'a','size':1}");
+    JobCode job = site.deploy(WITHOUT_SIZE);
+    String beforeUpgrade = job.identity().replaceFirst("state\\d+", "state0") + "0";
+    site.run(new JobCode(beforeUpgrade, job.graph(), job.className(), job.jars()), Mode.FULL);
+
+    site.submit("{'id':'b'}");
+    site.run();
+
+    assertThat(site.table()).containsExactly("{'id':'a'}", "{'id':'b'}");
+  }
+
+  @Test
   void aDropCanBeUndoneUntilABatchFollowsTheCutover() {
     start(PLAIN, "{'id':'a','size':1}");
     site.deploy(WITHOUT_SIZE);
