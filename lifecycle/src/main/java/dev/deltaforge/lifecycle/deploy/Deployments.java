@@ -35,7 +35,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The newest version decides: the job that it names goes on publishing until a version names
  * another. If this process cannot load that job as it was, as after an upgrade of Java, nobody can
- * continue its state. Then there is no shadow build, and the newest job publishes at once.
+ * continue its state. Then there is no shadow build, and the newest job publishes at once. A load
+ * that fails for a reason which may pass is different: the build goes on, and runs fail meanwhile.
  *
  * <p>For a store without any deployment, every result is empty. Thread-safe.
  */
@@ -63,7 +64,12 @@ public record Deployments(Store store) {
     return new JobSource() {
       @Override
       public JobCode get() {
-        return publisher().orElseGet(other);
+        Optional<Deployment> newest = Deployment.of(store).map(Deployments.this::asOfHead);
+        // The new job must not run in place of a live one that is only away, so this throws then.
+        newest
+            .filter(it -> phaseOf(it) == Phase.BUILDING)
+            .ifPresent(it -> Jobs.outgoing(store, it));
+        return newest.map(Deployments.this::publisher).orElseGet(other);
       }
 
       @Override
@@ -143,8 +149,19 @@ public record Deployments(Store store) {
     settle();
     return Deployment.of(store)
         .filter(newest -> phaseOf(newest) == Phase.BUILDING)
-        .filter(newest -> makerOfHead(newest).isPresent())
+        .filter(newest -> isLiveJobAway(newest) || makerOfHead(newest).isPresent())
         .map(this::buildOf);
+  }
+
+  /** Returns whether the live job cannot be loaded now, but may publish again during a build. */
+  private boolean isLiveJobAway(Deployment newest) {
+    try {
+      var unused = Jobs.outgoing(store, newest);
+      return false;
+    } catch (DeltaForgeException e) {
+      LOG.debug("The live job is away.", e);
+      return true;
+    }
   }
 
   /** As {@link #toBuild}, for a job that has no publisher beside it, and so makes the next run. */

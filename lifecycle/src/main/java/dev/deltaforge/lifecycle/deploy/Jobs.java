@@ -167,21 +167,46 @@ public final class Jobs {
   }
 
   /**
-   * Returns the job that made the newest version, if a later deployment is about to replace it. A
-   * job that can no longer be loaded will read no batch, and so is left out.
+   * Returns the job that made the newest version, if a later deployment is about to replace it. If
+   * that job cannot be loaded but may yet read a batch, this throws {@code UNAVAILABLE}.
    */
   public static Optional<JobCode> outgoing(Store store) {
-    Optional<Deployment> outgoing =
-        Deployment.known(store).flatMap(newest -> newest.earlierMakerOfHead(store));
+    return Deployment.known(store).flatMap(newest -> outgoing(store, newest));
+  }
+
+  static Optional<JobCode> outgoing(Store store, Deployment newest) {
+    Optional<Deployment> outgoing = newest.earlierMakerOfHead(store);
     try {
       return outgoing.map(it -> load(store, it));
     } catch (DeltaForgeException e) {
       if (e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
         throw e;
+      } else if (!canNeverBeLoaded(e)
+          && isStillLive(outgoing.orElseThrow(), newest, store.head())) {
+        throw new DeltaForgeException(
+            ErrorCode.UNAVAILABLE,
+            """
+            No batch is accepted or published until the live job can be loaded, or a run or a \
+            server has built the new one. %s"""
+                .formatted(e.getMessage()),
+            e);
       }
-      LOG.warn("The outgoing job cannot be loaded to check batches. {}", e.getMessage());
+      LOG.warn("The outgoing job cannot be loaded, and will read no batch. {}", e.getMessage());
       return Optional.empty();
     }
+  }
+
+  /** Its classes do not link, as after an upgrade. Any other failure may pass. */
+  private static boolean canNeverBeLoaded(DeltaForgeException failure) {
+    return failure.getCause() instanceof LinkageError error
+        && !(error instanceof ExceptionInInitializerError);
+  }
+
+  private static boolean isStillLive(Deployment outgoing, Deployment newest, Version head) {
+    return Deployment.Rollout.waitsForBuild(head)
+        && newest.rollout().phase() != Phase.FAILED
+        && !newest.isDeploymentOf(head.job())
+        && outgoing.isDeploymentOf(head.job());
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -24,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -232,6 +234,53 @@ class LiveJobTest {
 
       assertThat(one.build()).isPresent();
     }
+  }
+
+  @Test
+  void aLiveJobThatCannotBeLoadedForAWhileStaysTheOneThatChecksAndPublishes(@TempDir Path root)
+      throws IOException {
+    try (WordStore one = new WordStore(Store.create(new LocalStorage(root), 1))) {
+      Path stored = hideLiveJarBesideABuild(one, root);
+
+      for (ThrowingCallable work :
+          List.<ThrowingCallable>of(
+              () -> one.submit("notes", "owl"), () -> one.publish(Mode.AUTO))) {
+        assertThatThrownBy(work)
+            .isInstanceOfSatisfying(
+                DeltaForgeException.class,
+                e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+      }
+      assertThat(one.deployments.toBuild()).as("a build without the run lock").isPresent();
+      Files.move(root.resolve("aside"), stored);
+      one.submit("notes", "owl");
+      one.publish(Mode.AUTO);
+
+      assertThat(one.words()).contains("first-owl");
+    }
+  }
+
+  @Test
+  void oneThatIsLostForGoodIsStillReplaced(@TempDir Path root) throws IOException {
+    try (WordStore one = new WordStore(Store.create(new LocalStorage(root), 1))) {
+      hideLiveJarBesideABuild(one, root);
+
+      one.run();
+      one.submit("notes", "owl");
+      one.run();
+
+      assertThat(one.words()).contains("second-owl");
+    }
+  }
+
+  private static Path hideLiveJarBesideABuild(WordStore one, Path root) throws IOException {
+    one.deploy(first);
+    one.tick();
+    Path stored = root.resolve(Deployment.of(one.store).orElseThrow().jars().get(0));
+    one.deploy(second);
+    one.editDeployment(
+        record -> ((ObjectNode) record.at("/rollout/earlier/0")).put("deployedAtMillis", 0));
+    Files.move(stored, root.resolve("aside"));
+    return stored;
   }
 
   @Test
