@@ -222,7 +222,7 @@ public final class Signatures {
    * them.
    */
   private List<CostlyFunctions.Signature> functions(JobCode job, CodeHasher hasher) {
-    long ofAllCode = Hashing.xxh3_64().hashCharsToLong(JobIdentity.codeOf(job.identity()));
+    long ofAllCode = hashOfAllCode(job);
     List<CostlyFunctions.Signature> functions = new ArrayList<>();
     for (CostlyMap<?, ?> map : CostlyVersions.mapsOf(graph)) {
       List<Object> parts = List.of(map.function(), map.values(), map.answers());
@@ -234,6 +234,11 @@ public final class Signatures {
               ValueHasher.hashOfCaptured(map.function(), job.className())));
     }
     return functions;
+  }
+
+  /** Stands in for the hash of a costly map's function whose dependencies are unknown. */
+  static long hashOfAllCode(JobCode job) {
+    return Hashing.xxh3_64().hashCharsToLong(JobIdentity.codeOf(job.identity()));
   }
 
   /** Returns the functions, codecs and settings of the step with this name. */

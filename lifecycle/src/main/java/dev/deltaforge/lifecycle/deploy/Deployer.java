@@ -199,7 +199,7 @@ public final class Deployer {
             + " "
             + signatures.hash()
             + (signatures.hasUnknownDependency() ? " " + System.nanoTime() : "");
-    return Jobs.preview(
-        store, candidate, HexFormat.of().toHexDigits(Hashing.xxh3_64().hashCharsToLong(seed)));
+    String revision = HexFormat.of().toHexDigits(Hashing.xxh3_64().hashCharsToLong(seed));
+    return Jobs.preview(store, candidate, revision + CostlyFunctions.marksOf(asLive));
   }
 }

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -172,13 +173,7 @@ class CostlyVersionsTest {
   @Test
   void aRunStopsIfDefineGivesTheFunctionAnotherPrompt() throws IOException {
     Path file = Files.writeString(folder.resolve("prompt"), "old");
-    String read =
-        "static String read() { try { return Files.readString(Path.of(\"%s\")); } catch (Exception e) { throw new IllegalStateException(e); } } static String helper";
-    String source =
-        SOURCE
-            .replace("Model model", "String prompt = read(); Model model")
-            .replace("\"body\"", "prompt")
-            .replace("static String helper", read.formatted(file));
+    String source = readingPrompt(file);
     build(labelled(source, "one"));
     Files.writeString(file, "new");
     words.editDeployment(record -> record.put("deployedAtMillis", 0));
@@ -187,6 +182,89 @@ class CostlyVersionsTest {
 
     labelled(source, "one").keepingAnswersOf(List.of("ask")).deployTo(store);
     assertThat(words.run().inputVersion()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "new"})
+  void soDoesTheFirstRunAfterAnUpgradeButOnlyThen(String prompt) throws IOException {
+    Path file = Files.writeString(folder.resolve("prompt"), "old");
+    build(labelled(readingPrompt(file), "one"));
+    JobCode job = Jobs.current(store);
+    publishAs(job, job.identity().replaceFirst("state\\d+", "state0") + "0");
+    Files.writeString(file, prompt);
+    words.editDeployment(record -> record.put("deployedAtMillis", 0));
+
+    if (prompt.equals("new")) {
+      assertThatThrownBy(words::run).hasMessageContaining("--keep-answers 'ask'");
+      labelled(readingPrompt(file), "one").keepingAnswersOf(List.of("ask")).deployTo(store);
+    }
+
+    assertThat(words.run().reason()).contains("the job changed");
+    assertThat(takeCalls()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"old, new, true", "new, newer, true", "new, new, false", "new, old, false"})
+  void aBuildStopsIfThePromptIsNeitherTheSavedNorTheDeployedOne(
+      String deployed, String built, boolean stops) throws IOException {
+    Path file = Files.writeString(folder.resolve("prompt"), "old");
+    build(labelled(readingPrompt(file), "one"));
+    Files.writeString(file, deployed);
+    // A further lambda gives the function's method another name.
+    String next = readingPrompt(file).replace("Model model", "Runnable r = () -> {}; Model model");
+    labelled(next, "one").keepingAnswersOf(List.of("ask")).deployTo(store);
+    Files.writeString(file, built);
+    words.editDeployment(record -> record.put("deployedAtMillis", 0));
+
+    if (stops) {
+      assertThatThrownBy(words::run).hasMessageContaining("--keep-answers 'ask'");
+    } else {
+      words.run();
+    }
+
+    assertThat(words.states()).startsWith(stops ? "failed" : "live");
+    assertThat(takeCalls()).isZero();
+  }
+
+  @Test
+  void aFunctionThatCapturesAnotherValueAtEachLoadCanStillBeDeployed() throws IOException {
+    String source =
+        SOURCE
+            .replace("Model model", "long start = System.nanoTime(); Model model")
+            .replace("\"body\"", "start");
+    build(labelled(source, "one"));
+    labelled(edit(source, "downstream"), "one").keepingAnswersOf(List.of("ask")).deployTo(store);
+
+    words.run();
+
+    assertThat(words.states()).startsWith("live");
+  }
+
+  @Test
+  void aDeploymentOfTheSameJarsSeesAnotherPromptBesideAClosedObject() throws IOException {
+    Path file = Files.writeString(folder.resolve("prompt"), "old");
+    Path jar =
+        jar(
+            readingPrompt(file)
+                .replace("LABEL", ".version(\"one\")")
+                .replace(
+                    "Model model",
+                    "var closed = java.net.http.HttpClient.newHttpClient(); Model model")
+                .replace("\"last\"", "closed.version()"));
+    build(new Deployer("Mine", List.of(jar), parameters()));
+    assertThat(new Deployer("Mine", List.of(jar), parameters()).preview(store)).isNotNull();
+    Files.writeString(file, "new");
+
+    assertRefused(new Deployer("Mine", List.of(jar), parameters()));
+  }
+
+  private static String readingPrompt(Path file) {
+    String read =
+        "static String read() { try { return Files.readString(Path.of(\"%s\")); } catch (Exception e) { throw new IllegalStateException(e); } } static String helper";
+    return SOURCE
+        .replace("Model model", "String prompt = read(); Model model")
+        .replace("\"body\"", "prompt")
+        .replace("static String helper", read.formatted(file));
   }
 
   private void assertRefused(Deployer job) {
