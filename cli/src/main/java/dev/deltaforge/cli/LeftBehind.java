@@ -4,6 +4,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.deploy.LateDeployments;
 import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
+import dev.deltaforge.lifecycle.quarantine.LateReleases;
 import dev.deltaforge.protocol.BatchSummary;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FilePosition;
@@ -65,7 +66,7 @@ public final class LeftBehind {
 
   /** Returns their ids, oldest first. */
   static List<String> find(Store restored, Store old, Instant since) {
-    List<String> ids = new ArrayList<>();
+    List<BatchSummary> missed = new ArrayList<>();
     // Nobody has chosen against the batches of a store from which the backup does not come.
     boolean areAllLate = isCopy(restored) && !restored.id().equals(old.id());
     boolean nextIsLate = areAllLate;
@@ -77,15 +78,29 @@ public final class LeftBehind {
         // The restored store's runs find their poison records themselves.
         if (!batch.kind().equals(Batch.Kind.QUARANTINE.toString())
             || !AutoQuarantine.isAutomatic(old, batch.id())) {
-          ids.add(batch.id());
+          missed.add(batch);
         }
       } else if (batch.received() == null) {
         break;
       }
       nextIsLate = isLate;
     }
-    Collections.reverse(ids);
-    return ids;
+    Collections.reverse(missed);
+    // The repeat of an earlier batch may still give a release something to do.
+    return missed.stream()
+        .dropWhile(batch -> isNeedlessRelease(restored, old, batch))
+        .map(BatchSummary::id)
+        .toList();
+  }
+
+  private static boolean isNeedlessRelease(Store restored, Store old, BatchSummary batch) {
+    try {
+      return batch.kind().equals(Batch.Kind.RELEASE.toString())
+          && LateReleases.isNeedless(restored, old, batch.id());
+    } catch (DeltaForgeException e) {
+      LOG.warn("The release '{}' cannot be compared. {}", batch.id(), e.getMessage());
+      return false;
+    }
   }
 
   private static boolean isCopy(Store store) {

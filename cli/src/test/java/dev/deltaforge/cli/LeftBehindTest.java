@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -90,6 +91,33 @@ class LeftBehindTest {
 
     assertThat(LeftBehind.find(restored, old, Instant.EPOCH))
         .containsExactly("by-hand", "release", "undo");
+  }
+
+  @Test
+  void aReleaseIsLeftBehindOnlyIfItsRecordIsInQuarantine(@TempDir Path folder) throws IOException {
+    Notebook book = new Notebook(folder);
+    Path copy = folder.resolve("restored");
+    book.publish(book.batch("a", "red", "ab", "green"));
+    Cli.json("quarantine", book.store, "a", "--id", "as-if-by-a-run");
+    Cli.json("run", book.store);
+    Cli.json("backup", book.store, copy);
+    Cli.json("release", book.store, "a", "--id", "late");
+    Supplier<List<String>> missed =
+        () -> {
+          try (Store restored = Store.open(new LocalStorage(copy));
+              Store old = Store.open(new LocalStorage(book.store))) {
+            return LeftBehind.find(restored, old, Instant.EPOCH);
+          }
+        };
+    assertThat(missed.get()).containsExactly("late");
+
+    Cli.json("release", copy, "a");
+    Cli.json("quarantine", copy, "ab");
+    Cli.json("run", copy);
+    assertThat(missed.get()).isEmpty();
+
+    Cli.json("quarantine", copy, "a");
+    assertThat(missed.get()).containsExactly("late");
   }
 
   private static void accept(Store store, String id, Instant received) {

@@ -5,6 +5,7 @@ import dev.deltaforge.lifecycle.deploy.DeploymentReport.Failure;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
 import dev.deltaforge.store.Store;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -24,11 +25,7 @@ public final class LateDeployments {
   private static Optional<String> missedBy(Deployment restored, Deployment old, Instant since) {
     Deployment wanted = Deployments.accepting(old);
     Deployment coming = Deployments.accepting(restored);
-    // A server deploys its own release of a built-in job by itself.
-    if (isLate(wanted, since)
-        && Stream.of(restored, coming)
-            .noneMatch(
-                it -> isSameJob(it, wanted) && (isLate(it, since) || it.origin().isBuiltIn()))) {
+    if (isLate(wanted, since) && !isRepeated(wanted, restored, old, since)) {
       return Optional.of(describe(wanted));
     }
     if (isSameJob(coming, wanted) || !(isLate(old, since) || isCancelledLate(old, since))) {
@@ -39,6 +36,32 @@ public final class LateDeployments {
         .filter(it -> isSameJob(it, coming) && coming.rollout().phase() == Phase.BUILDING)
         .findFirst()
         .map(it -> "the cancellation of " + describe(it));
+  }
+
+  /** Other jobs may follow the repeat, but not one that was still due before it. */
+  private static boolean isRepeated(
+      Deployment wanted, Deployment restored, Deployment old, Instant since) {
+    Deployment coming = Deployments.accepting(restored);
+    // A server deploys its own release of a built-in job by itself.
+    if (Stream.of(restored, coming)
+        .anyMatch(it -> isSameJob(it, wanted) && (isLate(it, since) || it.origin().isBuiltIn()))) {
+      return true;
+    }
+    List<Deployment> ours = lateUpTo(wanted, restored, since);
+    List<Deployment> theirs = lateUpTo(wanted, old, since);
+    return !ours.isEmpty() && countOf(coming, ours) >= countOf(coming, theirs);
+  }
+
+  /** Returns the last late deployment of a job, if there is one, and the late ones before it. */
+  private static List<Deployment> lateUpTo(Deployment job, Deployment newest, Instant since) {
+    return newest.andEarlier().stream()
+        .filter(it -> isLate(it, since))
+        .dropWhile(it -> !isSameJob(it, job))
+        .toList();
+  }
+
+  private static long countOf(Deployment job, List<Deployment> deployments) {
+    return deployments.stream().filter(it -> isSameJob(it, job)).count();
   }
 
   private static boolean isLate(Deployment deployment, Instant since) {

@@ -61,6 +61,32 @@ class LateDeploymentsTest {
   }
 
   @Test
+  void anotherJobMayFollowTheRepeat() {
+    restore();
+    old.deploy(second);
+    restored.deploy(second);
+    restored.build();
+    restored.deploy(first);
+
+    assertThat(missed()).isEmpty();
+  }
+
+  @Test
+  void butRepeatsMustBeInTheirOrder() {
+    restore();
+    old.deploy(second);
+    old.deploy(first);
+    restored.deploy(first);
+    restored.deploy(second);
+    assertThat(missed()).isPresent();
+
+    restored.deploy(first);
+    assertThat(missed()).isEmpty();
+    restored.deploy(second);
+    assertThat(missed()).isEmpty();
+  }
+
+  @Test
   void soIsOneOfTheSameJars() {
     restore();
     old.deploy(first);
