@@ -11,4 +11,4 @@ To export them as well would bring them to life in any other store. To refuse ev
 
 **Test.** `TargetContract.anExportThatLeftOutQuarantinedRecordsIsNoSnapshotUnlessConfirmed`, on a store and through a server, and the script of this name.
 
-**Cost.** `GET /v1/versions/{n}/inputs` has one more field. Files that were renamed, piped or sent by plain HTTP are not recognized, nor are those of an earlier release's export.
+**Cost.** `GET /v1/versions/{n}/inputs` has one more field. Files that were renamed, piped or sent without their names are not recognized, nor are those of an earlier release's export. Staged files needed [a further fix](a-staged-export-discards-quarantined-records.md).

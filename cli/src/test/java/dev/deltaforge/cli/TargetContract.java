@@ -555,7 +555,8 @@ abstract class TargetContract {
 
     json("submit", target, saved);
     Path line = book.file(json("quarantined", target, "c").toString());
-    json("submit", target, saved, line, "--snapshot", "--confirm");
+    json("submit", target, saved, line, "--snapshot", "--id", "back", "--confirm");
+    json("submit", target, saved, line, "--snapshot", "--id", "back");
     json("release", target, "--all");
     assertThat(json("run", target).get("records").asInt()).isEqualTo(3);
     json("export", target, "--input", "notes", "--out", out);

@@ -78,9 +78,6 @@ public final class Client implements Service {
 
   /** Submits files, in this order, as one batch. They go to all the servers in parallel. */
   public Submitted submit(NewBatch batch, List<Path> files) {
-    if (batch.kind() == Submission.Kind.SNAPSHOT) {
-      files.forEach(file -> BatchFiles.checkNoPartialExport(file.toString()));
-    }
     return new Uploads(servers).submit(batch, files);
   }
 

@@ -148,14 +148,20 @@ public final class BatchFiles {
             .formatted(folder, log));
   }
 
+  /** Returns whether a file's name says that an export has left quarantined records out. */
+  public static boolean isPartialExport(String name) {
+    return PARTIAL_EXPORT.matcher(name).find();
+  }
+
   /** Refuses a file of an unconfirmed snapshot, if an export has left records out of it. */
   public static void checkNoPartialExport(String name) {
-    if (PARTIAL_EXPORT.matcher(name).find()) {
+    if (isPartialExport(name)) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           """
           %s is from an export that left out its version's quarantined records, so this snapshot \
-          would discard them. None of the batch was accepted. `quarantined` prints each as a line. \
+          would lack them, and discard any that the store has. None of the batch was accepted. \
+          `quarantined` prints those of a store's newest version as lines. \
           Add those that you want to keep, and submit it again with --confirm."""
               .formatted(name));
     }

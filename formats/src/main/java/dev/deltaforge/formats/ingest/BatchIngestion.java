@@ -127,7 +127,7 @@ record BatchIngestion(
         isRepeat());
   }
 
-  StagedBatch staged(ParsedFile lines) {
+  StagedBatch staged(ParsedFile lines, String partialExport) {
     return new StagedBatch(
         input.name(),
         schema.format(),
@@ -137,7 +137,8 @@ record BatchIngestion(
         isRepeat(),
         Stream.concat(Stream.of(job.identity()), outgoing.stream().map(JobName::identity))
             .map(LateChecks::nameOf)
-            .toList());
+            .toList(),
+        partialExport);
   }
 
   /** Returns the batch of these files, if it is fit for the job that the store has by now. */
@@ -156,6 +157,10 @@ record BatchIngestion(
       lines.gaps().checkNoneUnchanged();
       if (submission.kind() != Kind.CONFIRMED_SNAPSHOT) {
         lines.gaps().checkNoneFailed();
+        files.stream()
+            .map(StagedBatch::partialExport)
+            .filter(Objects::nonNull)
+            .forEach(BatchFiles::checkNoPartialExport);
         upload.require(new SnapshotGuard(store, input, lines.parts()));
       }
     }

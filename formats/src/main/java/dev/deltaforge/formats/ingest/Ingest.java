@@ -1,5 +1,6 @@
 package dev.deltaforge.formats.ingest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
@@ -164,7 +165,7 @@ public final class Ingest implements AutoCloseable {
       FileSources sources = new FileSources(store.storage(), inbox);
       List<FileSource> files = sources.at(locations);
       List<ParsedFile> parsed = parse(ingestion, files, runner);
-      List<StagedBatch> staged = parsed.stream().map(ingestion::staged).toList();
+      List<StagedBatch> staged = parsed.stream().map(it -> ingestion.staged(it, null)).toList();
       sources.checkUnchanged();
       LateChecks checks = checksSince(deployment);
       if (!ingestion.isRepeat() && staged.stream().anyMatch(it -> !checks.missedBy(it).isEmpty())) {
@@ -461,7 +462,8 @@ public final class Ingest implements AutoCloseable {
           ParseConfig config = ingestion.config(List.of());
           UploadSource source =
               new UploadSource(name, compression, bytes, config.bodies() != Layout.PASSING);
-          return ingestion.staged(parser(ingestion, config).parse(List.of(source)).get(0));
+          ParsedFile lines = parser(ingestion, config).parse(List.of(source)).get(0);
+          return ingestion.staged(lines, BatchFiles.isPartialExport(name) ? name : null);
         });
   }
 
@@ -513,6 +515,7 @@ public final class Ingest implements AutoCloseable {
    * @param deleteMarker the field that made a line a delete
    * @param repeat whether it was read only to be compared with an accepted batch
    * @param checkedBy names the jobs whose checks its lines have passed
+   * @param partialExport the name of an uploaded file if an export left records out of it, or null
    */
   public record StagedBatch(
       String input,
@@ -521,7 +524,8 @@ public final class Ingest implements AutoCloseable {
       String deleteMarker,
       ParsedFile lines,
       boolean repeat,
-      List<String> checkedBy) {
+      List<String> checkedBy,
+      @JsonInclude(JsonInclude.Include.NON_NULL) String partialExport) {
     public StagedBatch {
       // An earlier release's receipts do not say.
       checkedBy = Objects.requireNonNullElse(checkedBy, List.of());

@@ -66,6 +66,27 @@ class UploadsTest extends SiteTest {
     assertThat(site.publish()).isEqualTo(Map.of("a", "new", "b", "old"));
   }
 
+  @Test
+  void anUploadedExportThatLeftOutRecordsIsNoSnapshotUnlessConfirmed() throws IOException {
+    ObjectMapper json = new ObjectMapper();
+    String name = "v1-00000-0123abcd-without-quarantined.jsonl";
+    Submission snapshot = Submission.fresh().withKind(Submission.Kind.SNAPSHOT);
+    StagedBatch staged =
+        site.ingest.stage("pages", name, StreamCompression.UNSTATED, sent(page("a", "old")));
+    List<StagedBatch> files =
+        List.of(json.readValue(json.writeValueAsBytes(staged), StagedBatch.class));
+
+    assertThatThrownBy(() -> site.ingest.accept(snapshot, files)).hasMessageContaining(name);
+    assertThatThrownBy(
+            () ->
+                site.ingest.submit(
+                    snapshot, name, StreamCompression.UNSTATED, sent(page("a", "old"))))
+        .hasMessageContaining(name);
+
+    site.ingest.accept(snapshot.withKind(Submission.Kind.CONFIRMED_SNAPSHOT), files);
+    assertThat(site.ingest.accept(snapshot, files).duplicate()).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 500, Integer.MAX_VALUE})
   void stagedFileThatACopyOfTheStoreCutShortIsNotAccepted(int lostBytes) throws IOException {
