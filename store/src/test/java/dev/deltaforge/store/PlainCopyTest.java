@@ -163,14 +163,31 @@ class PlainCopyTest {
     advance(open(clone), "wednesday", 1);
   }
 
+  /** Renames stand in for two mounts, of which a container sees only one. */
+  @Test
+  void afterARebootAStoreIsKnownByEachOfItsPaths() throws Exception {
+    Path inContainer = storeWithLinkedInput();
+    advance(open(inContainer), "by the server", 1);
+    Path onHost = Files.move(inContainer, folder.resolve("on-host"));
+    advance(open(onHost), "by the operator", 1);
+
+    markWithAnotherDevice(onHost);
+    Files.move(onHost, inContainer);
+    advance(open(inContainer), "after a reboot", 1);
+
+    markWithAnotherDevice(inContainer);
+    Path third = Files.move(inContainer, folder.resolve("third"));
+    Files.createSymbolicLink(inContainer, third);
+    advance(open(third), "while the marked path leads here", 1);
+  }
+
   private static void markWithAnotherDevice(Path store) throws IOException {
     Path input = store.resolve("input");
     Path file = input.resolve(".owner");
     String name = "user:deltaforge.owner";
     byte[] mark =
         Files.exists(file) ? Files.readAllBytes(file) : (byte[]) Files.getAttribute(input, name);
-    byte[] other =
-        new String(mark, UTF_8).replaceFirst("(:[0-9]+)(:[0-9]+)? ", "$1:0 ").getBytes(UTF_8);
+    byte[] other = new String(mark, UTF_8).replaceFirst("(:[0-9]+):[0-9]+", "$1:0").getBytes(UTF_8);
     if (Files.exists(file)) {
       Files.write(file, other);
     } else {

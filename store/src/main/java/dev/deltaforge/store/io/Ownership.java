@@ -15,9 +15,12 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,7 +50,10 @@ final class Ownership {
   private static final String TAKE_OVER = "take-over-links";
 
   private static final Pattern MARK =
-      Pattern.compile("(?:(-?[0-9]+)(?::([0-9]+)(?::(-?[0-9]+))?)? )?(/.*)", Pattern.DOTALL);
+      Pattern.compile(
+          "(?:(-?[0-9]+)(?::([0-9]+)(?::(-?[0-9]+)((?::[0-9a-f]{16})*))?)? )?(/.*)",
+          Pattern.DOTALL);
+  private static final int OTHER_PATHS = 4;
   private static final long LINK_MADE_WITHIN_MILLIS = 100;
 
   private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
@@ -67,8 +73,27 @@ final class Ownership {
    *
    * @param linked when the store's link to the folder last changed, in microseconds
    * @param device that of the store's directory, which a reboot may change
+   * @param otherPaths hashes of the last few other paths by which the store was reached
    */
-  private record Owner(Long inode, Long linked, Long device, Path path) {}
+  private record Owner(Long inode, Long linked, Long device, List<String> otherPaths, Path path) {
+    Owner after(Owner earlier) {
+      List<String> others =
+          Stream.concat(Stream.of(hashOf(earlier.path)), earlier.otherPaths.stream())
+              .filter(other -> !other.equals(hashOf(path)))
+              .limit(OTHER_PATHS)
+              .toList();
+      return new Owner(inode, linked, device, others, path);
+    }
+
+    boolean wasAt(Path other) {
+      return path.equals(other) || otherPaths.contains(hashOf(other));
+    }
+
+    private static String hashOf(Path path) {
+      UUID hash = UUID.nameUUIDFromBytes(path.toString().getBytes(UTF_8));
+      return HexFormat.of().toHexDigits(hash.getLeastSignificantBits());
+    }
+  }
 
   Ownership(Path root) {
     this.root = root;
@@ -114,7 +139,10 @@ final class Ownership {
         isMarked &= mark.renew(this);
       }
       for (String top : linked) {
-        isMarked &= mark(top, self(top));
+        // The paths of a store that is given up would let it pass for this one.
+        Optional<Owner> earlier = takesOver ? Optional.empty() : ownerOf(root.resolve(top));
+        Owner self = self(top);
+        isMarked &= mark(top, earlier.map(self::after).orElse(self));
       }
       if (takesOver && isMarked) {
         Files.deleteIfExists(root.resolve(TAKE_OVER));
@@ -192,6 +220,7 @@ final class Ownership {
         (Long) Files.getAttribute(root, "unix:ino"),
         linked.to(TimeUnit.MICROSECONDS),
         (Long) Files.getAttribute(root, "unix:dev"),
+        List.of(),
         root.toRealPath());
   }
 
@@ -209,11 +238,12 @@ final class Ownership {
             && (Files.isSymbolicLink(logs) || !new OriginalMark(logs, this).isOriginal()));
   }
 
-  /** As a clone is. A rename keeps the device, and a reboot keeps the path. */
-  private static boolean isOnAnotherVolume(Owner owner, Owner self) {
+  /** As a clone is. A rename keeps the device, and a reboot keeps the paths. */
+  private boolean isOnAnotherVolume(Owner owner, Owner self) throws IOException {
     return owner.device != null
         && !owner.device.equals(self.device)
-        && !owner.path.equals(self.path);
+        && !owner.wasAt(self.path)
+        && !(Files.exists(owner.path) && Files.isSameFile(owner.path, root));
   }
 
   private void refuseIfAnothers(String top, Owner self, boolean takesOver) throws IOException {
@@ -275,7 +305,10 @@ final class Ownership {
                   parts.group(1) == null ? null : Long.valueOf(parts.group(1)),
                   parts.group(2) == null ? null : Long.valueOf(parts.group(2)),
                   parts.group(3) == null ? null : Long.valueOf(parts.group(3)),
-                  Path.of(parts.group(4))))
+                  Stream.ofNullable(parts.group(4))
+                      .flatMap(hashes -> Arrays.stream(hashes.split(":")).skip(1))
+                      .toList(),
+                  Path.of(parts.group(5))))
           : Optional.empty();
     } catch (InvalidPathException | NumberFormatException torn) {
       return Optional.empty();
@@ -288,8 +321,9 @@ final class Ownership {
     if (ownerOf(folder).equals(Optional.of(owner))) {
       return true;
     }
-    byte[] mark =
-        (owner.inode + ":" + owner.linked + ":" + owner.device + " " + owner.path).getBytes(UTF_8);
+    StringBuilder text = new StringBuilder(owner.inode + ":" + owner.linked + ":" + owner.device);
+    owner.otherPaths.forEach(hash -> text.append(':').append(hash));
+    byte[] mark = (text + " " + owner.path).getBytes(UTF_8);
     try {
       try {
         Files.setAttribute(folder, ATTRIBUTE, mark);
