@@ -6,8 +6,8 @@
 
 **Cause.** That run cleaned up by the servers' remembered rule, and counted each version's age from the original's times.
 
-**Fix.** For that long after a copy was begun, a clean-up that is given no rule expires nothing. For versions that are kept by their number, the runbook says to pin.
+**Fix.** On a copy, a clean-up that is given no rule expires nothing: at first for one such period, and [now](a-slow-replay-still-expires-its-rollback.md) until a server has started. The runbook says to pin.
 
-**Test.** `BackupTest.aNewCopyKeepsItsVersionsForTheRememberedTime`, and the script.
+**Test.** `BackupTest.aCopyKeepsItsVersionsUntilItIsServed`, and the script.
 
-**Cost.** A restored store keeps its old versions for one more such period, unless `clean` or a server is given a rule.
+**Cost.** A restored store keeps its old versions until it is served, or `clean` is given a rule.

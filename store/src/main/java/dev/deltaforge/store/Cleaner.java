@@ -25,12 +25,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One clean-up, in four steps: commit which versions have expired and which are full versions,
  * delete the files that nothing needs any more, record that progress, and shorten the logs.
  */
 final class Cleaner {
+  private static final Logger LOG = LoggerFactory.getLogger(Cleaner.class);
+
   /** An upload that is not accepted, or a draft that gets no new file, for so long is abandoned. */
   private static final Duration ABANDON_AFTER = Duration.ofDays(1);
 
@@ -95,10 +99,8 @@ final class Cleaner {
     Version head = logs.versions().head();
     long counted =
         upTo >= head.number() ? head.number() : logs.versions().isSkipped(upTo) ? 0 : upTo;
-    long wanted =
-        options.equals(RetentionOptions.NONE) && wasCopiedWithin(retention.age())
-            ? before.oldestKept()
-            : oldestWanted(retention, before.oldestKept(), counted);
+    long due = oldestWanted(retention, before.oldestKept(), counted);
+    long wanted = due > before.oldestKept() && isHeld(options, before) ? before.oldestKept() : due;
     LeaseReleaser releaser = new LeaseReleaser(storage);
     List<String> released = before.pins().isEmpty() ? List.of() : releaser.pending();
     Set<String> branchesBefore = new HashSet<>();
@@ -138,14 +140,14 @@ final class Cleaner {
     return new CleanUp(fenced.oldestKept(), expired, deleted);
   }
 
-  /** The runs of a restore's replay must not expire the version to which it rolls back. */
-  private boolean wasCopiedWithin(Duration age) {
-    return !age.isZero()
-        && storage
-            .status(Folders.LOGS + "/" + Folders.BACKUP_BEGAN)
-            .map(it -> Duration.between(Instant.EPOCH.plusNanos(it.modifiedNanos()), now))
-            .filter(since -> since.abs().compareTo(age) < 0)
-            .isPresent();
+  private boolean isHeld(RetentionOptions options, RetentionState state) {
+    boolean isHeld =
+        options.equals(RetentionOptions.NONE) && new RetentionHold(storage, logs).applies(state);
+    if (isHeld) {
+      LOG.warn(
+          "No version expires until a server has started on this restored or upgraded store, or --keep is given.");
+    }
+    return isHeld;
   }
 
   /** A version's age counts from when the next one replaced it. */

@@ -417,6 +417,7 @@ public final class Store implements AutoCloseable {
                     new RetentionState.Policy(next.versions(), next.age().toMillis()));
               });
     }
+    new RetentionHold(storage, logs).end();
   }
 
   /** Copies the store to an empty directory while it is in use, and returns the copy's head. */

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
   @Test
-  void aNewCopyKeepsItsVersionsForTheRememberedTime(@TempDir Path folder) {
+  void aCopyKeepsItsVersionsUntilItIsServed(@TempDir Path folder) throws IOException {
     Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
     RetentionOptions options = RetentionOptions.of(new Retention(1, Duration.ofDays(1)));
     store.rememberRetention(options);
@@ -46,10 +47,13 @@ class BackupTest {
     store.copyTo(new LocalStorage(folder.resolve("copy")));
     Store copy = Store.open(new LocalStorage(folder.resolve("copy")));
 
+    Files.setLastModifiedTime(folder.resolve("copy/logs/backup-began"), FileTime.fromMillis(0));
+
     copy.clean(RetentionOptions.NONE);
     assertThat(copy.version(1).number()).isEqualTo(1);
 
-    copy.clean(options);
+    copy.rememberRetention(RetentionOptions.NONE);
+    copy.clean(RetentionOptions.NONE);
     store.clean(RetentionOptions.NONE);
     assertThatThrownBy(() -> copy.version(1)).isInstanceOf(DeltaForgeException.class);
     assertThatThrownBy(() -> store.version(1)).isInstanceOf(DeltaForgeException.class);

@@ -72,6 +72,25 @@ class EarlierFormatsTest {
     assertThat(fields).containsExactlyInAnyOrder(fieldsOfAPin.split(" "));
   }
 
+  @ParameterizedTest(name = "{1} versions in format {0}")
+  @CsvSource({"3, 49, 52", "3, 48, 48", "4, 49, 48"})
+  void moreVersionsThanTheDefaultStayUntilAServerStarts(int format, int versions, int kept)
+      throws IOException {
+    advance(Store.create(new LocalStorage(folder), 1), "b", versions);
+    try (Stream<Path> paths = Files.walk(folder.resolve("logs/versions"))) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        Files.write(file, inFormat(format, Files.readAllBytes(file)));
+      }
+    }
+    Store store = Store.open(new LocalStorage(folder));
+    advance(store, "c", 2);
+
+    assertThat(store.clean(RetentionOptions.NONE).oldestKept()).isEqualTo(versions + 3 - kept);
+
+    store.rememberRetention(RetentionOptions.NONE);
+    assertThat(store.clean(RetentionOptions.NONE).oldestKept()).isEqualTo(versions + 3 - 48);
+  }
+
   private static List<JsonNode> retentionLogOf(Path store, int format) throws IOException {
     List<JsonNode> entries = new ArrayList<>();
     try (Stream<Path> paths = Files.walk(store.resolve("logs/upkeep"))) {
@@ -88,7 +107,10 @@ class EarlierFormatsTest {
   }
 
   private static byte[] firstEntryIn(int format) {
-    byte[] entry = EntryFile.encode(0, 0, RETENTION_STATE.getBytes(UTF_8), new byte[0]);
+    return inFormat(format, EntryFile.encode(0, 0, RETENTION_STATE.getBytes(UTF_8), new byte[0]));
+  }
+
+  private static byte[] inFormat(int format, byte[] entry) {
     ByteBuffer.wrap(entry).putInt(4, format);
     CRC32C header = new CRC32C();
     header.update(entry, 0, 32);

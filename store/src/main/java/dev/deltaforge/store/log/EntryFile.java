@@ -93,7 +93,7 @@ public final class EntryFile implements AutoCloseable {
     return format < FORMAT;
   }
 
-  int format() {
+  public int format() {
     return format;
   }
 

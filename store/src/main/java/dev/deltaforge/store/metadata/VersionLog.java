@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 
 /** The published versions. An entry's summary is the version, and its body the state. */
 public final class VersionLog {
+  private static final int FIRST_FORMAT_WITH_POLICIES = 4;
   private static final int CACHED_VERSIONS = 256;
   private static final int CACHED_STATES = 8;
   private static final int CACHED_DELTAS = 2 * FullVersions.MOST_DELTAS;
@@ -189,6 +190,12 @@ public final class VersionLog {
   /** Returns a published version, unless its entry is gone. */
   public Optional<Version> version(long number) {
     return cached(versions, number, VersionLog::versionIn);
+  }
+
+  /** Returns whether a release that recorded no rule for clean-up published this version. */
+  public boolean predatesPolicies(long number) {
+    return log.read(slotOf(number), entry -> entry.format() < FIRST_FORMAT_WITH_POLICIES)
+        .orElse(false);
   }
 
   /** Returns a published version's state, unless its entry is gone. */
