@@ -76,7 +76,7 @@ final class Endpoint {
     this.quiet = quiet;
     this.http = http;
     this.url = url;
-    this.token = token;
+    this.token = token == null ? null : token.strip();
   }
 
   static URI parseUrl(String url) {

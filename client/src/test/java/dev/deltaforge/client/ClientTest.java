@@ -432,6 +432,22 @@ class ClientTest {
     assertUnknown(() -> client.accept(batch, List.of()));
   }
 
+  @Test
+  void aTokenMayEndInANewlineAsTheFileOfASecretDoes() throws IOException {
+    String problem = "{\"code\": \"bad_usage\", \"detail\": \"%s\"}";
+    var url =
+        serve(
+            call ->
+                reply(
+                    call,
+                    400,
+                    problem.formatted(call.getRequestHeaders().getFirst("Authorization"))));
+    var client = new Client(List.of(url), "secret\n", Duration.ZERO);
+    var batch = new NewBatch("pages", "a", Submission.Kind.CHANGES);
+
+    assertThatThrownBy(() -> client.accept(batch, List.of())).hasMessage("Bearer secret");
+  }
+
   private static void assertUnknown(Runnable request) {
     assertThatThrownBy(request::run)
         .isInstanceOfSatisfying(
