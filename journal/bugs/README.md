@@ -4,6 +4,7 @@ One page for each bug: who found it, how it showed, its cause, its fix, its test
 and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier ones.
 
 - [A Hive-style folder was missed from inside, or with a long line](hive-folder-is-missed-from-inside-or-with-a-long-line.md)
+- [A Hudi partition brought back deleted rows](a-hudi-partition-brings-back-deleted-rows.md)
 - [A Parquet MAP for a record became nulls](parquet-map-into-a-record-becomes-nulls.md)
 - [A Parquet export lost an optional record without fields](parquet-export-loses-an-optional-marker.md)
 - [A Parquet export merged keys that differ below a microsecond](parquet-export-merges-instant-keys.md)
@@ -15,6 +16,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A Parquet upload's temporary copy had no checksum](a-parquet-uploads-temporary-copy-has-no-checksum.md)
 - [A WARC that was cut in a header, and then appended to, was accepted](a-warc-that-is-cut-in-a-header-is-accepted.md)
 - [A ZooKeeper secret that was set later closed nothing](zookeeper-secret-that-is-set-later-closes-nothing.md)
+- [A `StringSource` of Spring could not be compiled](a-string-source-of-spring-cannot-be-compiled.md)
 - [A `serve` that failed changed what is kept](a-serve-that-fails-changes-what-is-kept.md)
 - [A backlog, or many tiny runs, stopped all runs with "Too many open files"](a-backlog-of-batches-is-never-published.md)
 - [A backup at the same path on another machine joined its original's election](a-copy-at-the-same-path-joins-its-originals-election.md)
@@ -27,6 +29,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A backup without its newest log entries passed `verify`](a-backup-without-its-newest-log-entries-passes-verify.md)
 - [A bad escape in a path got 500](a-bad-escape-in-a-path-gets-500.md)
 - [A batch of 0.1 with trailing zeros was refused when it was repeated](a-decimal-batch-of-0-1-is-refused-when-repeated.md)
+- [A batch that was once refused got 503 for ever](a-once-refused-batch-gets-503-for-ever.md)
 - [A batch that was refused for a revisit was accepted by its first try](a-batch-that-is-refused-for-a-revisit-is-accepted-by-its-first-try.md)
 - [A batch that was repeated after an upgrade was refused as other content](a-warc-repeated-after-the-upgrade-is-refused.md)
 - [A batch without --input went to a job that never went live](batch-without-input-goes-to-a-job-that-never-goes-live.md)
@@ -54,9 +57,12 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A clone that went on first deleted its original's input](a-clone-that-goes-on-first-deletes-its-originals-input.md)
 - [A cloned volume deleted its original's input](a-cloned-volume-deletes-its-originals-input.md)
 - [A command gave up on a restarting server](command-gives-up-on-a-restarting-server.md)
+- [A completed list got a sound record quarantined](a-completed-list-quarantines-a-sound-record.md)
+- [A constant that a costly map used made its token count](a-constant-that-a-costly-map-uses-makes-its-token-count.md)
 - [A copy at the root of another volume deleted its original's input](a-copy-on-another-volume-deletes-its-originals-input.md)
 - [A copy from between an upgrade and its first run deleted its original's input](a-copy-just-after-an-upgrade-deletes-its-originals-input.md)
 - [A copy of all settings mixed rows](a-copy-of-all-settings-mixes-rows.md)
+- [A copy of the variables overflowed Guava's maps](a-copy-of-the-variables-overflows-guavas-maps.md)
 - [A copy that shared `logs/` broke its original](a-copy-that-shares-its-logs-breaks-its-original.md)
 - [A costly client's static token makes runs full (open)](a-costly-clients-static-token-makes-runs-full.md)
 - [A costly map hid a file that a step shared](a-costly-map-hides-a-file-that-a-step-shares.md)
@@ -68,6 +74,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A cut WARC record swallowed the next](cut-warc-record-swallows-the-next.md)
 - [A cut WARC record with only a payload digest swallowed the next](cut-warc-record-with-a-payload-digest-swallows-the-next.md)
 - [A damaged store left its late batches behind](a-damaged-store-leaves-its-late-batches-behind.md)
+- [A deep function before an overflowing chain got a sound record blamed](a-deep-function-before-an-overflowing-chain-blames-a-sound-record.md)
 - [A deployment forgot the payloads that came during its build](a-deployment-forgets-the-payloads-that-came-during-its-build.md)
 - [A deployment kept stale line numbers](deploy-keeps-stale-line-numbers.md)
 - [A deposed NameNode made a batch of stale files](deposed-namenode-makes-a-batch-of-stale-files.md)
@@ -78,12 +85,16 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A dozen slow clients shut out large uploads](a-dozen-slow-clients-shut-out-large-uploads.md)
 - [A dropped input uses up the quarantine limit](dropped-input-uses-up-the-quarantine-limit.md)
 - [A failed deployment's answers went to a corrected function](abandoned-answers-return-unannounced.md)
+- [A file that a costly map handed on from afar mixed rows](a-file-that-a-costly-map-hands-on-from-afar-mixes-rows.md)
 - [A file that a costly map handed to a setter mixed rows](a-file-that-a-costly-map-hands-to-a-setter-mixes-rows.md)
 - [A file that a costly map loaded lazily mixed rows](a-file-that-a-costly-map-loads-lazily-mixes-rows.md)
 - [A file that a costly map put in a library's cache mixed rows](a-file-that-a-costly-map-puts-in-a-librarys-cache-mixes-rows.md)
+- [A file that a library passes on for a costly map mixes rows (open)](a-file-that-a-library-passes-on-for-a-costly-map-mixes-rows.md)
+- [A file that a step named for native code mixed rows](a-file-that-a-step-names-for-native-code-mixes-rows.md)
 - [A file that a step read by a channel could change during a run](a-file-read-by-a-channel-may-change-during-a-run.md)
 - [A file that a step read by random access mixed rows](a-file-read-by-random-access-mixes-rows.md)
 - [A file that another program reads mixes rows](a-file-that-another-program-reads-mixes-rows.md)
+- [A file that only native code names mixes rows (open)](a-file-that-only-native-code-names-mixes-rows.md)
 - [A file that plain literals named mixed rows](a-file-named-by-plain-literals-mixes-rows.md)
 - [A file that the JDK opened by itself mixed rows](a-file-that-the-jdk-opens-mixes-rows.md)
 - [A file that was added below a walked folder mixed rows](a-file-added-below-a-walked-folder-mixes-rows.md)
@@ -94,6 +105,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A flipped bit in the shuffle was published](flipped-partition-in-the-shuffle-is-published.md)
 - [A folder with two builds deployed the old one](folder-with-two-builds-deploys-the-old-one.md)
 - [A fourth control machine left no NameNode](a-fourth-control-machine-leaves-no-namenode.md)
+- [A front for another class's cache mixed rows](a-front-for-another-classs-cache-mixes-rows.md)
 - [A frozen server deleted the export that had replaced its own](frozen-server-deletes-the-export-that-replaced-its-own.md)
 - [A full ext4 disk kept the files of dead runs](a-full-ext4-disk-keeps-the-files-of-dead-runs.md)
 - [A full temporary folder called sound Parquet bad](full-temporary-folder-calls-sound-parquet-bad.md)
@@ -113,6 +125,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A job that was loaded afresh could not get its port or its lock](a-reloaded-job-cannot-get-its-port-or-lock.md)
 - [A job that went through all settings could not run on Spark](a-job-that-walks-the-settings-cannot-run-on-spark.md)
 - [A job whose tables were all empty kept the state of every old version](empty-tables-keep-old-state.md)
+- [A job's log lines landed in the results of commands](a-jobs-log-lines-land-in-changes-and-json.md)
 - [A join changed a large array for other partners](a-join-changes-a-large-array-for-other-partners.md)
 - [A join copied its large side to every bucket](a-join-copies-its-large-side-to-every-bucket.md)
 - [A join to an aggregate by a decimal key doubled rows](decimal-key-join-doubles-rows.md)
@@ -158,16 +171,19 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A number that was too large became infinity](number-too-large-becomes-infinity.md)
 - [A page that no run took in hid a stale revisit](a-page-that-no-run-took-in-hides-a-stale-revisit.md)
 - [A parallel stream finds no plug-ins](parallel-stream-finds-no-plug-ins.md)
+- [A parameter of a held `Transformer` mixes rows (open)](a-parameter-of-a-held-transformer-mixes-rows.md)
 - [A pattern's predicate from a service mixes rows](a-patterns-predicate-from-a-service-mixes-rows.md)
 - [A paused clean-up ended a newer pin](a-paused-clean-up-ends-a-newer-pin.md)
 - [A pin under a fast clock stopped clean-up for days](a-pin-under-a-fast-clock-stops-clean-up.md)
 - [A pin under a slow clock lapsed at once](a-pin-under-a-slow-clock-lapses-at-once.md)
 - [A plain `clean` or `run` expired what a server was told to keep](clean-through-a-server-ignores-its-keep.md)
+- [A plain `data` folder was taken for an Iceberg table's](a-plain-data-folder-is-taken-for-iceberg.md)
 - [A plain copy deleted its original's kept input](a-plain-copy-deletes-its-originals-input.md)
 - [A plain copy deleted the input of a renamed original](a-plain-copy-deletes-the-input-of-a-renamed-original.md)
 - [A plain copy from HDFS to a local disk used version numbers again](a-plain-copy-from-hdfs-uses-version-numbers-again.md)
 - [A plug-in below the working folder made runs elsewhere full](a-plugin-below-the-working-folder-makes-runs-elsewhere-full.md)
 - [A poison record with a long key is not named](a-poison-record-with-a-long-key-is-not-named.md)
+- [A program on a pool of `define` made every run full](a-program-on-a-pool-of-define-makes-every-run-full.md)
 - [A property that the JDK reads is silently ignored](a-property-that-the-jdk-reads-is-silently-ignored.md)
 - [A property that was set by reflection reached the JVM](a-property-set-by-reflection-reaches-the-jvm.md)
 - [A range of a page, an interval and a folder's field passed unnoticed](parts-and-binaries-pass-for-text.md)
@@ -175,15 +191,18 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A read error leaves a record in quarantine](a-read-error-leaves-a-record-in-quarantine.md)
 - [A read error returned a published file as unaccepted](read-error-returns-a-published-file-as-unaccepted.md)
 - [A read-only database beside other files made runs full](a-read-only-database-beside-other-files-makes-runs-full.md)
+- [A reboot stopped a store that has two paths](a-reboot-stops-a-store-that-has-two-paths.md)
 - [A record stays blamed after the machine is repaired](a-record-stays-blamed-after-the-machine-is-repaired.md)
 - [A record that filled the heap inside the JDK froze the server](a-record-that-fills-the-heap-in-the-jdk-freezes-the-server.md)
 - [A record that fills the heap leaves a server half dead](a-record-that-fills-the-heap-leaves-a-server-half-dead.md)
 - [A record that kills the process is never named](a-record-that-kills-the-process-is-never-named.md)
 - [A record that waits stops runs for ever](a-record-that-waits-stops-runs-for-ever.md)
+- [A refusal before the first run of an upgrade was not final](a-refusal-before-the-first-run-of-an-upgrade-is-not-final.md)
 - [A refused batch barred the way back](refused-batch-bars-the-way-back.md)
 - [A refused batch was accepted by its first try once its pages were sent](a-refused-batch-is-accepted-by-its-first-try-once-its-pages-are-sent.md)
 - [A refused costly function ran all the same](a-refused-costly-function-runs-all-the-same.md)
 - [A refused first batch froze the schema](refused-first-batch-freezes-the-schema.md)
+- [A refused snapshot leaves the inbox](a-refused-snapshot-leaves-the-inbox.md)
 - [A relative XML file was tied to the first working folder](a-relative-xml-file-is-tied-to-the-first-working-folder.md)
 - [A renamed store left its late batches behind](a-renamed-store-leaves-its-late-batches-behind.md)
 - [A repeat from the inbox failed after a cancelled deployment](inbox-repeat-fails-after-a-cancelled-deployment.md)
@@ -222,10 +241,12 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A server that woke up repeated an old `clean`, and expired newer versions](a-server-that-wakes-repeats-an-old-clean-and-expires-newer-versions.md)
 - [A server went on reading a damaged file that had been replaced](a-server-ignores-a-file-restored-from-a-backup.md)
 - [A shallow walk above the store failed every run](a-shallow-walk-above-the-store-fails-every-run.md)
+- [A slow replay still expired the version of its rollback](a-slow-replay-still-expires-its-rollback.md)
 - [A slow sender of a long line held up other uploads](a-slow-sender-of-a-long-line-holds-up-other-uploads.md)
 - [A slower writer starved on the batch log](a-slower-writer-starves-on-the-batch-log.md)
 - [A snapshot deleted a batch that was accepted while its guard looked](snapshot-guard-misses-a-batch-accepted-meanwhile.md)
 - [A snapshot of many files slipped past its guard](snapshot-of-many-files-slips-past-its-guard.md)
+- [A staged export discarded quarantined records](a-staged-export-discards-quarantined-records.md)
 - [A staged file passed by the new job's check](staged-file-passes-by-the-new-check.md)
 - [A static ObjectMapper could not run on Spark](a-static-object-mapper-cannot-run-on-spark.md)
 - [A store in a read-only image could not be read](a-store-on-a-read-only-image-cannot-be-read.md)
@@ -234,11 +255,14 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A stream of slow poison records was never published](a-stream-of-slow-poison-records-is-never-published.md)
 - [A stream with poison records is never published](a-stream-with-poison-records-is-never-published.md)
 - [A stream with poison records through another server was never published](a-poison-stream-through-another-server-is-never-published.md)
-- [A stylesheet that includes one from a service mixes rows (open)](a-stylesheet-that-includes-one-from-a-service-mixes-rows.md)
+- [A stylesheet from a `StAXSource` mixed rows](a-stylesheet-from-a-stax-source-mixes-rows.md)
+- [A stylesheet that included one from a service mixed rows](a-stylesheet-that-includes-one-from-a-service-mixes-rows.md)
+- [A stylesheet with a stamp could not run on Spark](a-stylesheet-with-a-stamp-cannot-run-on-spark.md)
 - [A team's own Spark rebuilt every step that uses Jackson](own-spark-rebuilds-every-step-that-uses-jackson.md)
 - [A test of upload counts failed now and then](a-test-of-upload-counts-fails-now-and-then.md)
 - [A thorough replay hid the late batches of a restore](a-thorough-replay-hides-the-late-batches-of-a-restore.md)
 - [A token that a shared helper read failed every run](a-token-that-a-shared-helper-reads-fails-every-run.md)
+- [A token that ended in a newline was printed](a-token-that-ends-in-a-newline-is-printed.md)
 - [A token that was renewed during a run failed it](a-token-that-is-renewed-during-a-run-fails-it.md)
 - [A transient static field mixed rows](a-transient-static-field-mixes-rows.md)
 - [A trial restore made the original's version numbers jump](a-trial-restore-makes-the-originals-version-numbers-jump.md)
@@ -256,12 +280,17 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [After a restore that skipped a deployment, a repeat hid that a field was dropped](a-restore-that-skips-a-deployment-drops-a-field.md)
 - [After a restore, a server on the old store accepted batches](server-left-on-the-old-store-loses-batches.md)
 - [After a restore, published inbox files came back as unaccepted](a-restore-returns-published-inbox-files-as-unaccepted.md)
+- [After a restore, the servers waited for what had been repeated](servers-wait-for-what-was-repeated.md)
 - [After an upgrade, a new job that failed stopped every run](a-failing-job-after-an-upgrade-stops-every-run.md)
 - [After an upgrade, batches passed by the live job while another was built](after-an-upgrade-batches-pass-by-the-live-job.md)
+- [After an upgrade, batches were held to a job that had been retired before it](an-upgrade-undoes-a-cutover-for-batches.md)
 - [An XPath expression from a service mixes rows](an-xpath-expression-from-a-service-mixes-rows.md)
 - [An `Optional` in an `Optional` was shown as one value](nested-optionals-read-as-one-value.md)
+- [An accepted batch of 0.1 was called unaccepted](an-accepted-batch-of-0-1-is-called-unaccepted.md)
 - [An accepted inbox batch was reported as refused](accepted-inbox-batch-is-reported-refused.md)
 - [An array's new interface kept stale rows](an-arrays-new-interface-keeps-stale-rows.md)
+- [An automatic quarantine was listed with a batch that did not exist](an-automatic-quarantine-is-listed-with-a-batch-that-does-not-exist.md)
+- [An earlier build was shut out by a refusal, and not by a run](an-earlier-build-is-shut-out-by-a-refusal-and-not-by-a-run.md)
 - [An earlier release's backup was refused by the restore](an-earlier-releases-backup-is-refused-by-the-restore.md)
 - [An edited request kept a costly map's answers](an-edited-request-keeps-a-costly-maps-answers.md)
 - [An emptied shuffle file failed a sound deployment](an-emptied-shuffle-file-fails-a-sound-deployment.md)
@@ -292,7 +321,9 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [An undone edit of a file stayed in the server](an-undone-edit-of-a-file-stays-in-the-server.md)
 - [An unlawful invertible reducer published what no rerun gives](unlawful-reducer-publishes-what-no-rerun-gives.md)
 - [An unlawful merge depended on when its key turned hot](an-unlawful-merge-depends-on-when-its-key-turned-hot.md)
+- [An upgrade forgot the payloads of undone pending archives](an-upgrade-forgets-the-payloads-of-undone-pending-archives.md)
 - [An upgrade mixed the rows of `tryFlatMap`](an-upgrade-mixes-the-rows-of-try-flat-map.md)
+- [An upgrade, or a waiting deployment, let an edited prompt keep its answers](an-upgrade-lets-an-edited-prompt-keep-its-answers.md)
 - [An upgraded server never built its deployment](an-upgraded-server-never-builds-its-deployment.md)
 - [An upgraded store kept a reserve that is too small for HDFS](an-upgraded-store-keeps-a-small-reserve.md)
 - [An upload without a length was accepted as an empty batch](an-upload-without-a-length-is-an-empty-batch.md)
@@ -318,6 +349,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [Input checks keep retired jobs in the heap](input-checks-keep-retired-jobs-in-the-heap.md)
 - [Links into the inbox reversed a batch](links-into-the-inbox-reverse-a-batch.md)
 - [Long receipts exhausted a server's heap](receipts-exhaust-the-servers-heap.md)
+- [Look-ups in a copy of the variables made every run full](look-ups-in-a-copy-of-the-variables-make-every-run-full.md)
 - [Many Parquet splits at once exhausted the heap](parquet-splits-at-once-exhaust-the-heap.md)
 - [Many pending lines blinded the guard of a snapshot](many-pending-lines-blind-the-snapshot-guard.md)
 - [Many query parameters exhausted the heap](many-query-parameters-exhaust-the-heap.md)
@@ -326,10 +358,14 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [On Java 24, a value inside a JDK object mixes rows](on-java-24-a-value-inside-a-jdk-object-mixes-rows.md)
 - [One damaged file could take many full runs to mend](one-damaged-file-takes-many-full-runs-to-mend.md)
 - [One damaged file left many kept versions unreadable for good](a-damaged-derived-file-leaves-kept-versions-unreadable.md)
+- [One failed listing broke `cancel` until the server restarted](a-failed-listing-breaks-cancel-for-good.md)
+- [One failed load hid the live job for the rest of a build](one-failed-load-hides-the-live-job.md)
+- [One failed open hid a stale revisit](one-failed-open-hides-a-stale-revisit.md)
 - [One job's library changes another job's time zone](library-changes-the-live-jobs-time-zone.md)
 - [One long number in a key kept a core busy](long-number-in-a-key-hangs-a-server.md)
 - [One lost executor failed a sound deployment for good](lost-executor-fails-a-sound-deployment.md)
 - [One poison record held all uploads during a sound batch's calls](one-poison-record-holds-all-uploads-for-a-sound-batchs-calls.md)
+- [One poison record held all uploads during a sound batch's maps](one-poison-record-holds-all-uploads-for-a-sound-batchs-maps.md)
 - [One unreadable derived file stopped every backup](an-unreadable-derived-file-stops-every-backup.md)
 - [One variable from the map made runs full under a scheduler](one-variable-from-the-map-makes-runs-full-under-a-scheduler.md)
 - [One version from a fast clock stopped `--keep-for`](a-version-from-a-fast-clock-stops-keep-for.md)
@@ -363,10 +399,13 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [The Java client could ask for another key, or deliver damaged changes](the-client-alters-keys-and-changes.md)
 - [The answer to a `HEAD`, an `OPTIONS` or a `POST` emptied or deleted a page](answer-to-a-head-request-empties-a-page.md)
 - [The answer to a `POST` replaced a page, if its request was not next to it](a-post-that-is-apart-from-its-response-replaces-a-page.md)
+- [The check for refilled lists exceeded a record's budget](the-check-for-refilled-lists-exceeds-a-records-budget.md)
 - [The client took any JSON for an acknowledgement](submit-believes-any-json-answer.md)
 - [The column names of Parquet uploads stayed in the heap](parquet-column-names-stay-in-the-heap.md)
+- [The console said "Cancelled" of a run that had published](the-console-says-cancelled-of-a-run-that-published.md)
 - [The console's Find asked for another key](the-consoles-find-asks-for-another-key.md)
 - [The console's link for the optional key "null" led to the absent key](the-consoles-link-misses-the-key-null.md)
+- [The first run on an earlier release's store forgot what to keep](the-first-run-on-an-earlier-releases-store-forgets-its-keep.md)
 - [The folder of a Delta Lake table brought back deleted rows](a-delta-lake-folder-brings-back-deleted-rows.md)
 - [The inbox missed a writer in a container](inbox-misses-a-writer-in-a-container.md)
 - [The inbox took a file that another user was writing](inbox-takes-a-file-that-another-user-is-writing.md)
@@ -375,8 +414,11 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [The millisecond clock kept stale rows](deploy-keeps-stale-rows-of-the-millisecond-clock.md)
 - [The old code's tables were served while the new job was called live](deploy-during-first-run-is-never-built.md)
 - [The printed `quarantine` command removes the fixed page](quarantine-removes-the-fixed-page.md)
+- [The probe for `PATH` ran the job's comparator](the-probe-for-path-runs-the-jobs-comparator.md)
 - [The quarantines of a failed run took effect](a-build-applies-a-void-quarantine.md)
 - [The repeat of a folder with `_day=1` got the wrong advice](a-folder-with-an-underscore-partition-is-refused-when-repeated.md)
+- [The repeat of an accepted export was called unaccepted](a-repeated-export-snapshot-is-called-unaccepted.md)
+- [The repeat of an inbox batch was refused during its clean-up](an-inbox-repeat-during-clean-up-is-refused.md)
 - [The run of a replay expired the version of its rollback](the-run-of-a-replay-expires-the-version-of-its-rollback.md)
 - [The runbook's restore let a running producer get ahead](a-restore-lets-a-producer-get-ahead.md)
 - [The way back to an expired version discarded quarantined records](the-way-back-to-an-expired-version-discards-quarantined-records.md)
@@ -410,7 +452,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [`init` failed for a job whose `define` kept a port](init-fails-for-a-job-whose-define-keeps-a-port.md)
 - [`node` restarted the servers that a restore had stopped](node-restarts-the-servers-that-a-restore-has-stopped.md)
 - [`submit` called a sound batch bad if a deployment came between its files and its commit](submit-calls-a-sound-batch-bad-if-a-deploy-comes-between.md)
-- [`tryFlatMap` gave every row the last contents of a refilled list](try-flat-map-gives-every-row-the-last-contents-of-a-refilled-buffer.md)
+- [`tryFlatMap` gives every row the last contents of a refilled list (open)](try-flat-map-gives-every-row-the-last-contents-of-a-refilled-buffer.md)
 - [`tryFlatMap` gives every row the last contents of a reused map (open)](try-flat-map-gives-every-row-the-last-contents-of-a-reused-map.md)
 - [`tryFlatMap` lost rows of a parallel stream](try-flat-map-loses-rows-of-a-parallel-stream.md)
 - [`tryMap` behind a reducer leaves a buffer in the next row (open)](trymap-after-a-reducer-leaves-a-buffer-in-the-next-row.md)
