@@ -1,6 +1,8 @@
 package dev.deltaforge.spark.worker;
 
 import dev.deltaforge.engine.task.Spool;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.spark.cache.CacheSettings;
 import dev.deltaforge.spark.cache.CachedFiles;
 import dev.deltaforge.spark.host.Scratch;
@@ -28,8 +30,7 @@ final class ExecutorResources {
   private Storage storage;
   private volatile FileIO files;
 
-  private ExecutorResources(
-      String location, String storeId, CacheSettings cache, PluginContext driver) {
+  ExecutorResources(String location, String storeId, CacheSettings cache, PluginContext driver) {
     this.driver = driver;
     this.location = location;
     this.storeId = storeId;
@@ -50,10 +51,20 @@ final class ExecutorResources {
 
   synchronized FileIO files() {
     if (files == null) {
-      storage = Storage.at(location);
+      storage = connect();
       files = cache.wrap(storage, storeId);
     }
     return files;
+  }
+
+  /** The driver has opened this very location, so a failure is this machine's, and may pass. */
+  private Storage connect() {
+    try {
+      return Storage.at(location);
+    } catch (DeltaForgeException e) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE, "An executor cannot open the store. " + e.getMessage(), e);
+    }
   }
 
   /** Returns the cache, if there is one and the store is open by now. */
