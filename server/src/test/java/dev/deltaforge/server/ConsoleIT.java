@@ -548,6 +548,24 @@ class ConsoleIT extends ServerCase {
   }
 
   @Test
+  void norDoesItCountChangedRowsAsRemovedIfTheirKeyIsADecimal() throws Exception {
+    Deployable.deploy(Deployable.DecimalKeys.class, folder);
+    Server server = rig.start();
+    Client client = Rig.client(server);
+    for (String word : List.of("a ", "b ")) {
+      submit(client, "1", word.repeat(300).strip());
+      client.run("auto");
+    }
+    try (var browser = new Browser()) {
+      browser.open(server.url() + "/#tables?since=1");
+      awaitText(browser, "#rows-caption", "The first");
+      assertThat(browser.texts("#rows-caption").get(0))
+          .contains("may have a replacement further on")
+          .doesNotContain("removed");
+    }
+  }
+
+  @Test
   void aCostlyMapThatFailsIsMarked() throws Exception {
     Deployable.deploy(Deployable.Parsed.class, folder);
     Server server = rig.start();

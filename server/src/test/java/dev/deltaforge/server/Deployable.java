@@ -12,6 +12,7 @@ import dev.deltaforge.lifecycle.deploy.Deployer;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -138,6 +139,27 @@ public final class Deployable {
           new byte[] {-5, -1},
           Stream.of(document.text().split(" ")).collect(groupingBy(word -> word, counting())),
           Set.of(new UUID(0, number)));
+    }
+  }
+
+  /** Has a decimal key for each place in a text, with the word in that place. */
+  public static final class DecimalKeys implements Job {
+    public record Word(BigDecimal place, String word) {}
+
+    @Override
+    public void define(Pipeline pipeline) {
+      var words =
+          pipeline
+              .input(Input.of("documents", Document.class, "id"))
+              .flatMap(
+                  Word.class,
+                  (document, out) -> {
+                    int place = 0;
+                    for (String word : document.text().split(" ", -1)) {
+                      out.accept(new Word(BigDecimal.valueOf(place++, 2), word));
+                    }
+                  });
+      pipeline.output("places", words, "place");
     }
   }
 

@@ -29,6 +29,11 @@ export function pairChanges(changes, { fields, key_fields, rows }, complete) {
   );
 }
 
+/** If a key has a decimal, all removals come before any addition, so the first lines may lack their partners. */
+export function hasRemovalsFirst(changes) {
+  return changes[0].op === "-" && changes.every(({ op }, i) => op === "+" || changes[i - 1]?.op !== "+");
+}
+
 export function changeTable(entries, layout, addressOfKey) {
   // A changed job may have given the table other fields.
   const rows = entries.map(({ row }) => row);

@@ -3,7 +3,7 @@ import { address, addressOf } from "./address.js";
 import { get, getChanges, getRows } from "./api.js";
 import { byId, empty, h, link, named, redraw } from "./dom.js";
 import { clock, count, plural } from "./format.js";
-import { changeTable, pairChanges, rowTable } from "./rows.js";
+import { changeTable, hasRemovalsFirst, pairChanges, rowTable } from "./rows.js";
 
 const PAGE_ROWS = 50;
 const MOST_CHANGES = 400;
@@ -104,7 +104,9 @@ async function difference(layout) {
   const counts = Object.entries({ changed: "changed", came: "added", went: "removed" })
     .map(([kind, word]) => `${count(entries.filter((entry) => entry.kind === kind).length)} ${word}`)
     .join(", ");
-  const caption = more ? `The first ${plural(entries.length, "row")}: ${counts}` : counts;
+  const mayLackPartners = layout.key_fields > 0 && hasRemovalsFirst(changes);
+  const summary = mayLackPartners ? "those marked − may have a replacement further on" : counts;
+  const caption = more ? `The first ${plural(entries.length, "row")}: ${summary}` : counts;
   return { content: changeTable(entries, layout, addressOfKey), caption };
 }
 
