@@ -31,6 +31,8 @@ import dev.deltaforge.cli.terminal.Output;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.Product;
 import dev.deltaforge.store.metadata.Witness;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -80,11 +82,24 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    // What a job or its libraries print is a log, and must not land among the results.
-    System.setOut(System.err);
+    divertJobOutput();
     bindLogger();
     Witness.keepInHome();
     System.exit(run(Output.standard(), Output.standardError(), args));
+  }
+
+  /**
+   * What a job or its libraries print is a log, and must not land among the results. They may close
+   * the stream, which must leave standard error open.
+   */
+  private static void divertJobOutput() {
+    System.setOut(
+        new PrintStream(System.err, true, StandardCharsets.UTF_8) {
+          @Override
+          public void close() {
+            flush();
+          }
+        });
   }
 
   /**

@@ -23,4 +23,17 @@ class JobLogTest {
     assertThat(run.out()).hasLineCount(1).doesNotContain("checking fox");
     assertThat(run.err()).contains("checking fox");
   }
+
+  @Test
+  void aJobThatClosesItsOutputLeavesStandardErrorOpen(@TempDir Path folder) throws Exception {
+    Notebook book = new Notebook(folder);
+    Path jar = folder.resolve("tidy.jar");
+    String check = "if (word.equals(\"boom\"))";
+    Jars.editedTally(jar, check, "System.out.close(); " + check);
+    Path store = folder.resolve("tidy");
+    Cli.json("init", store, "--pipeline", "com.example.Tally", "--jar", jar);
+    Cli.json("submit", store, book.batch("a", "boom"));
+
+    assertThat(Cli.finish(Cli.start("run", store)).err()).contains("the word is too loud");
+  }
 }
