@@ -19,6 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -84,12 +85,17 @@ public final class CostlyFunctions {
   /**
    * Returns the end of a new deployment's revision, which says what each function captures now. The
    * process that builds the job calls {@code define} again, perhaps after a file has been edited. A
-   * function that captures other values at each load is left out.
+   * function that captures other values at each load is left out. So is one in {@code kept} whose
+   * values are not the saved ones here: they may differ in each process, or on each machine.
    */
-  public static String marksOf(JobCode job) {
+  public static String marksOf(JobCode job, State state, Set<String> kept) {
+    List<Signature> saved = NOTE.readFrom(state).orElse(List.of());
     List<Signature> ofCopy = Signatures.of(job).functions();
     List<CostlyMap<?, ?>> maps = CostlyVersions.mapsOf(job.graph());
     return ofCopy.stream()
+        .filter(
+            it ->
+                !kept.contains(it.map) || saved.stream().anyMatch(old -> hasValuesOf(old, it, job)))
         .filter(
             it ->
                 maps.stream()

@@ -200,6 +200,7 @@ public final class Deployer {
             + signatures.hash()
             + (signatures.hasUnknownDependency() ? " " + System.nanoTime() : "");
     String revision = HexFormat.of().toHexDigits(Hashing.xxh3_64().hashCharsToLong(seed));
-    return Jobs.preview(store, candidate, revision + CostlyFunctions.marksOf(asLive));
+    return Jobs.preview(
+        store, candidate, revision + CostlyFunctions.marksOf(asLive, state, keptAnswers));
   }
 }

@@ -171,6 +171,22 @@ class CostlyVersionsTest {
   }
 
   @Test
+  void soIsSuchAnEditIfTheLiveJobCannotBeLoaded() throws IOException {
+    String source =
+        SOURCE.replace("notes.costlyMap", "notes.filter(it -> it.text().isEmpty()).costlyMap");
+    labelled(source, "one").deployTo(store);
+    words.tick();
+    String stored = Deployment.of(store).orElseThrow().jars().get(0);
+    Files.delete(folder.resolve("store").resolve(stored));
+    words.editDeployment(record -> record.put("deployedAtMillis", 0));
+    assertThat(Jobs.live(store)).isEmpty();
+    assertThat(AnswerSets.in(store.state(store.head().number()))).isEmpty();
+
+    assertRefused(labelled(edit(source, "body"), "one"));
+    labelled(edit(source, "downstream"), "one").deployTo(store);
+  }
+
+  @Test
   void aRunStopsIfDefineGivesTheFunctionAnotherPrompt() throws IOException {
     Path file = Files.writeString(folder.resolve("prompt"), "old");
     String source = readingPrompt(file);
@@ -204,8 +220,8 @@ class CostlyVersionsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"old, new, true", "new, newer, true", "new, new, false", "new, old, false"})
-  void aBuildStopsIfThePromptIsNeitherTheSavedNorTheDeployedOne(
+  @CsvSource({"old, new, true", "old, old, false", "new, new, false", "new, old, false"})
+  void aBuildStopsIfThePromptWasTheSavedOneWhenItWasDeployedAndIsNoLonger(
       String deployed, String built, boolean stops) throws IOException {
     Path file = Files.writeString(folder.resolve("prompt"), "old");
     build(labelled(readingPrompt(file), "one"));
@@ -223,6 +239,30 @@ class CostlyVersionsTest {
     }
 
     assertThat(words.states()).startsWith(stops ? "failed" : "live");
+    assertThat(takeCalls()).isZero();
+  }
+
+  /** As when only the servers have a key, or the value is the name of the process. */
+  @ParameterizedTest
+  @ValueSource(strings = {"saved", "third"})
+  void theOperatorsWordHoldsIfDeploySawAnotherValueThanTheBuildDoes(String built)
+      throws IOException {
+    Path file = Files.writeString(folder.resolve("key"), "saved");
+    String source =
+        readingPrompt(file)
+            .replace(
+                "Model model", "var closed = java.net.http.HttpClient.newHttpClient(); Model model")
+            .replace("\"last\"", "closed.version()");
+    build(labelled(source, "one"));
+    Files.writeString(file, "none");
+    String next = source.replace("Model model", "Runnable r = () -> {}; Model model");
+    labelled(next, "one").keepingAnswersOf(List.of("ask")).deployTo(store);
+    Files.writeString(file, built);
+    words.editDeployment(record -> record.put("deployedAtMillis", 0));
+
+    words.run();
+
+    assertThat(words.states()).startsWith("live");
     assertThat(takeCalls()).isZero();
   }
 
