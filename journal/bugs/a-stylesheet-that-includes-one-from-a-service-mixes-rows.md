@@ -7,7 +7,7 @@
 **Cause.** The JDK fetches it, and the compiled object cannot be inspected.
 
 **Fix.** While `define` compiles a stylesheet or a schema, the engine stands in for the JDK's handlers of HTTP and for the job's resolver, and hashes the very bytes that the compiler reads (`XmlIncludes`, `HttpUrls`). Nothing is fetched twice any more.
-To fetch the includes a second time lost, since a resolver may keep the compiler off the network. [A `Transformer`'s parameters](a-parameter-of-a-held-transformer-mixes-rows.md) are still not compared.
+To fetch the includes a second time lost, since a resolver may keep the compiler off the network. [A `Transformer`'s parameters](a-parameter-of-a-held-transformer-mixes-rows.md) came later.
 
 **Test.** `RedeployTest.soIsWhatThatIncludes`, and the script.
 

@@ -14,9 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import javax.xml.transform.Source;
+import javax.xml.transform.Templates;
+import javax.xml.transform.Transformer;
 import javax.xml.transform.TransformerFactory;
 import javax.xml.transform.dom.DOMSource;
 import javax.xml.transform.sax.SAXSource;
+import javax.xml.transform.sax.TransformerHandler;
 import javax.xml.transform.stax.StAXSource;
 import javax.xml.transform.stream.StreamSource;
 import javax.xml.validation.SchemaFactory;
@@ -49,8 +52,20 @@ public final class CompiledXml {
     includes = isInDefine && isByJdk && mayInclude ? XmlIncludes.begin(maker) : null;
   }
 
+  /** Returns what an object was compiled from, and what has been set on it, as far as known. */
+  public static List<?> partsOf(Object compiled) {
+    if (isOfJdk(compiled) && compiled instanceof TransformerHandler handler) {
+      return partsOf(handler.getTransformer());
+    }
+    List<Object> parts = new ArrayList<>(sourcesOf(compiled));
+    if (isOfJdk(compiled) && compiled instanceof Transformer transformer) {
+      parts.addAll(TransformerSettings.of(transformer));
+    }
+    return parts;
+  }
+
   /** Returns the texts, hashes of texts and DOM nodes that an object was made from, if known. */
-  public static List<?> sourcesOf(Object compiled) {
+  private static List<?> sourcesOf(Object compiled) {
     return isOfJdk(compiled) ? SOURCES.getOrDefault(compiled, List.of()) : List.of();
   }
 
@@ -62,6 +77,8 @@ public final class CompiledXml {
       return Arrays.stream(all).map(it -> watched(it, parts)).toArray(Source[]::new);
     } else if (argument instanceof String text) {
       parts.add(text);
+    } else if (argument instanceof Templates) {
+      parts.addAll(sourcesOf(argument));
     }
     return argument instanceof Source source ? watched(source, parts) : argument;
   }
@@ -72,7 +89,7 @@ public final class CompiledXml {
     }
     if (isOfJdk(compiled)) {
       SOURCES.put(
-          compiled,
+          compiled instanceof TransformerHandler handler ? handler.getTransformer() : compiled,
           parts.stream()
               .map(it -> it instanceof HashStream64 read ? Long.toHexString(read.getAsLong()) : it)
               .toList());

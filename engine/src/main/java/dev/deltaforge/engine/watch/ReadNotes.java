@@ -35,7 +35,8 @@ final class ReadNotes extends MethodVisitor {
   private static final Pattern COMPILES =
       Pattern.compile(
           "javax/xml/(xpath/XPath\\.compile|validation/Schema(Factory\\.newSchema|\\.newValidator)"
-              + "|transform/(Templates|(sax/SAX)?TransformerFactory)\\.new(Templates|Transformer))\\(");
+              + "|transform/(Templates|(sax/SAX)?TransformerFactory)"
+              + "\\.new(Templates|Transformer(Handler)?|XMLFilter))\\(");
 
   /** What a call does with its first operands. The first that matches its descriptor holds. */
   enum Use {

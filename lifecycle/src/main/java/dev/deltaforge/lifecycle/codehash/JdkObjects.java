@@ -155,7 +155,7 @@ final class JdkObjects {
           .map(field -> JdkInternals.valueOf(field, value))
           .toList();
     }
-    return value instanceof CharSequence ? List.of(value.toString()) : CompiledXml.sourcesOf(value);
+    return value instanceof CharSequence ? List.of(value.toString()) : CompiledXml.partsOf(value);
   }
 
   /** Lists a DOM node and all below it. Their fields differ with what has been read of them. */

@@ -460,6 +460,10 @@ class RedeployTest {
         "xslt.newTemplates(new StAXSource(XMLInputFactory.newInstance().createXMLEventReader(new StringReader(sheet))))",
         "xsd.newSchema(new StAXSource(XMLInputFactory.newInstance().createXMLStreamReader(new StringReader(schema))))",
         "xsd.newSchema(new StAXSource(XMLInputFactory.newInstance().createXMLEventReader(new StringReader(schema))))",
+        "sax.newTransformerHandler(new StreamSource(new StringReader(sheet)))",
+        "sax.newTransformerHandler(xslt.newTemplates(new StreamSource(new StringReader(sheet)))).getTransformer()",
+        "sax.newXMLFilter(new StreamSource(new StringReader(sheet)))",
+        "sax.newXMLFilter(xslt.newTemplates(new StreamSource(new StringReader(sheet))))",
         "xsd.newSchema(new StreamSource(new StringReader(schema))).newValidator()",
         "xsd.newSchema(new Source[] {new StreamSource(new StringReader(schema))})"
       })
@@ -517,6 +521,23 @@ class RedeployTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "var it = xslt.newTransformer(fixed); it.setParameter(\"a\", answer); return it;",
+        "var it = xslt.newTransformer(fixed); java.util.Map.of(\"a\", answer, \"b\", 1).forEach(it::setParameter); return it;",
+        "var it = xslt.newTransformer(fixed); it.setParameter(\"a\", new Note(\"\", answer));"
+            + "it.transform(new StreamSource(new StringReader(\"<a/>\")), new StreamResult(new StringWriter())); return it;",
+        "var it = xslt.newTransformer(); it.setOutputProperty(OutputKeys.DOCTYPE_SYSTEM, answer); return it;",
+        "var it = sax.newTransformerHandler(fixed); it.getTransformer().setParameter(\"a\", answer); return it;"
+      })
+  void soIsWhatDefineHasSetOnATransformer(String compile) throws IOException {
+    String sheet =
+        "<stylesheet xmlns='http://www.w3.org/1999/XSL/Transform' version='1.0'><param name='a'/><param name='c' select='/a'/>"
+            + "<template match='/'><value-of select='$a'/><value-of select='$c'/></template></stylesheet>";
+    assertCompared("var fixed = new StreamSource(new StringReader(\"" + sheet + "\"));" + compile);
+  }
+
   private void assertCompared(String compile) throws IOException {
     Path link = Files.createSymbolicLink(folder.resolve("link"), Path.of("old"));
     String job =
@@ -531,6 +552,7 @@ class RedeployTest {
               String sheet = "<stylesheet xmlns='http://www.w3.org/1999/XSL/Transform' version='1.0'><template match='/'>" + answer + "</template></stylesheet>";
               String schema = "<schema xmlns='http://www.w3.org/2001/XMLSchema'><element name='" + answer + "'/></schema>";
               var xslt = TransformerFactory.newInstance();
+              var sax = (javax.xml.transform.sax.SAXTransformerFactory) xslt;
               var xsd = javax.xml.validation.SchemaFactory.newDefaultInstance();
               %s
             } catch (Exception e) { throw new IllegalStateException(e); }
