@@ -1,13 +1,13 @@
-# A program on a pool of `define` made every run full
+# A program on a pool of `define` makes every run full (open)
 
 **Found by** an independent trial of the fixes around what a job reads, which brought it.
 
-**How it showed.** A costly map started a program through a pool that `define` had started, or a thread of `define` renewed a token with one. Each run was a full one.
+**How it showed.** A costly map starts a program through a pool that `define` has started, or a thread of `define` renews a token with one. Each run is a full one. The rows are right.
 
-**Cause.** Any thread that no costly map had started was taken for a step's.
+**Cause.** Any thread that no costly map has started is taken for a step's.
 
-**Fix.** The program is noted with the first of the job's methods on its thread, and is left out if all that the steps reach is known and lacks that method.
+**Fix.** Open. To leave the program out if no step can reach the first of the job's methods on its thread [mixed rows](a-program-that-a-worker-loop-starts-for-a-step-mixes-rows.md), and was undone. A stack does not show who gets a thread's results.
 
-**Test.** `RedeployTest.aProgramThatACostlyMapStartsOnAPoolOfDefinesMakesNoRunFull` and `oneThatAStepStartsThereDoes`, and the script.
+**Test.** The script is expected to fail.
 
-**Cost.** The state lists all of the job's own methods that a step reaches. The program still counts if the job has no costly map, if a step uses reflection or holds a pool, or if the thread runs only a library's code.
+**Cost.** None.

@@ -10,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -76,11 +75,10 @@ public final class JobReads {
    */
   private final Set<String> takersOfVariables = ConcurrentHashMap.newKeySet();
 
-  /** The first names that it has looked up in vain in a copy of the variables. */
+  /**
+   * The first names that it has looked up in vain in a copy of the variables, and patterns of more.
+   */
   private final Set<String> unset = ConcurrentHashMap.newKeySet();
-
-  /** The programs of threads that may work for a step, by the job's first method on each. */
-  private final Map<Long, JobRead> programsByEntry = new ConcurrentHashMap<>();
 
   private volatile SharedCode shared = SharedCode.UNKNOWN;
   private volatile int ofDefine;
@@ -194,12 +192,6 @@ public final class JobReads {
     known.values().stream()
         .filter(seen -> (withDefine || !seen.read.byDefine()) && !isOwn(seen.read))
         .forEach(seen -> hashes.put(seen.read, seen.hash()));
-    programsByEntry.forEach(
-        (entry, program) -> {
-          if (shared.mayBeOfSteps(entry)) {
-            hashes.put(program, program.hash());
-          }
-        });
     return hashes;
   }
 
@@ -244,15 +236,8 @@ public final class JobReads {
 
   /** What {@code define} has from a program is compared where the steps hold it. */
   void noteReadsOfProgram(String name) {
-    if (isDefined && sharingWithSteps() == Sharing.SHOWN) {
-      JobRead program = new JobRead(Kind.PROGRAM, name, false);
-      // A thread of define's may get here before a run has said what the steps reach.
-      OptionalLong entry = SharedCode.entryOfThisThread();
-      if (entry.isPresent() && shared.ofThisCall(false) != Sharing.SHOWN) {
-        programsByEntry.putIfAbsent(entry.getAsLong(), program);
-      } else {
-        keep(program);
-      }
+    if (isDefined) {
+      note(new JobRead(Kind.PROGRAM, name, false));
     }
   }
 
@@ -287,16 +272,30 @@ public final class JobReads {
     }
   }
 
-  /**
-   * Records may give any number of names, so a pattern stands for the later ones that are unset.
-   */
   void notePick(String name) {
-    if (unset.size() < MOST_UNSET && !VariableCopies.isSet(name)) {
+    // It may be only logged, as a library's may.
+    noteSetting(
+        name.isEmpty() || VariableCopies.isSet(name) ? name : standInFor(name), true, false);
+  }
+
+  /** Records may give any number of names, so ever wider patterns stand for the later ones. */
+  private String standInFor(String name) {
+    if (isAmongUnset(name, MOST_UNSET)) {
+      return name;
+    }
+    String like = VariablePatterns.like(name);
+    if (isAmongUnset(like, 2 * MOST_UNSET)) {
+      return like;
+    }
+    String wider = VariablePatterns.startOf(name, 2);
+    return isAmongUnset(wider, 3 * MOST_UNSET) ? wider : VariablePatterns.startOf(name, 1);
+  }
+
+  private boolean isAmongUnset(String name, int most) {
+    if (unset.size() < most) {
       unset.add(name);
     }
-    boolean isExact = name.isEmpty() || VariableCopies.isSet(name) || unset.contains(name);
-    // It may be only logged, as a library's may.
-    noteSetting(isExact ? name : VariablePatterns.like(name), true, false);
+    return unset.contains(name);
   }
 
   /** Spares a step that computes a name for each record the search for it. */

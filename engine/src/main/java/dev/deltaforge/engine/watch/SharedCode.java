@@ -7,7 +7,6 @@ import java.lang.StackWalker.StackFrame;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -26,9 +25,6 @@ public final class SharedCode implements Serializable {
 
   /** That of a job which cannot be inspected, and so may share all that it reads. */
   public static final SharedCode ANY = new SharedCode(List.of(0L));
-
-  /** Says that {@link Fact#REACHED} holds for all of the job's methods that a step can call. */
-  public static final long STEPS_ARE_KNOWN = Fact.REACHED.about("", "");
 
   private static final StackWalker STACK = StackWalker.getInstance(Option.RETAIN_CLASS_REFERENCE);
 
@@ -106,25 +102,6 @@ public final class SharedCode implements Serializable {
       }
     }
     return isHelper && hasOwnLoader && stepsComeHere ? Sharing.LIKELY : sharing;
-  }
-
-  /** Identifies the first of the job's own methods that this thread has called, if any. */
-  static OptionalLong entryOfThisThread() {
-    return STACK.walk(
-        frames ->
-            frames
-                .filter(
-                    it ->
-                        it.getDeclaringClass().getClassLoader() instanceof JobClasses job
-                            && !ReadBridges.isBridge(it.getDeclaringClass())
-                            && job.isOwn(it.getDeclaringClass()))
-                .mapToLong(it -> Fact.REACHED.about(it.getClassName(), it.getMethodName()))
-                .reduce((inner, outer) -> outer));
-  }
-
-  boolean mayBeOfSteps(long entry) {
-    return Arrays.binarySearch(facts, STEPS_ARE_KNOWN) < 0
-        || Arrays.binarySearch(facts, entry) >= 0;
   }
 
   private boolean handsOn(StackFrame frame) {

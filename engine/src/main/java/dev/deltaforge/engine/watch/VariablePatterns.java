@@ -67,7 +67,13 @@ public final class VariablePatterns {
    */
   static String like(String name) {
     Matcher first = UP_TO_A_SEPARATOR.matcher(name);
-    return (first.lookingAt() ? first.group() : name.substring(0, 1)) + "*";
+    return first.lookingAt() ? first.group() + "*" : startOf(name, 2);
+  }
+
+  /** Returns the pattern of the names that begin with this one's first letters. */
+  static String startOf(String name, int letters) {
+    int count = Math.min(letters, name.codePointCount(0, name.length()));
+    return name.substring(0, name.offsetByCodePoints(0, count)) + "*";
   }
 
   public static boolean mayBePartOfName(String text) {

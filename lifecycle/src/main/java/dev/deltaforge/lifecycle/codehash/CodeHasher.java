@@ -103,7 +103,6 @@ public final class CodeHasher {
       costly.attempt(costly::addRoots);
       SharedMethods shared = new SharedMethods(jars, steps.reachable, costly.reachable);
       shared.addThoseThatKeep(costly.isKnownWhole());
-      shared.addThoseOfSteps(steps.isKnownWhole());
       shared.addHandovers(
           steps.objects.metAlsoBy(costly.objects), costly.objects.fieldsInto(steps.objects));
       return shared.code();

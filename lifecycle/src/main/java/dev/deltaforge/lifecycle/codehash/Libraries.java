@@ -32,6 +32,10 @@ final class Libraries {
               + "|org/slf4j/MDC\\.(put|remove|clear)\\(.*"
               + "|org/slf4j/.*\\)Lorg/slf4j/spi/LoggingEventBuilder;");
 
+  private static final Pattern COMPRESSION =
+      Pattern.compile(
+          "(?:^|/)(org/xerial/snappy|com/github/luben/zstd|net/jpountz|com/aayushatharva/brotli4j)/");
+
   private static final Pattern LOG_SETTINGS = Pattern.compile("(?i)log|slf4j");
 
   private static final Pattern FINDS_LOGGER =
@@ -110,6 +114,11 @@ final class Libraries {
    */
   static boolean isClosed(String className) {
     return isLogging(className) || isBinder(className);
+  }
+
+  /** Returns whether a class's native code is known to open no file. */
+  static boolean onlyCompresses(String className) {
+    return COMPRESSION.matcher(className).find();
   }
 
   static boolean isLogging(String className) {

@@ -63,6 +63,10 @@ final class MethodFlow {
           "java/lang/(reflect/(Method|Field)|invoke/(Method|Var)Handle)"
               + "\\.(invoke|set(?!Accessible)|compareAnd|getAndSet)\\w*");
 
+  private static final Pattern FINDS_GETTER =
+      Pattern.compile(
+          "java/(lang/reflect/RecordComponent\\.getAccessor|beans/PropertyDescriptor\\.getReadMethod)");
+
   /** Stands for a static field that any step may read. */
   static final Member ANYWHERE = new Member("", "anywhere", "");
 
@@ -218,7 +222,9 @@ final class MethodFlow {
     List<MethodFlow> callees = all.calledBy(method, call);
     callees.forEach(callee -> take(callee, site, given));
     all.deferred(method, call).ifPresent(it -> defer(it, site, given));
-    if (isOwn() && REFLECTS.matcher(call.owner() + "." + call.name()).matches()) {
+    if (isOwn()
+        && REFLECTS.matcher(call.owner() + "." + call.name()).matches()
+        && !(hasObject && isGetter(given.get(0)))) {
       found.add(new Store(Set.of(ANYWHERE), List.of(), union(given)));
     }
     if (given.isEmpty()
@@ -244,6 +250,16 @@ final class MethodFlow {
     if (RETURNS_A_PART.matcher(call.name()).matches()) {
       liesIn(site, given.get(0), List.of());
     }
+  }
+
+  /** Returns whether a {@code Method} of these origins can only be a getter. */
+  private static boolean isGetter(Set<Object> origins) {
+    return !origins.isEmpty()
+        && origins.stream()
+            .allMatch(
+                it ->
+                    it instanceof MethodInsnNode call
+                        && FINDS_GETTER.matcher(call.owner + "." + call.name).matches());
   }
 
   /** Puts what a called method does in terms of this one's values. */

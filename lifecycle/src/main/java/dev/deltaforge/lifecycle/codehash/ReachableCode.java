@@ -579,7 +579,9 @@ final class ReachableCode {
       unread.add(new CodeLocation(file, selector, null, current));
       methods.add(unread.getLast());
       if (Modifier.isNative(body.code().access)) {
-        abilities.add(Ability.CALLS_NATIVE_CODE);
+        if (!Libraries.onlyCompresses(file.name())) {
+          abilities.add(Ability.CALLS_NATIVE_CODE);
+        }
         unknownDependency(
             "%s can call native code in %s".formatted(place(), file.name().replace('/', '.')));
       }

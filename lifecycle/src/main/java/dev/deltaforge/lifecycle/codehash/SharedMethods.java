@@ -73,15 +73,6 @@ final class SharedMethods {
     return new SharedCode(facts);
   }
 
-  void addThoseOfSteps(boolean areAllKnown) {
-    steps.methods().stream()
-        .filter(it -> jars.isOwn(it.file().name()))
-        .forEach(it -> add(Fact.REACHED, it));
-    if (areAllKnown) {
-      facts.add(SharedCode.STEPS_ARE_KNOWN);
-    }
-  }
-
   /** Unless all that the functions reach is known, they may call any method of the steps. */
   void addThoseThatKeep(boolean isCostlyKnown) {
     steps.methods().forEach(this::addAssigned);
@@ -162,6 +153,8 @@ final class SharedMethods {
     if (method.selector().equals(INITIALIZER)) {
       add(Fact.LEAVES, method);
       return;
+    } else if (isOwn) {
+      add(Fact.REACHED, method);
     }
     Set<Member> targets = targetsOf(method);
     if (!targets.isEmpty()) {

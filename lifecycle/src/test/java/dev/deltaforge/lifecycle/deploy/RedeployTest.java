@@ -862,6 +862,44 @@ class RedeployTest {
     assertThat(words.publish(Mode.INCREMENTAL).reason()).contains("which the job reads, changed");
   }
 
+  @Test
+  void aTokenThatARecordsAccessorGivesByReflectionIsNoReasonToRebuild() throws IOException {
+    buildAsking(
+        """
+        record Request(String token) {}
+        static String ask() {
+          try { return "" + Request.class.getRecordComponents()[0].getAccessor().invoke(new Request(LOAD)); }
+          catch (Exception e) { throw new IllegalStateException(e); }
+        }""",
+        "ask()",
+        "note.text()");
+    write("new");
+    restart();
+
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  @Test
+  void norIsAFileThatAStepNamesIfItsNativeCodeOnlyCompresses() throws IOException {
+    Path label = Files.writeString(folder.resolve("label"), "old");
+    String snappy =
+        "package org.xerial.snappy; public class Snappy { public static native String compress(String text); }";
+    String word =
+        "(note.text().isEmpty() ? org.xerial.snappy.Snappy.compress(\"%s\") : \"\")"
+            .formatted(label);
+    jar =
+        JobJars.of(
+            folder,
+            "mine.jar",
+            Map.of("Mine.java", SOURCE.formatted(word), "Snappy.java", snappy),
+            List.of());
+    deployer().deployTo(store);
+    words.tick();
+    Files.writeString(label, "new");
+
+    assertThat(words.tick().reason()).doesNotContain("label of step");
+  }
+
   /** The call is never made, so the test needs no library. */
   @Test
   void norDoesAFileThatAStepNamesForNativeCode() throws IOException {
@@ -1117,6 +1155,22 @@ class RedeployTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"\"t\" + i + \"_RATE\"", "\"B\" + i"})
+  void whateverTheirForm(String name) throws IOException {
+    build(
+        "Rates.sum()",
+        """
+        static class Rates {
+          static final Map<String, String> ALL = new HashMap<>(System.getenv());
+          static int sum() { int sum = 0; for (int i = 0; i < 5000; i++) sum += ALL.getOrDefault(%s, "").length(); return sum; }
+        }"""
+            .formatted(name));
+
+    assertThat(readsOfARun()).doesNotContain("one of the environment variables B*");
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"sorted", "Collections.unmodifiableMap(sorted)"})
   void theSearchForSuchACopyCallsNoComparatorOfTheJobs(String map) throws IOException {
     build(
@@ -1172,14 +1226,25 @@ class RedeployTest {
       }""";
 
   @Test
-  void aProgramThatACostlyMapStartsOnAPoolOfDefinesMakesNoRunFull() throws IOException {
-    buildAsking(ON_A_POOL, "cat()", "note.text()");
+  void aProgramThatALoopOfDefinesStartsForAStepMakesRunsFull() throws IOException {
+    String loop =
+        """
+        static final java.util.Queue<String> ASKED = new java.util.concurrent.ConcurrentLinkedQueue<>(), SAID = new java.util.concurrent.ConcurrentLinkedQueue<>();
+        static { var thread = new Thread(Mine::loop); thread.setDaemon(true); thread.start(); }
+        static void loop() {
+          try {
+            for (; ; Thread.sleep(5))
+              if (ASKED.poll() != null) SAID.add(new String(new ProcessBuilder("cat", "" + FILE).start().getInputStream().readAllBytes()));
+          } catch (Exception discarded) {}
+        }
+        static synchronized String cat() { ASKED.add(""); while (SAID.isEmpty()) Thread.yield(); return SAID.poll(); }""";
+    buildAsking(loop, "id", "cat()");
 
-    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+    assertThat(words.tick().reason()).contains("starts the program");
   }
 
   @Test
-  void oneThatAStepStartsThereDoes() throws IOException {
+  void soDoesOneThatAStepStartsOnAPoolOfDefines() throws IOException {
     buildAsking(ON_A_POOL, "id", "cat()");
 
     assertThat(words.tick().reason()).contains("starts the program");
