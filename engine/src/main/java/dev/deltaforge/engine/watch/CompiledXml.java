@@ -88,8 +88,13 @@ public final class CompiledXml {
       parts.addAll(includes.end());
     }
     if (isOfJdk(compiled)) {
+      Object made =
+          compiled instanceof TransformerHandler handler ? handler.getTransformer() : compiled;
+      if (includes != null) {
+        XmlIncludes.restoreResolverOf(made);
+      }
       SOURCES.put(
-          compiled instanceof TransformerHandler handler ? handler.getTransformer() : compiled,
+          made,
           parts.stream()
               .map(it -> it instanceof HashStream64 read ? Long.toHexString(read.getAsLong()) : it)
               .toList());

@@ -10,6 +10,8 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import javax.xml.transform.Source;
+import javax.xml.transform.Templates;
+import javax.xml.transform.Transformer;
 import javax.xml.transform.TransformerException;
 import javax.xml.transform.TransformerFactory;
 import javax.xml.transform.URIResolver;
@@ -65,6 +67,23 @@ final class XmlIncludes {
       xsd.setResourceResolver(ours.own);
     }
     return parts;
+  }
+
+  /** The JDK copies a factory's resolver into what it makes, where the job may ask for it. */
+  static void restoreResolverOf(Object made) {
+    if (made instanceof Transformer it && it.getURIResolver() instanceof OfStylesheets ours) {
+      it.setURIResolver(ours.own);
+    } else if (made instanceof Templates && JdkInternals.areReadable()) {
+      try {
+        Class<?> type = made.getClass();
+        if (JdkInternals.valueOf(type.getDeclaredField("_uriResolver"), made)
+            instanceof OfStylesheets ours) {
+          JdkInternals.call(type.getMethod("setURIResolver", URIResolver.class), made, ours.own);
+        }
+      } catch (ReflectiveOperationException ofAnotherJava) {
+        // Ours stays, and passes every call on.
+      }
+    }
   }
 
   /** Ends this thread's compilations that have thrown. */

@@ -538,6 +538,25 @@ class RedeployTest {
     assertCompared("var fixed = new StreamSource(new StringReader(\"" + sheet + "\"));" + compile);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "xslt.newTemplates(source).newTransformer()",
+        "xslt.newTransformer(source)",
+        "xslt.newTransformer()",
+        "sax.newTransformerHandler(source).getTransformer()"
+      })
+  void aTransformerKeepsTheJobsOwnResolver(String transformer) throws IOException {
+    assertCompared(
+        """
+        URIResolver own = (href, base) -> null;
+        xslt.setURIResolver(own);
+        var source = new StreamSource(new StringReader(sheet));
+        if (%s.getURIResolver() != own) throw new IllegalStateException("another resolver");
+        return answer;"""
+            .formatted(transformer));
+  }
+
   private void assertCompared(String compile) throws IOException {
     Path link = Files.createSymbolicLink(folder.resolve("link"), Path.of("old"));
     String job =
