@@ -100,6 +100,10 @@ final class Libraries {
   private static final Pattern KEEPS_ITS_VIEWS =
       Pattern.compile("java\\.util\\..*|com\\.google\\.common\\.collect\\.ImmutableMap");
 
+  private static final Pattern KEEPS_A_LIST_VIEW =
+      Pattern.compile(
+          "com\\.google\\.common\\.collect\\.Immutable(Collection|Set(\\$CachingAsList)?)");
+
   /** Guava's ways to a fast compare-and-set or array access. They reflect only on themselves. */
   private static final Pattern REFLECTS_ON_ITSELF =
       Pattern.compile(
@@ -183,6 +187,8 @@ final class Libraries {
       return Map.class.isAssignableFrom(owner)
           && Collection.class.isAssignableFrom(field.getType())
           && KEEPS_ITS_VIEWS.matcher(owner.getName()).matches();
+    } else if (name.equals("asList")) {
+      return KEEPS_A_LIST_VIEW.matcher(owner.getName()).matches();
     }
     return DERIVED_FIELDS.contains(name) && isBinder(Type.getInternalName(owner));
   }

@@ -3,6 +3,7 @@ package dev.deltaforge.lifecycle.codehash;
 import static java.lang.String.CASE_INSENSITIVE_ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableSortedMap;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayDeque;
@@ -94,6 +95,18 @@ class ObjectWalkTest {
                 assertThat(hashInRuns(maker.apply("a")))
                     .isEqualTo(hashInRuns(maker.apply("a")))
                     .isNotEqualTo(hashInRuns(maker.apply("b"))));
+  }
+
+  @Test
+  void aSortedMapOfGuavasKeepsItsHashWhenItIsRead() {
+    ImmutableSortedMap<String, String> map = ImmutableSortedMap.of("a", "b");
+    long unread = hashInRuns(map);
+
+    assertThat(new ArrayList<>(map.entrySet())).containsExactly(Map.entry("a", "b"));
+
+    assertThat(hashInRuns(map))
+        .isEqualTo(unread)
+        .isNotEqualTo(hashInRuns(ImmutableSortedMap.of("c", "b")));
   }
 
   private static Document parse(String xml) {
