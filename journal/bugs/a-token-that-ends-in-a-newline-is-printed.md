@@ -6,8 +6,8 @@
 
 **Cause.** The server strips its tokens, but the client did not, and the JDK quotes a header that it refuses.
 
-**Fix.** The client strips it too.
+**Fix.** The client strips it too. A later trial saw a token with a second line or a byte order mark printed as well. The client now refuses one that no header can hold, without quoting it.
 
-**Test.** `ClientTest.aTokenMayEndInANewlineAsTheFileOfASecretDoes`.
+**Test.** `ClientTest.aTokenMayEndInANewlineAsTheFileOfASecretDoes` and `aTokenThatNoHeaderCanHoldIsRefusedAndNotQuoted`.
 
 **Cost.** None.

@@ -77,6 +77,12 @@ final class Endpoint {
     this.http = http;
     this.url = url;
     this.token = token == null ? null : token.strip();
+    // The JDK would refuse it too, but quote it.
+    if (this.token != null && !this.token.matches("[\\t\\x20-\\x7E\\x80-\\xFF]*")) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The token has a character that cannot be sent, such as a line break or a byte order mark.");
+    }
   }
 
   static URI parseUrl(String url) {

@@ -448,6 +448,17 @@ class ClientTest {
     assertThatThrownBy(() -> client.accept(batch, List.of())).hasMessage("Bearer secret");
   }
 
+  @Test
+  void aTokenThatNoHeaderCanHoldIsRefusedAndNotQuoted() {
+    List<URI> urls = List.of(URI.create("http://127.0.0.1:1"));
+
+    for (String token : List.of("secret\nsecond", "\uFEFFsecret", "secret\u200B")) {
+      assertThatThrownBy(() -> new Client(urls, token, Duration.ZERO))
+          .isInstanceOf(DeltaForgeException.class)
+          .hasMessageNotContaining("secret");
+    }
+  }
+
   private static void assertUnknown(Runnable request) {
     assertThatThrownBy(request::run)
         .isInstanceOfSatisfying(

@@ -143,6 +143,9 @@ public final class DeploymentRunner {
     } catch (DeltaForgeException e) {
       if (!deployments.wants(build)) {
         return Optional.empty();
+      } else if (e.code() != ErrorCode.CANCELLED && takesPending && deployments.isLiveJobAway()) {
+        // There is no job to fall back on, and a quarantine may be all that the new one needs.
+        deployments.failed(build.number(), e, true);
       } else if (e.code() != ErrorCode.CANCELLED) {
         deployments.failed(build.number(), e, !endsTheDeployment(e));
         throw asOfDeployment(e);

@@ -153,6 +153,10 @@ public record Deployments(Store store) {
         .map(this::buildOf);
   }
 
+  boolean isLiveJobAway() {
+    return Deployment.of(store).filter(this::isLiveJobAway).isPresent();
+  }
+
   /** Returns whether the live job cannot be loaded now, but may publish again during a build. */
   private boolean isLiveJobAway(Deployment newest) {
     try {

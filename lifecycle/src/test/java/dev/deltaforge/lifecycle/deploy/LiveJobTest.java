@@ -272,6 +272,25 @@ class LiveJobTest {
     }
   }
 
+  @Test
+  void aPoisonRecordDoesNotEndItsReplacement(@TempDir Path root) throws IOException {
+    try (WordStore one = new WordStore(Store.create(new LocalStorage(root), 1))) {
+      Path stored = hideLiveJarBesideABuild(one, root);
+      Files.move(root.resolve("aside"), stored);
+      one.submit("notes", "second");
+      one.editDeployment(
+          record -> ((ObjectNode) record.at("/rollout/earlier/0")).put("deployedAtMillis", 1));
+      Files.move(stored, root.resolve("aside"));
+
+      assertThatThrownBy(one::run).hasMessageContaining("not that word");
+      assertThat(one.states()).containsExactly("building", "live");
+
+      Files.move(root.resolve("aside"), stored);
+      assertThatThrownBy(one::run).hasMessageContaining("not that word");
+      assertThat(one.states()).containsExactly("failed", "live");
+    }
+  }
+
   private static Path hideLiveJarBesideABuild(WordStore one, Path root) throws IOException {
     one.deploy(first);
     one.tick();
