@@ -12,9 +12,15 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - A WARC revisit is not checked if the store knows no digest of its payload, and none of the page that it keeps, as when both fetches came before the upgrade.
 - A copy that `distcp -update` writes over its original, or that was made before the first run of 0.2, uses version numbers again if another machine or user publishes next, or it is at another path.
 - A writer that loses twelve races, the last two in tries of 100 s, and is then killed holds up other writers for 305 s. They cannot tell it from one that is paused for that long, which would starve.
+- Seen: since the first holds on uploads end after 5 s, a producer four times as fast as the maps, with poison in each batch, delayed the next version by 73 to 184 s, against 16 to 19 s. No test has a run place the renewed hold.
+- A gateway that replaces the body of a 429 keeps out the repeat of a batch that was once refused. Delta's random prefixes and Iceberg's folders for object stores are not known for parts of a table.
+- A getter that a costly map calls by reflection, and that hands its object to a step, goes unseen.
+- Seen: the runbook's way to an older version's quarantined records fails if the backup's newer job cannot process that version. No test shows that an explicit `--keep` overrides the hold on a restored store, though it does.
 
 ## Jobs
 
+- Seen: after a deployment lengthens a table's key, `changes` orders by the new key, so a follower that still applies by the old one sees additions before removals.
+- Read: a `define` that fails for a moment on one executor ends a deployment.
 - Seen: a job whose `define` keeps a port or a file's lock cannot be inspected, so each change rebuilds all of its steps.
 - Seen: a file that only an input's check reads can cause a full run on a server. `verify` on a server warns of a file that has not changed since the last run.
 - On Spark a costly map may be paid for twice, though one answer counts. Read: the interrupt of a speculation's loser makes a calling task beside it drop its answers, and a speculative attempt that starts just as the first ends may call before it is killed.
@@ -22,10 +28,14 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Sending
 
+- Seen: two Parquet files by DuckDB got another content hash than the same rows as JSON Lines, perhaps because its dictionary merges 0.0 and -0.0.
+- Read: a Spark streaming sink's `_spark_metadata` passes the checks for tables with a log. Splits of an input do not say that quarantined records are left out, and downloads of splits and exports ignore their checksum.
 - Read, of WARC revisits: one whose header names another charset keeps the old decoding. A payload that first came with a 404 or 503, and is revisited with 200, leaves the page missing. After A, an unknown X and A again, a revisit of X passes.
 
 ## Operating
 
+- Read: `Slots.isDropped` takes an empty listing for a dropped slot, so if `logs/` vanishes for a moment, clean-up could later delete the changes of a kept version.
+- Read: a late cancellation that spares a later deployment may restart its build. A late `deploy` that is repeated from a jar of another name never counts as repeated.
 - Read: the check at a cluster's restore compares only ids, and compares a second restore only with the first, as the way to do without late batches needs.
 - Seen: with clocks days apart, staged receipts keep getting 503. `run --on-poison quarantine` on a store failed on a pending poison record, probably while it built a deployment.
 - Read: a NameNode with a fast clock may stretch a pin.

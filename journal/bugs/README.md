@@ -17,11 +17,14 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A WARC that was cut in a header, and then appended to, was accepted](a-warc-that-is-cut-in-a-header-is-accepted.md)
 - [A ZooKeeper secret that was set later closed nothing](zookeeper-secret-that-is-set-later-closes-nothing.md)
 - [A `StringSource` of Spring could not be compiled](a-string-source-of-spring-cannot-be-compiled.md)
+- [A `Transformer` gave back another resolver than the job's](a-transformer-gives-back-another-resolver.md)
+- [A `deploy` that cannot load the live job asks again for unlabelled answers](a-deploy-that-cannot-load-the-live-job-asks-again-for-unlabelled-answers.md)
 - [A `serve` that failed changed what is kept](a-serve-that-fails-changes-what-is-kept.md)
 - [A backlog, or many tiny runs, stopped all runs with "Too many open files"](a-backlog-of-batches-is-never-published.md)
 - [A backup at the same path on another machine joined its original's election](a-copy-at-the-same-path-joins-its-originals-election.md)
 - [A backup beside a repair showed its original's later rows](a-backup-beside-a-repair-shows-its-originals-later-rows.md)
 - [A backup by root stopped the store's clean-up](a-backup-by-root-stops-the-stores-clean-up.md)
+- [A backup by this release blinds `416f7b0e` to its linked folders (open)](a-backup-by-this-release-blinds-416f7b0e-to-its-links.md)
 - [A backup called a job live without its cutover](backup-calls-an-unbuilt-job-live.md)
 - [A backup dropped a file after one read error](a-backup-drops-a-file-after-one-read-error.md)
 - [A backup to a slow disk never ended under frequent rollbacks](a-backup-to-a-slow-disk-chases-rollbacks.md)
@@ -94,6 +97,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A file that a step read by a channel could change during a run](a-file-read-by-a-channel-may-change-during-a-run.md)
 - [A file that a step read by random access mixed rows](a-file-read-by-random-access-mixes-rows.md)
 - [A file that another program reads mixes rows](a-file-that-another-program-reads-mixes-rows.md)
+- [A file that native code writes makes every run full (open)](a-file-that-native-code-writes-makes-every-run-full.md)
 - [A file that only native code names mixes rows (open)](a-file-that-only-native-code-names-mixes-rows.md)
 - [A file that plain literals named mixed rows](a-file-named-by-plain-literals-mixes-rows.md)
 - [A file that the JDK opened by itself mixed rows](a-file-that-the-jdk-opens-mixes-rows.md)
@@ -112,9 +116,11 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A gateway's 200 passed for no changes, or for a pin](a-gateways-200-passes-for-no-changes-or-a-pin.md)
 - [A gateway's 403, 302, 499 or page of HTML called a batch refused that may have been accepted](a-gateways-own-answer-is-taken-for-a-refusal.md)
 - [A gateway's 404 or 408 called a batch refused that may have been accepted](a-gateway-refuses-an-accepted-batch.md)
+- [A getter that was called by reflection made a token count](a-getter-by-reflection-makes-a-token-count.md)
 - [A half-closed connection called a sound batch wrong](half-closed-connection-calls-a-sound-batch-wrong.md)
 - [A header could override the method](a-header-overrides-the-method.md)
 - [A job on an H2 file never runs incrementally](a-job-on-an-h2-file-never-runs-incrementally.md)
+- [A job that closed `System.out` silenced the process](a-job-that-closes-system-out-silences-the-process.md)
 - [A job that could not be inspected hid what a costly map loaded](a-job-that-cannot-be-inspected-hides-what-a-costly-map-loads.md)
 - [A job that had grown by small batches never turned to a full run](a-grown-job-never-turns-to-a-full-run.md)
 - [A job that is loaded afresh cannot load its native library](a-reloaded-job-cannot-load-its-native-library.md)
@@ -125,6 +131,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A job that was loaded afresh could not get its port or its lock](a-reloaded-job-cannot-get-its-port-or-lock.md)
 - [A job that went through all settings could not run on Spark](a-job-that-walks-the-settings-cannot-run-on-spark.md)
 - [A job whose tables were all empty kept the state of every old version](empty-tables-keep-old-state.md)
+- [A job with a sorted map of Guava's could not run on Spark](a-sorted-map-of-guava-cannot-run-on-spark.md)
 - [A job's log lines landed in the results of commands](a-jobs-log-lines-land-in-changes-and-json.md)
 - [A join changed a large array for other partners](a-join-changes-a-large-array-for-other-partners.md)
 - [A join copied its large side to every bucket](a-join-copies-its-large-side-to-every-bucket.md)
@@ -171,7 +178,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A number that was too large became infinity](number-too-large-becomes-infinity.md)
 - [A page that no run took in hid a stale revisit](a-page-that-no-run-took-in-hides-a-stale-revisit.md)
 - [A parallel stream finds no plug-ins](parallel-stream-finds-no-plug-ins.md)
-- [A parameter of a held `Transformer` mixes rows (open)](a-parameter-of-a-held-transformer-mixes-rows.md)
+- [A parameter of a held `Transformer` mixed rows](a-parameter-of-a-held-transformer-mixes-rows.md)
 - [A pattern's predicate from a service mixes rows](a-patterns-predicate-from-a-service-mixes-rows.md)
 - [A paused clean-up ended a newer pin](a-paused-clean-up-ends-a-newer-pin.md)
 - [A pin under a fast clock stopped clean-up for days](a-pin-under-a-fast-clock-stops-clean-up.md)
@@ -182,8 +189,11 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A plain copy deleted the input of a renamed original](a-plain-copy-deletes-the-input-of-a-renamed-original.md)
 - [A plain copy from HDFS to a local disk used version numbers again](a-plain-copy-from-hdfs-uses-version-numbers-again.md)
 - [A plug-in below the working folder made runs elsewhere full](a-plugin-below-the-working-folder-makes-runs-elsewhere-full.md)
+- [A poison record failed the repair of a job that cannot be loaded](a-poison-record-fails-the-repair-of-a-dead-job.md)
 - [A poison record with a long key is not named](a-poison-record-with-a-long-key-is-not-named.md)
-- [A program on a pool of `define` made every run full](a-program-on-a-pool-of-define-makes-every-run-full.md)
+- [A program on a pool of `define` makes every run full (open)](a-program-on-a-pool-of-define-makes-every-run-full.md)
+- [A program that a worker loop started for a step mixed rows](a-program-that-a-worker-loop-starts-for-a-step-mixes-rows.md)
+- [A prompt that is edited while its deployment waits can mix answers](a-prompt-that-is-edited-while-its-deployment-waits-mixes-answers.md)
 - [A property that the JDK reads is silently ignored](a-property-that-the-jdk-reads-is-silently-ignored.md)
 - [A property that was set by reflection reached the JVM](a-property-set-by-reflection-reaches-the-jvm.md)
 - [A range of a page, an interval and a folder's field passed unnoticed](parts-and-binaries-pass-for-text.md)
@@ -197,6 +207,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A record that fills the heap leaves a server half dead](a-record-that-fills-the-heap-leaves-a-server-half-dead.md)
 - [A record that kills the process is never named](a-record-that-kills-the-process-is-never-named.md)
 - [A record that waits stops runs for ever](a-record-that-waits-stops-runs-for-ever.md)
+- [A refusal before the first batch of an upgrade is not final (open)](a-refusal-before-the-first-batch-of-an-upgrade-is-not-final.md)
 - [A refusal before the first run of an upgrade was not final](a-refusal-before-the-first-run-of-an-upgrade-is-not-final.md)
 - [A refused batch barred the way back](refused-batch-bars-the-way-back.md)
 - [A refused batch was accepted by its first try once its pages were sent](a-refused-batch-is-accepted-by-its-first-try-once-its-pages-are-sent.md)
@@ -214,6 +225,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A replayed rollback kept a mistake that the backup had pending](a-replayed-rollback-keeps-a-mistake-that-the-backup-has-pending.md)
 - [A restore after lost disks was never served](a-restore-after-lost-disks-is-never-served.md)
 - [A restore by the runbook dropped a newer field for good](a-restore-by-the-runbook-drops-a-field-for-good.md)
+- [A restore leaves a late return to an earlier job behind (open)](a-late-return-to-an-earlier-job-is-left-behind.md)
 - [A restore left a late quarantine or deployment behind](a-restore-leaves-a-late-quarantine-or-deployment-behind.md)
 - [A restore left a late rollback behind](a-restore-leaves-a-late-rollback-behind.md)
 - [A restore onto a new cluster served an empty store](a-restore-onto-a-new-cluster-serves-an-empty-store.md)
@@ -241,6 +253,8 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A server that woke up repeated an old `clean`, and expired newer versions](a-server-that-wakes-repeats-an-old-clean-and-expires-newer-versions.md)
 - [A server went on reading a damaged file that had been replaced](a-server-ignores-a-file-restored-from-a-backup.md)
 - [A shallow walk above the store failed every run](a-shallow-walk-above-the-store-fails-every-run.md)
+- [A short outage of reads hides a stale revisit (open)](a-short-read-outage-hides-a-stale-revisit.md)
+- [A slow first attempt holds all uploads (open)](a-slow-first-attempt-holds-all-uploads.md)
 - [A slow replay still expired the version of its rollback](a-slow-replay-still-expires-its-rollback.md)
 - [A slow sender of a long line held up other uploads](a-slow-sender-of-a-long-line-holds-up-other-uploads.md)
 - [A slower writer starved on the batch log](a-slower-writer-starves-on-the-batch-log.md)
@@ -249,6 +263,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A staged export discarded quarantined records](a-staged-export-discards-quarantined-records.md)
 - [A staged file passed by the new job's check](staged-file-passes-by-the-new-check.md)
 - [A static ObjectMapper could not run on Spark](a-static-object-mapper-cannot-run-on-spark.md)
+- [A step that compressed was rebuilt for files that it never read](a-step-that-compresses-is-rebuilt-for-files-it-never-reads.md)
 - [A store in a read-only image could not be read](a-store-on-a-read-only-image-cannot-be-read.md)
 - [A store that was renamed in HDFS got no server](a-renamed-store-gets-no-server.md)
 - [A stranger could forge and read the leader's status in ZooKeeper](a-stranger-can-forge-and-read-the-status-in-zookeeper.md)
@@ -315,6 +330,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [An open ZooKeeper passed by the tokens](an-open-zookeeper-passes-by-tokens-and-export-root.md)
 - [An open file on HDFS was accepted without most of its lines](open-hdfs-file-is-accepted-without-its-lines.md)
 - [An open inbox file was accepted cut short through a server](open-inbox-file-is-accepted-through-a-server.md)
+- [An outage of DNS failed a sound deployment](a-dns-outage-fails-a-sound-deployment.md)
 - [An overtaken run quarantines a good record](an-overtaken-run-quarantines-a-good-published-record.md)
 - [An undeclared Russian page was read in the Macintosh's encoding](undeclared-russian-is-read-as-the-macintoshs.md)
 - [An undone batch that could not be opened stopped every run](an-undone-batch-that-cannot-be-opened-stops-every-run.md)
@@ -322,6 +338,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [An unlawful invertible reducer published what no rerun gives](unlawful-reducer-publishes-what-no-rerun-gives.md)
 - [An unlawful merge depended on when its key turned hot](an-unlawful-merge-depends-on-when-its-key-turned-hot.md)
 - [An upgrade forgot the payloads of undone pending archives](an-upgrade-forgets-the-payloads-of-undone-pending-archives.md)
+- [An upgrade from `c24ba823` can mix the answers of two prompts](an-upgrade-from-c24ba823-mixes-two-prompts.md)
 - [An upgrade mixed the rows of `tryFlatMap`](an-upgrade-mixes-the-rows-of-try-flat-map.md)
 - [An upgrade, or a waiting deployment, let an edited prompt keep its answers](an-upgrade-lets-an-edited-prompt-keep-its-answers.md)
 - [An upgraded server never built its deployment](an-upgraded-server-never-builds-its-deployment.md)
@@ -370,6 +387,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [One variable from the map made runs full under a scheduler](one-variable-from-the-map-makes-runs-full-under-a-scheduler.md)
 - [One version from a fast clock stopped `--keep-for`](a-version-from-a-fast-clock-stops-keep-for.md)
 - [Ordinary Parquet files exhausted a server's heap](parquet-uploads-exhaust-the-servers-heap.md)
+- [Other look-ups in the variables still made every run full](other-look-ups-in-the-variables-still-make-every-run-full.md)
 - [Other users could read an executor's cache](other-users-can-read-an-executors-cache.md)
 - [Over TLS, a client did not wait for a server behind a forwarder](tls-client-gives-up-behind-a-port-forwarder.md)
 - [Overlapping runs starved a deployment](overlapping-runs-starve-a-deployment.md)
@@ -402,6 +420,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [The check for refilled lists exceeded a record's budget](the-check-for-refilled-lists-exceeds-a-records-budget.md)
 - [The client took any JSON for an acknowledgement](submit-believes-any-json-answer.md)
 - [The column names of Parquet uploads stayed in the heap](parquet-column-names-stay-in-the-heap.md)
+- [The console counted changed rows as removed](the-console-shows-changed-rows-as-removed.md)
 - [The console said "Cancelled" of a run that had published](the-console-says-cancelled-of-a-run-that-published.md)
 - [The console's Find asked for another key](the-consoles-find-asks-for-another-key.md)
 - [The console's link for the optional key "null" led to the absent key](the-consoles-link-misses-the-key-null.md)
@@ -419,6 +438,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [The repeat of a folder with `_day=1` got the wrong advice](a-folder-with-an-underscore-partition-is-refused-when-repeated.md)
 - [The repeat of an accepted export was called unaccepted](a-repeated-export-snapshot-is-called-unaccepted.md)
 - [The repeat of an inbox batch was refused during its clean-up](an-inbox-repeat-during-clean-up-is-refused.md)
+- [The resolver of a held `Transformer` mixes rows (open)](a-resolver-of-a-held-transformer-mixes-rows.md)
 - [The run of a replay expired the version of its rollback](the-run-of-a-replay-expires-the-version-of-its-rollback.md)
 - [The runbook's restore let a running producer get ahead](a-restore-lets-a-producer-get-ahead.md)
 - [The way back to an expired version discarded quarantined records](the-way-back-to-an-expired-version-discards-quarantined-records.md)
@@ -438,6 +458,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [Upgraded servers beside old workers never published](upgraded-servers-beside-old-workers-never-publish.md)
 - [Uploads within the documented limits exhausted the heap](uploads-within-the-documented-limits-exhaust-the-heap.md)
 - [Without Perl, the inbox missed a writer on the host](inbox-in-a-container-without-perl-loses-the-hosts-writer.md)
+- [`--keep-answers` failed where only the servers had the key](keep-answers-fails-where-only-the-servers-have-the-key.md)
 - [`JobCheck` trusted a row's own `equals`](job-check-trusts-a-rows-own-equals.md)
 - [`ReducerCheck` passed a lawless reducer](reducer-check-passes-a-lawless-reducer.md)
 - [`backup` succeeded on damaged data](backup-succeeds-on-damaged-data.md)
