@@ -30,7 +30,7 @@ And the JDK's parser of times took more than all the rest of accepting a short l
 - **A time and a number did not compare, and the later line won.** One producer that writes milliseconds, as pandas does, could thus replace newer records. To rank one kind above the other would silently drop that producer's lines instead.
   Such a batch is now refused. The input's kind is read from any one of its values, so rollbacks and snapshots need no bookkeeping. That check is not repeated at the commit: two kinds can still race into an input that has no values yet.
 - **An upload that a deployment overtook was accepted without values.** The check ran only for a store's first batch, and for staged files, whose refusal was then final. It is now one of the `LateChecks`.
-- **The snapshot's guard was quadratic on a table's dump,** whose oldest row makes every key a candidate. Sums of hashes now rule out the keys whose values are the same on both sides. A dump that changes most values, and keeps one old one, still takes many rounds.
+- **The snapshot's guard was quadratic on a table's dump,** whose oldest row makes every key a candidate. Sums of hashes first ruled out the keys whose values were the same on both sides, but a dump that changed most values still took many rounds. The guard now sorts all lines by key, in a temporary file, and reads the snapshot twice whatever its size.
 
 ## Records from before the order
 
@@ -45,7 +45,7 @@ At first a record that was accepted before a deployment added the order had no v
 A validator ties a stamp to its record, which also catches an order that was removed and added again. That costs 8 bytes a key where the field is declared, and about 300 lines. Its time was not measured.
 The first version only compared a line with the record. A delete without a value then lost that value, and a record of the year 9999 froze its key. Now the key takes the value, unless it is over a day ahead of the line's batch.
 Each read from a pending compressed file unpacks that file from its start, so it is faster to publish such batches before the first ordered ones.
-The snapshot's guard and the check of kinds still read only stamps. To close that, the guard must also read the records of keys that have no tied stamp.
+The snapshot's guard at first read only stamps, so an older snapshot could undo such records without `--confirm`. It now replays each key through `DeclaredOrder`, as a run does. With the sort, that cost 100 lines, and a pass over the records where the field is declared.
 
 An export still loses web archives' dates if the input has no `orderedBy`. No field of a line can carry them, since `webindex` must ignore other fields. They need a file of their own beside the lines, which `submit` reads as touches and deletes.
 

@@ -1,6 +1,5 @@
 package dev.deltaforge.engine.batch;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.store.text.ScalarText;
 import java.nio.ByteBuffer;
@@ -29,7 +28,10 @@ public final class Stamp {
   private static final int NUMBER = -1;
   private static final int NO_VALUE = -2;
   private static final int ANY_FIELD = 0;
-  static final int VALUE_BYTES = 16;
+
+  /** How many bytes a stamp without validators takes. */
+  public static final int VALUE_BYTES = 16;
+
   private static final long[] NO_VALIDATORS = {};
 
   /** The stamp of a line without a value or a validator. */
@@ -151,11 +153,6 @@ public final class Stamp {
         && isTime() == other.isTime()
         && (field == other.field || field == ANY_FIELD || other.field == ANY_FIELD)
         && (whole != other.whole ? whole < other.whole : nanos < other.nanos);
-  }
-
-  /** Returns a hash of the value and a seed, without the validators. */
-  public long hashOfValue(long seed) {
-    return Hashing.xxh3_64().hashLongLongLongToLong(seed, whole, nanos);
   }
 
   /** The caller must not change the array. */

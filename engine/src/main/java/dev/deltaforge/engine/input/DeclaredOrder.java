@@ -23,10 +23,12 @@ import dev.deltaforge.store.text.ScalarText;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
 import java.io.Serializable;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
@@ -79,6 +81,28 @@ public final class DeclaredOrder {
           state.blobFiles(SetNames.quarantined(name)));
     }
 
+    /**
+     * As {@link #of}, if a batch that is ordered by {@code field} came next. Its first part would
+     * have the number that follows {@link #parts}.
+     */
+    public static Config beforeNextBatch(
+        InputLayout input, Schemas schemas, State state, PendingInput pending, String field) {
+      String name = input.name();
+      List<Part> parts = pending.allParts(name);
+      var orders =
+          new TreeMap<>(pending.operations().getOrDefault(name, PendingOperations.EMPTY).orders());
+      // As a new order, which takes the value of every record that lacks a stamp of its own.
+      orders.put(
+          parts.size(), new Order(field, parts.size(), Instant.now().plus(Stamp.MOST_AHEAD)));
+      return new Config(
+          input,
+          schemas,
+          orders,
+          parts,
+          state.blobFiles(SetNames.records(name)),
+          state.blobFiles(SetNames.quarantined(name)));
+    }
+
     /** Returns the share of the partitions from {@code first} to {@code last}. */
     Config within(int first, int last) {
       return new Config(
@@ -118,6 +142,9 @@ public final class DeclaredOrder {
     private int winningPart = KEPT;
     private int winningLine;
 
+    /** Null unless it was supplied. */
+    private Stamp winningValue;
+
     private Key(RowWriter routed, KeyOrder order) {
       this.routed = routed;
       this.order = order;
@@ -128,18 +155,28 @@ public final class DeclaredOrder {
       order.reset();
     }
 
-    /** As {@link KeyOrder#take}, and returns whether the line is now its key's. */
-    public boolean wins(int part, int line, byte[] row, int keyEnd, int end) {
-      boolean applies = appliesTo(part);
-      if (applies) {
+    /** Gives the key the value that a line of this part would be compared with. */
+    public void advanceTo(int part) {
+      if (appliesTo(part)) {
         takeValueOfRecord(config.orders.floorEntry(part).getValue());
       }
+    }
+
+    /** Spares a read: the line that has just won holds this {@link DeclaredOrder#valueIn}. */
+    public void supplyValue(Stamp value) {
+      winningValue = value;
+    }
+
+    /** As {@link KeyOrder#take}, and returns whether the line is now its key's. */
+    public boolean wins(int part, int line, byte[] row, int keyEnd, int end) {
+      advanceTo(part);
       if (order.take(row, keyEnd, end) != KeyOrder.Outcome.WINS) {
         return false;
       }
       winningPart = part;
       winningLine = line;
-      if (applies && PartLayout.stampOf(row, keyEnd, end).hasValue()) {
+      winningValue = null;
+      if (appliesTo(part) && PartLayout.stampOf(row, keyEnd, end).hasValue()) {
         order.tieValueToRecord();
       }
       return true;
@@ -153,17 +190,37 @@ public final class DeclaredOrder {
           || (order.stamp().hasValueOf(field) && order.isValueTiedToRecord())) {
         return;
       }
-      if (bodies == null) {
-        bodies = new Bodies();
-      }
-      RowReader in = new RowReader().reset(bodies.fieldsOf(this).bytes(), 0);
-      int index = fields.indexOf(field);
-      schema.current().first(index).skip(in);
-      Stamp value = valueOf(field, schema.current().fields().get(index).shape(), in);
+      Stamp value =
+          winningValue != null && field.equals(lastField())
+              ? winningValue
+              : valueIn(bodies().recordOf(this), routed.length(), field);
       if (!value.isTime() || !value.time().isAfter(now.latest())) {
         order.raiseTo(field, value);
       }
     }
+  }
+
+  /** Returns the value that a record holds in the field of the last order. */
+  public Stamp valueIn(RowWriter record, int keyEnd) {
+    return valueIn(record, keyEnd, lastField());
+  }
+
+  private Stamp valueIn(RowWriter record, int keyEnd, String field) {
+    RowReader in = new RowReader().reset(bodies().decoder.fieldsOf(record, keyEnd).bytes(), 0);
+    int index = fields.indexOf(field);
+    schema.current().first(index).skip(in);
+    return valueOf(field, schema.current().fields().get(index).shape(), in);
+  }
+
+  private String lastField() {
+    return config.orders.lastEntry().getValue().field();
+  }
+
+  private Bodies bodies() {
+    if (bodies == null) {
+      bodies = new Bodies();
+    }
+    return bodies;
   }
 
   private static Stamp valueOf(String field, Shape shape, RowReader in) {
@@ -188,7 +245,7 @@ public final class DeclaredOrder {
     private final RecordDecoder decoder = new RecordDecoder(schema, schema.current(), schema.key());
     private final RowWriter record = new RowWriter();
 
-    RowWriter fieldsOf(Key key) {
+    RowWriter recordOf(Key key) {
       int keyEnd = key.routed.length();
       if (key.winningPart != KEPT) {
         Part part = config.parts.get(key.winningPart);
@@ -202,7 +259,7 @@ public final class DeclaredOrder {
       } else {
         throw OperatorFailures.belowZero();
       }
-      return decoder.fieldsOf(record, keyEnd);
+      return record;
     }
 
     private BlobReader readerOf(List<BlobFile> files) {

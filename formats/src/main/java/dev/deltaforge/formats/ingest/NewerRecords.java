@@ -1,58 +1,57 @@
 package dev.deltaforge.formats.ingest;
 
 import static dev.deltaforge.engine.batch.PartLayout.HEADER;
-import static dev.deltaforge.formats.ingest.InputKeys.keyOf;
 
-import dev.deltaforge.api.codec.RowReader;
-import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.graph.InputLayout;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
-import dev.deltaforge.engine.operator.KeyText;
+import dev.deltaforge.engine.input.DeclaredOrder;
+import dev.deltaforge.engine.input.PendingInput;
+import dev.deltaforge.engine.operator.GroupCursor;
+import dev.deltaforge.engine.operator.OperatorContext;
+import dev.deltaforge.engine.schema.Schemas;
+import dev.deltaforge.engine.shuffle.ExternalSort;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
-import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
 import java.nio.ByteBuffer;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.BiFunction;
 
 /**
  * Finds the records and deletes that a snapshot would undo, although they are newer than it.
  *
  * <p>A key that the snapshot has is undone if the snapshot gives it another record at a lesser
  * order value. A key that the snapshot lacks is undone if its record is newer than every line of
- * the snapshot.
+ * the snapshot. A key's value is the one that a run would give it, by {@link DeclaredOrder}.
  *
- * <p>Only keys that are newer than the snapshot's oldest line are held in memory, and a fresh crawl
- * has none. In a table's dump nearly all keys are, so those that have the same value on both sides
- * are ruled out next. If many are left, they are judged in rounds, each of which reads all keys.
+ * <p>Only a key that is newer than the snapshot's oldest line can be undone, and after a fresh
+ * crawl there is none. Otherwise all lines are sorted by key, and each key is judged in turn.
  */
 final class NewerRecords {
-  private static final int BYTES_BESIDE_A_KEY = 300;
-  private static final int MOST_BUCKETS = 1 << 26;
-
   /** Beyond this, to read the lines that came meanwhile would hold up other batches. */
   private static final long MOST_LATE_LINES = 100_000;
 
   private final InputKeys keys;
+  private final InputLayout input;
+  private final String field;
   private final List<Part> snapshot;
-  private final long roundBytes;
+  private final long sortBytes;
 
   /** The snapshot's least and greatest values, by whether they are times. */
   private final Map<Boolean, Stamp> oldest = new HashMap<>();
@@ -62,17 +61,12 @@ final class NewerRecords {
   /** Whether the last check found any key newer than the snapshot's oldest line. */
   private boolean hasNewerKeys;
 
-  /** One key, without the snapshot and with it. */
-  private static final class Candidate {
-    final KeyOrder before = new KeyOrder();
-    final KeyOrder after = new KeyOrder();
-    boolean isMentioned;
-  }
-
-  NewerRecords(Store store, String input, Shape.Struct key, List<Part> snapshot, long roundBytes) {
-    this.keys = new InputKeys(store, input, key);
+  NewerRecords(Store store, Input<?> input, List<Part> snapshot, long sortBytes) {
+    this.keys = new InputKeys(store, input.name(), input.keyShape());
+    this.input = InputLayout.of(input);
+    this.field = input.orderField().orElse("");
     this.snapshot = snapshot;
-    this.roundBytes = roundBytes;
+    this.sortBytes = sortBytes;
     keys.forEachLine(
         snapshot,
         (line, keyEnd) -> {
@@ -84,27 +78,11 @@ final class NewerRecords {
         });
   }
 
-  /** Throws if the snapshot would undo anything of these contents. */
-  void check(Contents contents) {
-    long roundsForAll = roundsFor(contents, any -> true);
-    hasNewerKeys = roundsForAll > 0;
-    Predicate<ByteBuffer> mayDiffer = roundsForAll > 1 ? mayDifferIn(contents) : any -> true;
-    long rounds = roundsForAll > 1 ? roundsFor(contents, mayDiffer) : roundsForAll;
-    for (long next = 0; next < rounds; next++) {
-      long round = next;
-      Map<ByteBuffer, Candidate> candidates = new HashMap<>();
-      forEachNewerKey(
-          contents,
-          found -> {
-            if (Math.floorMod(InputKeys.hashOf(found), rounds) == round && mayDiffer.test(found)) {
-              candidates.put(InputKeys.copyOf(found), new Candidate());
-            }
-          });
-      replay(contents, candidates);
-      candidates.values().removeIf(candidate -> !isUndone(candidate));
-      if (!candidates.isEmpty()) {
-        throw refusal(candidates, round == rounds - 1);
-      }
+  /** Throws if the snapshot would undo anything of a state and the lines that apply to it. */
+  void check(State state, PendingInput pending) {
+    try (SegmentReader reader = new SegmentReader(keys.store().storage());
+        ExternalSort sort = new ExternalSort(keys.store().partitions(), sortBytes)) {
+      new Check(state, pending, reader, sort).run();
     }
   }
 
@@ -114,9 +92,10 @@ final class NewerRecords {
       return false;
     }
     LongAdder newer = new LongAdder();
-    forEachStamp(
-        new Contents(State.EMPTY, parts),
-        (key, stamp) -> {
+    keys.forEachLine(
+        parts,
+        (line, keyEnd) -> {
+          Stamp stamp = stampOf(line, keyEnd);
           // A line without a value takes its key's.
           if (stamp.hasValue() ? isNewer(stamp) : hasNewerKeys) {
             newer.increment();
@@ -125,117 +104,172 @@ final class NewerRecords {
     return newer.sum() == 0;
   }
 
-  private long roundsFor(Contents contents, Predicate<ByteBuffer> counts) {
-    LongAdder bytes = new LongAdder();
-    forEachNewerKey(
-        contents,
-        key -> bytes.add(counts.test(key) ? BYTES_BESIDE_A_KEY + 2L * key.remaining() : 0));
-    return (bytes.sum() + roundBytes - 1) / roundBytes;
-  }
-
-  /**
-   * Returns a test that each key passes whose values are not the snapshot's. Each value adds a hash
-   * to its key's bucket, and the snapshot's take theirs away, so a bucket of equals ends at 0.
-   */
-  private Predicate<ByteBuffer> mayDifferIn(Contents contents) {
-    long[] sums = new long[(int) Math.min(roundBytes / Long.BYTES, MOST_BUCKETS)];
-    forEachStamp(contents, (key, stamp) -> sums[bucketOf(key, sums)] += hashOf(key, stamp));
-    forEachStamp(
-        new Contents(State.EMPTY, snapshot),
-        (key, stamp) -> sums[bucketOf(key, sums)] -= hashOf(key, stamp));
-    return key -> sums[bucketOf(key, sums)] != 0;
-  }
-
-  private static int bucketOf(ByteBuffer key, long[] sums) {
-    return (int) ((InputKeys.hashOf(key) >>> Integer.SIZE) % sums.length);
-  }
-
-  private static long hashOf(ByteBuffer key, Stamp stamp) {
-    return stamp.hasValue() ? stamp.hashOfValue(InputKeys.hashOf(key)) : 0;
-  }
-
-  private boolean isUndone(Candidate candidate) {
-    Stamp kept = candidate.before.stamp();
-    Stamp given =
-        candidate.isMentioned
-            ? candidate.after.stamp()
-            : newest.getOrDefault(kept.isTime(), Stamp.NONE);
-    return !candidate.before.hasRecordOf(candidate.after) && given.isOlderThan(kept);
-  }
-
-  private void replay(Contents contents, Map<ByteBuffer, Candidate> candidates) {
-    keys.start(contents.state(), candidates, candidate -> candidate.before);
-    keys.forEachLine(
-        contents.lines(),
-        (line, keyEnd) -> {
-          Candidate candidate = candidates.get(keyOf(line, HEADER, keyEnd));
-          if (candidate != null) {
-            candidate.before.take(line.row(), keyEnd, line.length());
-          }
-        });
-    keys.forEachLine(
-        snapshot,
-        (line, keyEnd) -> {
-          Candidate candidate = candidates.get(keyOf(line, HEADER, keyEnd));
-          if (candidate != null) {
-            candidate.isMentioned |=
-                candidate.after.take(line.row(), keyEnd, line.length()) == KeyOrder.Outcome.WINS;
-          }
-        });
-  }
-
-  private void forEachNewerKey(Contents contents, Consumer<ByteBuffer> action) {
-    forEachStamp(
-        contents,
-        (key, stamp) -> {
-          if (isNewer(stamp)) {
-            action.accept(key);
-          }
-        });
-  }
-
-  /** A key may come several times, and its buffer is valid only during the call. */
-  private void forEachStamp(Contents contents, BiConsumer<ByteBuffer, Stamp> action) {
-    List<Segment> segments = contents.state().segments(SetNames.order(keys.input()));
-    try (SegmentReader reader = new SegmentReader(keys.store().storage())) {
-      ZSetCursor stamps = reader.set(segments);
-      for (int partition = 0;
-          !segments.isEmpty() && partition < keys.store().partitions();
-          partition++) {
-        for (Cursor row = stamps.selectPartition(partition); row.next(); ) {
-          int keyEnd = keys.keyEnd(row, Partitions.PREFIX);
-          action.accept(
-              keyOf(row, Partitions.PREFIX, keyEnd), Stamp.read(row.row(), keyEnd, row.length()));
-        }
-      }
-    }
-    keys.forEachLine(
-        contents.lines(),
-        (line, keyEnd) -> action.accept(keyOf(line, HEADER, keyEnd), stampOf(line, keyEnd)));
-  }
-
   private boolean isNewer(Stamp stamp) {
     return oldest.getOrDefault(stamp.isTime(), Stamp.NONE).isOlderThan(stamp);
   }
 
-  private DeltaForgeException refusal(Map<ByteBuffer, Candidate> undone, boolean isAll) {
-    ByteBuffer first = Collections.min(undone.keySet());
-    return new DeltaForgeException(
-        ErrorCode.BAD_USAGE,
-        String.format(
-            Locale.ROOT,
-            """
-        This snapshot would undo newer records or deletes of '%s': %s%,d of them, such as that of \
-        the key %s at %s. None of it was accepted.
-        If that is what you want, submit it again with --confirm.""",
-            keys.input(),
-            isAll ? "" : "at least ",
-            undone.size(),
-            KeyText.of(keys.shape(), new RowReader().reset(first.array(), 0)),
-            undone.get(first).before.stamp()));
-  }
-
   private static Stamp stampOf(Cursor line, int keyEnd) {
     return PartLayout.stampOf(line.row(), keyEnd, line.length());
+  }
+
+  /**
+   * One check. It sorts each newer kept key, bare, and each line as: routed key, part, line, the
+   * value that its record holds, and what follows the key in the part's index.
+   */
+  private final class Check {
+    private static final int PLACE = 2 * Integer.BYTES;
+
+    private final State state;
+    private final SegmentReader reader;
+    private final ExternalSort sort;
+    private final DeclaredOrder.Config config;
+    private final DeclaredOrder declared;
+    private final int firstPendingPart;
+    private final int firstSnapshotPart;
+    private final ZSetCursor live;
+    private final ZSetCursor quarantined;
+    private final ZSetCursor stamps;
+    private final KeyOrder before = new KeyOrder();
+    private final KeyOrder after = new KeyOrder();
+    private final RowWriter row = new RowWriter();
+
+    Check(State state, PendingInput pending, SegmentReader reader, ExternalSort sort) {
+      this.state = state;
+      this.reader = reader;
+      this.sort = sort;
+      Schemas schemas = Schemas.in(keys.store());
+      config = DeclaredOrder.Config.beforeNextBatch(input, schemas, state, pending, field);
+      declared = new DeclaredOrder(config, reader, this::open);
+      firstPendingPart = pending.superseded().getOrDefault(input.name(), List.of()).size();
+      firstSnapshotPart = config.parts().size();
+      live = open(SetNames.records(input.name()));
+      quarantined = open(SetNames.quarantined(input.name()));
+      stamps = open(SetNames.order(input.name()));
+    }
+
+    void run() {
+      hasNewerKeys = false;
+      addNewerKeys(
+          SetNames.order(input.name()),
+          (stamp, keyEnd) -> Stamp.read(stamp.row(), keyEnd, stamp.length()));
+      if (declared.appliesTo(firstSnapshotPart)) {
+        addNewerKeys(SetNames.records(input.name()), this::valueOfKept);
+        addNewerKeys(SetNames.quarantined(input.name()), this::valueOfKept);
+      }
+      for (int part = firstPendingPart; part < firstSnapshotPart; part++) {
+        addLines(part, config.parts().get(part));
+      }
+      if (hasNewerKeys) {
+        for (int part = 0; part < snapshot.size(); part++) {
+          addLines(firstSnapshotPart + part, snapshot.get(part));
+        }
+        judge(new GroupCursor(sort.finish(), keys.shape()));
+      }
+    }
+
+    private void addNewerKeys(String set, BiFunction<Cursor, Integer, Stamp> valueOf) {
+      ZSetCursor rows = open(set);
+      for (int partition = 0; partition < keys.store().partitions(); partition++) {
+        for (rows.selectPartition(partition); rows.next(); ) {
+          int keyEnd = keys.keyEnd(rows, Partitions.PREFIX);
+          if (isNewer(valueOf.apply(rows, keyEnd))) {
+            hasNewerKeys = true;
+            sort.add(rows.row(), keyEnd);
+          }
+        }
+      }
+    }
+
+    private Stamp valueOfKept(Cursor record, int keyEnd) {
+      row.truncate(0).writeBytes(record.row(), 0, keyEnd);
+      before.start(record, find(stamps, row), keyEnd);
+      declared.start(row, before).advanceTo(firstSnapshotPart);
+      return before.stamp();
+    }
+
+    /** Reads the records that it needs now, since an archive can only be read from its start. */
+    private void addLines(int number, Part part) {
+      boolean isPending = number < firstSnapshotPart;
+      boolean holdsValues = isPending && declared.appliesTo(firstSnapshotPart);
+      try (BodyReader bodies = new BodyReader(reader, part, input, config.schemas())) {
+        Cursor index = reader.cursor(part.index());
+        for (int line = 0; index.next(); line++) {
+          int keyEnd = keys.keyEnd(index, HEADER);
+          Stamp stamp = stampOf(index, keyEnd);
+          Stamp held = stamp;
+          if (holdsValues && PartLayout.isUpsert(index, keyEnd) && !stamp.hasValueOf(field)) {
+            bodies.read(line, OperatorContext.begin(row));
+            held = declared.valueIn(row, Partitions.PREFIX + keyEnd - HEADER);
+          }
+          hasNewerKeys |= isPending && (isNewer(stamp) || isNewer(held));
+          OperatorContext.begin(row).writeBytes(index.row(), HEADER, keyEnd);
+          Partitions.route(row.bytes(), row.length(), keys.store().partitions());
+          row.writeFixed(number, Integer.BYTES);
+          row.writeFixed(line, Integer.BYTES);
+          held.withValidators().appendTo(row);
+          row.writeBytes(index.row(), keyEnd, index.length());
+          sort.add(row.bytes(), row.length());
+        }
+      }
+    }
+
+    private void judge(GroupCursor lines) {
+      long undone = 0;
+      String example = null;
+      while (lines.nextKey()) {
+        if (isUndone(lines) && undone++ == 0) {
+          example = lines.keyText() + " at " + before.stamp();
+        }
+      }
+      if (undone > 0) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            String.format(
+                Locale.ROOT,
+                """
+            This snapshot would undo newer records or deletes of '%s': %,d of them, such as that \
+            of the key %s. None of it was accepted.
+            If that is what you want, submit it again with --confirm.""",
+                input.name(),
+                undone,
+                example));
+      }
+    }
+
+    /** Replays one key without the snapshot and with it. */
+    private boolean isUndone(GroupCursor lines) {
+      RowWriter routed = lines.key();
+      int heldStart = routed.length() + PLACE;
+      int heldEnd = heldStart + Stamp.VALUE_BYTES;
+      Cursor record = find(live, routed) != null ? live : find(quarantined, routed);
+      before.start(record, find(stamps, routed), routed.length());
+      after.reset();
+      DeclaredOrder.Key key = declared.start(routed, before);
+      boolean isMentioned = false;
+      while (lines.next()) {
+        if (lines.length() == routed.length()) {
+          continue;
+        }
+        ByteBuffer place = ByteBuffer.wrap(lines.row(), routed.length(), PLACE);
+        int part = place.getInt();
+        if (part >= firstSnapshotPart) {
+          isMentioned |= after.take(lines.row(), heldEnd, lines.length()) == KeyOrder.Outcome.WINS;
+        } else if (key.wins(part, place.getInt(), lines.row(), heldEnd, lines.length())) {
+          key.supplyValue(Stamp.read(lines.row(), heldStart, heldEnd));
+        }
+      }
+      key.advanceTo(firstSnapshotPart);
+      Stamp kept = before.stamp();
+      Stamp given = isMentioned ? after.stamp() : newest.getOrDefault(kept.isTime(), Stamp.NONE);
+      return !before.hasRecordOf(after) && given.isOlderThan(kept);
+    }
+
+    private ZSetCursor open(String set) {
+      return reader.set(state.segments(set));
+    }
+
+    private static Cursor find(ZSetCursor set, RowWriter routedKey) {
+      return set.select(routedKey.bytes(), routedKey.length()).next() ? set : null;
+    }
   }
 }

@@ -2,6 +2,7 @@ package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
@@ -11,6 +12,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
@@ -26,7 +28,7 @@ import java.util.Optional;
  * that have come, or a snapshot or a rollback.
  */
 final class SnapshotGuard implements Precondition {
-  private static final long ROUND_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final long SORT_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   private final Store store;
   private final String input;
@@ -49,15 +51,13 @@ final class SnapshotGuard implements Precondition {
     this.newer =
         snapshot.stamps().lines() == 0
             ? Optional.empty()
-            : Optional.of(
-                new NewerRecords(
-                    store, input.name(), input.keyShape(), snapshot.parts(), ROUND_BYTES));
+            : Optional.of(new NewerRecords(store, input, snapshot.parts(), SORT_BYTES));
   }
 
   @Override
   public synchronized void check() {
     // This runs again if it failed while a run and clean-up took the files away.
-    Loss loss = store.atHead(head -> measure(inputAfterPending(head)));
+    Loss loss = store.atHead(this::measure);
     linesToSpare = loss.linesToSpare();
     if (loss.isOverHalf()) {
       throw new DeltaForgeException(
@@ -78,10 +78,13 @@ final class SnapshotGuard implements Precondition {
     return spareAfter(sameEntry) >= 0;
   }
 
-  private Loss measure(Contents before) {
+  private Loss measure(Version head) {
+    judgedUpTo = store.accepted();
+    Contents before = new InputKeys(store, input, key).after(judgedUpTo, head);
     Loss loss = guard.measure(before, snapshot);
-    if (!loss.isOverHalf()) {
-      newer.ifPresent(it -> it.check(before));
+    if (!loss.isOverHalf() && newer.isPresent()) {
+      List<Batch> pending = store.batches(head.inputVersion(), judgedUpTo);
+      newer.get().check(before.state(), PendingInput.of(PendingRollback.of(pending).later()));
     }
     return loss;
   }
@@ -97,11 +100,6 @@ final class SnapshotGuard implements Precondition {
     List<Part> parts =
         batches.stream().filter(this::isOurs).flatMap(batch -> batch.parts().stream()).toList();
     return newer.isEmpty() || newer.get().isUnaffectedBy(parts) ? spare : -1;
-  }
-
-  private Contents inputAfterPending(Version head) {
-    judgedUpTo = store.accepted();
-    return new InputKeys(store, input, key).after(judgedUpTo, head);
   }
 
   private boolean isOurs(Batch batch) {

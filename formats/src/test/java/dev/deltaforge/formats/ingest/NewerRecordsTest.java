@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
+import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.State;
 import java.io.IOException;
@@ -20,6 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 class NewerRecordsTest {
   private static final Input<Site.Page> INPUT = Site.PAGES.orderedBy("seq");
 
+  private static final PendingInput NOTHING = PendingInput.of(List.of());
+
   @TempDir Path folder;
 
   @Test
@@ -31,13 +33,13 @@ class NewerRecordsTest {
       site.publish();
       List<Part> old = submit(site, all);
       State state = site.store.state(1);
-      NewerRecords guard = new NewerRecords(site.store, "pages", INPUT.keyShape(), old, 4000);
-      guard.check(new Contents(state, List.of()));
+      NewerRecords guard = new NewerRecords(site.store, INPUT, old, 4000);
+      guard.check(state, NOTHING);
 
       for (int url = 0; url < 200; url += 25) {
         List<Part> late = submit(site, line(url, "b", url + 1));
         assertThat(guard.isUnaffectedBy(late)).isFalse();
-        assertThatThrownBy(() -> guard.check(new Contents(state, late)))
+        assertThatThrownBy(() -> guard.check(state, lastBatchOf(site)))
             .hasMessageContainingAll("1 of them", "at " + (url + 1), "--confirm");
       }
       assertThat(guard.isUnaffectedBy(submit(site, line(7, "b", 0)))).isTrue();
@@ -51,24 +53,30 @@ class NewerRecordsTest {
       site.publish();
       State state = site.store.state(1);
       List<Part> old = submit(site, line(1, "a", 5));
-      NewerRecords guard = new NewerRecords(site.store, "pages", INPUT.keyShape(), old, 4000);
-      guard.check(new Contents(state, List.of()));
+      NewerRecords guard = new NewerRecords(site.store, INPUT, old, 4000);
+      guard.check(state, NOTHING);
 
       List<Part> late = submit(site, Site.page(1, "edited"));
 
       assertThat(guard.isUnaffectedBy(late)).isFalse();
-      assertThatThrownBy(() -> guard.check(new Contents(state, late))).hasMessageContaining("at 9");
+      assertThatThrownBy(() -> guard.check(state, lastBatchOf(site))).hasMessageContaining("at 9");
     }
   }
 
   @Test
-  void aDumpWithFewChangesIsReadAFewTimesHoweverManyKeysItHas() throws IOException {
+  void aDumpThatChangesMostValuesIsReadAFewTimesHoweverManyKeysItHas() throws IOException {
     try (Site site = new Site(folder, INPUT, "url")) {
       String all =
           IntStream.range(0, 2000).mapToObj(i -> line(i, "a", i)).collect(Collectors.joining());
       submit(site, all);
       site.publish();
-      List<Part> parts = submit(site, all + line(7, "b", 3000));
+      List<Part> parts =
+          submit(
+              site,
+              line(0, "a", 0)
+                  + IntStream.range(1, 2000)
+                      .mapToObj(i -> line(i, "b", 3000))
+                      .collect(Collectors.joining()));
       AtomicInteger readings = new AtomicInteger();
       List<Part> dump =
           new AbstractList<>() {
@@ -84,11 +92,14 @@ class NewerRecordsTest {
             }
           };
 
-      new NewerRecords(site.store, "pages", INPUT.keyShape(), dump, 4000)
-          .check(new Contents(site.store.state(1), List.of()));
+      new NewerRecords(site.store, INPUT, dump, 4000).check(site.store.state(1), NOTHING);
 
-      assertThat(readings).hasValueBetween(1, 4);
+      assertThat(readings).hasValueBetween(1, 2);
     }
+  }
+
+  private static PendingInput lastBatchOf(Site site) {
+    return PendingInput.of(List.of(site.lastBatch()));
   }
 
   private static List<Part> submit(Site site, String lines) throws IOException {

@@ -156,6 +156,30 @@ class OrderedInputTest {
         .containsExactly(line.formatted(1, "new", 6), kept[1], line.formatted(3, "equal", 5));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"published", "quarantined", "pending", "snapshot"})
+  void anOlderSnapshotNeedsConfirmationToUndoRecordsFromBeforeTheOrder(String how) {
+    String kept = "{'id':1,'v':'" + "a".repeat(20_000) + "','at':5}";
+    String[] others = {"{'id':2,'v':'a','at':1}", "{'id':3,'v':'a','at':2}"};
+    site.deploy(DECLARING);
+    site.submit(
+        how.equals("snapshot") ? snapshot() : Submission.fresh(), kept, others[0], others[1]);
+    if (how.equals("quarantined")) {
+      site.quarantines().quarantine(QuarantineRequest.of("rows", List.of("1")));
+    }
+    if (how.equals("published") || how.equals("quarantined")) {
+      site.run();
+    }
+    site.deployOrdered(DECLARING, "at");
+
+    assertThatThrownBy(
+            () -> site.submit(snapshot(), "{'id':1,'v':'old','at':4}", others[0], others[1]))
+        .hasMessageContainingAll("1 of them", "at 5", "--confirm");
+    assertThatThrownBy(() -> site.submit(snapshot(), others)).hasMessageContaining("at 5");
+    site.submit(snapshot(), kept, others[0], "{'id':3,'v':'new','at':3}");
+    assertThat(published()).contains("{'id':3,'v':'new','at':3}");
+  }
+
   @Test
   void aRecordHasItsValueAfterARollbackAndAfterEachChangeOfOrder() {
     String row = "record Row(long id, long at, long seq) {}";
