@@ -33,4 +33,10 @@ A refusal costs one shared commit, and its repeats cost none. Users pay with a n
 `refusals.pml` is safe in 476,340 states, and breaks without each of its four safeguards. The fault checker now holds every refusal to be final, where it used to excuse repeated requests.
 `RefusedBatchesTest`, `RefusalsAcrossDeploymentsTest` and `RollbackTest` replace `RefusalsAtAnUpgradeTest` and the script `a-once-refused-batch-gets-503-for-ever`, which required the old rule.
 
-**Not covered.** A request that is refused for a bad line, or a web archive with skipped records, is known only by its bytes, apart from the time in its first gzip header. So a copy that was compressed with other settings counts as a corrected file, and a pipe that goes straight to a store is not remembered.
+## A copy that was compressed anew
+
+A request that is refused for a bad line has no hash of its lines. It was at first known only by its stored bytes, less the time in a gzip header, and a pipe was not remembered at all.
+So a frozen server's copy in zstd could undo later batches, after a copy in gzip had been refused and a deployment had dropped the check. Now the decompressed bytes are summed too, as the parser reads them, and a refused upload or pipe is read to its end.
+The stored bytes stay as a second key, because a process with a small heap refuses a zstd window that another can read. That cost 140 lines, and a second CRC-32C of each upload.
+
+Lines with a bad one among them that are divided into other files are another request, as are files on HDFS that were written again.

@@ -11,6 +11,7 @@ import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.SendAgainException;
+import dev.deltaforge.formats.ingest.FileKeys.FileKey;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.parse.Parser.ParseConfig;
@@ -132,7 +133,7 @@ record BatchIngestion(
         isRepeat());
   }
 
-  StagedBatch staged(ParsedFile lines, String partialExport, String fileKey) {
+  StagedBatch staged(ParsedFile lines, String partialExport, FileKey fileKey) {
     return new StagedBatch(
         input.name(),
         schema.format(),

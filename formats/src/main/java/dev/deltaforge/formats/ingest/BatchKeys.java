@@ -1,8 +1,11 @@
 package dev.deltaforge.formats.ingest;
 
+import dev.deltaforge.formats.ingest.FileKeys.FileKey;
 import dev.deltaforge.formats.parse.ParsedFile;
+import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.metadata.RequestKeys;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -17,10 +20,11 @@ import java.util.function.Supplier;
  * <p>Files are compared since a job that refuses a line gives it no fingerprint. Lines are compared
  * since a producer may compress or split them anew for each try.
  */
-final class BatchKeys implements RequestKeys {
+final class BatchKeys implements RequestKeys, AutoCloseable {
+  private final List<FileKeys.Pipe> pipes = new ArrayList<>();
   private final Submission.Kind kind;
   private final Set<String> inputNames = new HashSet<>();
-  private Supplier<Optional<List<String>>> fileKeys = Optional::empty;
+  private Supplier<Optional<List<FileKey>>> fileKeys = Optional::empty;
   private Optional<List<ParsedFile>> lines = Optional.empty();
 
   BatchKeys(Submission submission) {
@@ -40,9 +44,24 @@ final class BatchKeys implements RequestKeys {
   }
 
   /** Takes what computes the {@link FileKeys}, or returns nothing if a file cannot have one. */
-  void noteFiles(Supplier<Optional<List<String>>> keys) {
+  void noteFiles(Supplier<Optional<List<FileKey>>> keys) {
     fileKeys = keys;
     lines = Optional.empty();
+  }
+
+  /** Takes the files themselves. A pipe stays open until this is closed, to be read to its end. */
+  void noteSources(List<FileSource> files) {
+    noteFiles(FileKeys.of(files));
+    for (FileSource file : files) {
+      if (file instanceof FileKeys.Pipe pipe) {
+        pipes.add(pipe);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    pipes.forEach(FileKeys.Pipe::close);
   }
 
   void noteLines(List<ParsedFile> parsed) {
@@ -59,7 +78,7 @@ final class BatchKeys implements RequestKeys {
             .map(all -> all.content().text() + " " + all.stamps().text());
     Set<String> keys = new HashSet<>();
     for (String input : inputNames) {
-      files().ifPresent(files -> keys.add(RequestKeys.keyOf("files", input, kind.name(), files)));
+      files().forEach(files -> keys.add(RequestKeys.keyOf("files", input, kind.name(), files)));
       content.ifPresent(hash -> keys.add(RequestKeys.keyOf("lines", input, kind.name(), hash)));
     }
     return keys;
@@ -69,15 +88,21 @@ final class BatchKeys implements RequestKeys {
   @Override
   public Set<String> included() {
     Set<String> keys = new HashSet<>();
-    for (String file : files().orElse(List.of())) {
+    for (String file : files().stream().flatMap(List::stream).toList()) {
       inputNames.forEach(input -> keys.add(RequestKeys.keyOf("staged file", input, file)));
     }
     return keys;
   }
 
-  private Optional<List<String>> files() {
-    Optional<List<String>> keys = fileKeys.get();
+  /** Returns the files by each kind of key. */
+  private List<List<String>> files() {
+    Optional<List<FileKey>> keys = fileKeys.get();
     fileKeys = () -> keys;
-    return keys;
+    return keys.map(
+            all ->
+                List.of(
+                    all.stream().map(FileKey::stored).toList(),
+                    all.stream().map(FileKey::plain).toList()))
+        .orElse(List.of());
   }
 }

@@ -2,6 +2,7 @@ package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.formats.source.FileSource;
+import dev.deltaforge.formats.source.Source.Decompressor;
 import dev.deltaforge.formats.source.Source.SourceFormat;
 import dev.deltaforge.formats.source.StoredFile;
 import dev.deltaforge.formats.stream.BulkStream;
@@ -10,6 +11,7 @@ import dev.deltaforge.formats.stream.UploadReadAhead;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.store.metadata.RequestKeys;
 import java.io.File;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -19,24 +21,34 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import java.util.zip.GZIPInputStream;
 
 /**
  * Identifies a file by its bytes, and by what its name says about how to read them, so that an
- * upload and a local file get the same key under any job. A checksum is enough: if two files are
- * confused, the second only needs a new id.
+ * upload, a pipe and a local file get the same key under any job. A checksum is enough: if two
+ * files are confused, the second only needs a new id.
  */
-final class FileKeys {
+public final class FileKeys {
   private FileKeys() {}
 
-  /** Returns what computes the keys of these files as they are now. A pipe has no key. */
-  static Supplier<Optional<List<String>>> of(List<FileSource> files) {
-    List<Supplier<String>> keys = new ArrayList<>();
+  /**
+   * Two files are the same if either of their keys is.
+   *
+   * @param stored of its bytes as they are, since one process may decompress what another cannot
+   * @param plain of its decompressed bytes, since a producer may compress them anew for each try
+   */
+  public record FileKey(String stored, String plain) {}
+
+  /** Returns what computes the keys of these files as they are now. */
+  static Supplier<Optional<List<FileKey>>> of(List<FileSource> files) {
+    List<Supplier<FileKey>> keys = new ArrayList<>();
     for (FileSource file : files) {
       File local = new File(file.name());
       if (file instanceof StoredFile remote && BatchFiles.isUrl(remote.location())) {
         // One process cannot read a cluster's batch, so the stamp stands in for the checksum.
-        keys.add(() -> keyOf(file.name(), file.compression(), file.size(), remote.stamp()));
+        String key = keyOf(file.name(), file.compression(), file.size(), remote.stamp());
+        keys.add(() -> new FileKey(key, key));
+      } else if (file instanceof Pipe pipe) {
+        keys.add(() -> pipe.bytes().key());
       } else if (local.isFile() && local.canRead()) {
         long modifiedMillis = local.lastModified();
         keys.add(() -> read(file, modifiedMillis));
@@ -47,14 +59,14 @@ final class FileKeys {
     return () -> Optional.of(keys.stream().map(Supplier::get).toList());
   }
 
-  private static String read(FileSource listed, long modifiedMillis) {
+  private static FileKey read(FileSource listed, long modifiedMillis) {
     FileSource file =
         listed instanceof StoredFile stored && new File(stored.onceKept().name()).exists()
             ? stored.onceKept()
             : listed;
     String name = new File(listed.name()).getAbsolutePath();
     try (InputStream bytes = file.open()) {
-      String key = new KeyedStream(name, listed.compression(), bytes).key();
+      FileKey key = new KeyedStream(name, listed.compression(), bytes).key();
       if (new File(file.name()).lastModified() == modifiedMillis) {
         return key;
       }
@@ -74,22 +86,120 @@ final class FileKeys {
         SourceFormat.ofName(name).name(), compression.name(), columns, size, checksum);
   }
 
-  /** Passes a file's bytes on, and computes its key on the way. Leaves the source open. */
-  static final class KeyedStream extends BulkStream {
-    private static final int GZIP_TIME_START = 4;
-    private static final int GZIP_TIME_END = 8;
+  /** A local file that gives its bytes only once, so that they are summed as they are parsed. */
+  static final class Pipe implements FileSource {
+    private static final long serialVersionUID = 1;
 
     private final String name;
-    private final StreamCompression compression;
+    private transient KeyedStream bytes;
+
+    Pipe(String name) {
+      this.name = name;
+    }
+
+    @Override
+    public String name() {
+      return name;
+    }
+
+    @Override
+    public long size() {
+      return 0;
+    }
+
+    @Override
+    public InputStream open() {
+      return bytes();
+    }
+
+    @Override
+    public InputStream decompress() throws IOException {
+      return bytes().plain(FileSource.super::decompress);
+    }
+
+    /** Lets the pipe's writer know that nobody reads any more. */
+    void close() {
+      if (bytes != null) {
+        bytes.closeDecompressor();
+        bytes.closeSource();
+      }
+    }
+
+    private KeyedStream bytes() {
+      try {
+        if (bytes == null) {
+          File file = new File(name);
+          bytes = new KeyedStream(file.getAbsolutePath(), compression(), new FileInputStream(file));
+        }
+        return bytes;
+      } catch (IOException e) {
+        throw BatchFiles.unreadable(name, e.getMessage(), e);
+      }
+    }
+  }
+
+  /** Sums the bytes that pass. Its reader may close it, and the rest can still be summed. */
+  private static class Summed extends BulkStream {
     private final InputStream source;
     private final CRC32C checksum = new CRC32C();
     private long size;
-    private int magic;
     private boolean hasEnded;
+    private IOException failure;
+
+    Summed(InputStream source) {
+      this.source = source;
+    }
+
+    /** Reads what is left, and returns the key of all the bytes. */
+    String finish(String name, StreamCompression compression) throws IOException {
+      transferTo(OutputStream.nullOutputStream());
+      return keyOf(name, compression, size, checksum.getValue());
+    }
+
+    void closeSource() {
+      try {
+        source.close();
+      } catch (IOException ignored) {
+        // It was only read.
+      }
+    }
+
+    @Override
+    public int available() throws IOException {
+      return source.available();
+    }
+
+    @Override
+    protected int readSome(byte[] into, int offset, int length) throws IOException {
+      if (failure != null) {
+        throw failure;
+      }
+      try {
+        int count = hasEnded ? -1 : source.read(into, offset, length);
+        hasEnded = count < 0;
+        if (!hasEnded) {
+          checksum.update(into, offset, count);
+          size += count;
+        }
+        return count;
+      } catch (IOException e) {
+        failure = e;
+        throw e;
+      }
+    }
+  }
+
+  /** Passes a file's bytes on, and computes its key on the way. Leaves the source open. */
+  static final class KeyedStream extends Summed {
+    private final String name;
+    private final StreamCompression compression;
+    private boolean isBegun;
+    private Summed plain;
+    private FileKey key;
 
     KeyedStream(String name, StreamCompression stated, InputStream source) {
+      super(source);
       this.name = name;
-      this.source = source;
       compression = stated == StreamCompression.UNSTATED ? StreamCompression.ofName(name) : stated;
     }
 
@@ -101,48 +211,52 @@ final class FileKeys {
       return compression;
     }
 
+    /** Returns the decompressed bytes of this stream, which are summed too. */
+    InputStream plain(Decompressor decompressor) throws IOException {
+      isBegun = true;
+      plain = new Summed(decompressor.open());
+      return plain;
+    }
+
     /** Reads what is left, and returns the key. */
-    String key() {
+    FileKey key() {
+      return key(() -> compression.decompress(this));
+    }
+
+    /** As {@link #key()}, for a caller that has read ahead, and so must decompress. */
+    FileKey key(Decompressor decompressor) {
+      if (key == null) {
+        Optional<String> ofPlain = plainKey(decompressor);
+        try {
+          String stored = finish(name, compression);
+          key = new FileKey(stored, ofPlain.orElse(stored));
+        } catch (IOException e) {
+          throw UploadReadAhead.brokeOff(e);
+        }
+      }
+      return key;
+    }
+
+    void closeDecompressor() {
+      if (plain != null) {
+        plain.closeSource();
+        plain = null;
+      }
+    }
+
+    private Optional<String> plainKey(Decompressor decompressor) {
       try {
-        if (!hasEnded) {
-          transferTo(OutputStream.nullOutputStream());
+        if (!isBegun) {
+          var unused = plain(decompressor);
         }
-      } catch (IOException e) {
-        throw UploadReadAhead.brokeOff(e);
+        return plain == null
+            ? Optional.empty()
+            : Optional.of(plain.finish(name, StreamCompression.UNSTATED));
+      } catch (IOException brokenArchive) {
+        return Optional.empty();
+      } finally {
+        closeDecompressor();
       }
-      return keyOf(name, compression, size, checksum.getValue());
-    }
-
-    @Override
-    public int available() throws IOException {
-      return source.available();
-    }
-
-    @Override
-    protected int readSome(byte[] into, int offset, int length) throws IOException {
-      int count = source.read(into, offset, length);
-      hasEnded = count < 0;
-      if (!hasEnded) {
-        int end = offset + count;
-        int at = offset;
-        while (at < end && size < GZIP_TIME_END) {
-          addToStart(into[at++]);
-        }
-        checksum.update(into, at, end - at);
-        size += end - at;
-      }
-      return count;
-    }
-
-    /** Leaves out a gzip header's time, since a producer may compress a file anew for each try. */
-    private void addToStart(byte next) {
-      if (size < Short.BYTES) {
-        magic |= Byte.toUnsignedInt(next) << (Byte.SIZE * (int) size);
-      }
-      if (magic != GZIPInputStream.GZIP_MAGIC || size < GZIP_TIME_START) {
-        checksum.update(next);
-      }
-      size++;
     }
   }
 }

@@ -147,7 +147,13 @@ final class FileSources {
         TableLogs.checkNoneAbove(files);
       }
       files.forEach(inbox::watch);
-      return files.stream().<FileSource>map(file -> new LocalFile(file.toString())).toList();
+      return files.stream()
+          .<FileSource>map(
+              file ->
+                  isSpecial(file)
+                      ? new FileKeys.Pipe(file.toString())
+                      : new LocalFile(file.toString()))
+          .toList();
     }
     String url = location.replaceFirst("/+$", "");
     int name = url.lastIndexOf('/') + 1;

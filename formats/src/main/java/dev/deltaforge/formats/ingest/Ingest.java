@@ -10,6 +10,7 @@ import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.ingest.FileKeys.FileKey;
 import dev.deltaforge.formats.ingest.FileKeys.KeyedStream;
 import dev.deltaforge.formats.ingest.InboxClaim.Asker;
 import dev.deltaforge.formats.parse.HelperThreads;
@@ -133,16 +134,18 @@ public final class Ingest implements AutoCloseable {
       Submission submission, List<String> locations, Optional<Runner> runner, Asker asker) {
     BatchKeys keys = new BatchKeys(submission);
     keys.noteFiles(() -> keysOfUnlisted(submission, locations, asker));
-    return store.attempt(
-        submission.id(),
-        keys,
-        attempt -> submit(submission, locations, runner, asker, attempt, keys));
+    try (keys) {
+      return store.attempt(
+          submission.id(),
+          keys,
+          attempt -> submit(submission, locations, runner, asker, attempt, keys));
+    }
   }
 
   /**
    * Lists the files of a batch that was refused before that, as for an input that the job lacks.
    */
-  private Optional<List<String>> keysOfUnlisted(
+  private Optional<List<FileKey>> keysOfUnlisted(
       Submission submission, List<String> locations, Asker asker) {
     try (Upload upload = store.upload()) {
       InboxClaim inbox = new InboxClaim(store, upload, submission.id(), locations, asker);
@@ -201,7 +204,7 @@ public final class Ingest implements AutoCloseable {
       // Files that cannot be listed make no request yet, so that failure is not final.
       keys.noteFiles(Optional::empty);
       List<FileSource> files = sources.at(locations);
-      keys.noteFiles(FileKeys.of(files));
+      keys.noteSources(files);
       List<ParsedFile> parsed = parse(ingestion, files, runner);
       List<StagedBatch> staged =
           parsed.stream().map(it -> ingestion.staged(it, null, null)).toList();
@@ -550,10 +553,21 @@ public final class Ingest implements AutoCloseable {
         bytes -> {
           ParseConfig config = ingestion.config(List.of());
           UploadSource source =
-              new UploadSource(name, sent.compression(), bytes, config.bodies() != Layout.PASSING);
-          ParsedFile lines = parser(ingestion, config).parse(List.of(source)).get(0);
-          return ingestion.staged(
-              lines, BatchFiles.isPartialExport(name) ? name : null, sent.key());
+              new UploadSource(
+                  name, sent.compression(), bytes, config.bodies() != Layout.PASSING, sent::plain);
+          try {
+            ParsedFile lines = parser(ingestion, config).parse(List.of(source)).get(0);
+            return ingestion.staged(
+                lines, BatchFiles.isPartialExport(name) ? name : null, sent.key());
+          } catch (DeltaForgeException e) {
+            if (Attempt.isRefusal(e)) {
+              // The bytes that were read ahead are gone afterwards.
+              var unused = sent.key(() -> sent.compression().decompress(bytes));
+            }
+            throw e;
+          } finally {
+            sent.closeDecompressor();
+          }
         });
   }
 
@@ -626,7 +640,7 @@ public final class Ingest implements AutoCloseable {
       boolean repeat,
       List<String> checkedBy,
       @JsonInclude(JsonInclude.Include.NON_NULL) String partialExport,
-      String fileKey) {}
+      FileKey fileKey) {}
 
   /**
    * An input as it was last deployed, which is enough to read its batches without its job.

@@ -38,8 +38,17 @@ public interface Source {
     return StreamCompression.ofName(name());
   }
 
+  /** A file of lines may be empty, but {@code a.warc.gz.open} is empty because its writer died. */
   default InputStream decompress() throws IOException {
-    return compression().decompress(open());
+    boolean mayBeEmpty =
+        SourceFormat.of(this) != SourceFormat.JSON_LINES
+            || !SourceFormat.NEVER_EMPTY.matcher(name()).find();
+    return compression().decompress(mayBeEmpty ? open() : StreamCompression.notEmpty(open()));
+  }
+
+  /** Opens the decompressed bytes of a source. */
+  interface Decompressor {
+    InputStream open() throws IOException;
   }
 
   /** Returns its decompressed bytes, as a file that vanishes when it is closed. */
@@ -107,7 +116,8 @@ public interface Source {
       return switch (this) {
         case JSON_LINES ->
             new LineChunker(
-                () -> foldersOf(source, schema, input, isRepeat).checkFirstLine(jsonLines(source)),
+                () ->
+                    foldersOf(source, schema, input, isRepeat).checkFirstLine(source.decompress()),
                 buffers,
                 borrower);
         case WARC ->
@@ -156,15 +166,6 @@ public interface Source {
           .filter(name -> !schema.current().names().contains(name))
           .ifPresent(name -> fields.add(new Shape.Field(name, Shape.Scalar.STRING)));
       return new Shape.Struct(fields);
-    }
-
-    /**
-     * A file of lines may be empty, but {@code a.warc.gz.open} is empty because its writer died.
-     */
-    private static InputStream jsonLines(Source source) throws IOException {
-      return NEVER_EMPTY.matcher(source.name()).find()
-          ? source.compression().decompress(StreamCompression.notEmpty(source.open()))
-          : source.decompress();
     }
   }
 }

@@ -1,10 +1,12 @@
 package dev.deltaforge.formats.source;
 
+import dev.deltaforge.formats.source.Source.Decompressor;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadAdmission;
 import dev.deltaforge.formats.stream.UploadReadAhead;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentFile;
+import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
 
@@ -12,10 +14,25 @@ import java.util.Optional;
  * What a client is sending.
  *
  * @param compressesBodies whether its bodies would be compressed, if they were copied
+ * @param observer sees the decompressed bytes pass
  */
 public record UploadSource(
-    String name, StreamCompression compression, UploadReadAhead bytes, boolean compressesBodies)
+    String name,
+    StreamCompression compression,
+    UploadReadAhead bytes,
+    boolean compressesBodies,
+    Observer observer)
     implements Source {
+  /** Opens the decompressed bytes, and returns a stream that passes them on. */
+  public interface Observer {
+    InputStream watch(Decompressor plain) throws IOException;
+  }
+
+  @Override
+  public InputStream decompress() throws IOException {
+    return observer.watch(Source.super::decompress);
+  }
+
   @Override
   public InputStream open() {
     return bytes;

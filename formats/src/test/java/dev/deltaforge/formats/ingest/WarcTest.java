@@ -790,7 +790,12 @@ class WarcTest extends SiteTest {
                 UploadWait.ALONE,
                 bytes ->
                     firstChunk(
-                        new UploadSource("a.warc", StreamCompression.UNSTATED, bytes, false),
+                        new UploadSource(
+                            "a.warc",
+                            StreamCompression.UNSTATED,
+                            bytes,
+                            false,
+                            Source.Decompressor::open),
                         buffers))) {
       assertThat(chunk.length() > 1 << 20).as("the page was taken").isEqualTo(fits);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.luben.zstd.Zstd;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadWait;
@@ -65,6 +66,32 @@ class RefusalsAcrossDeploymentsTest {
 
     assertRefusedBefore(() -> submitGzippedAt(1, BANNED));
     assertThatCode(() -> submitGzippedAt(2, "{'id':'passed'}")).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aCopyThatWasCompressedInAnotherWayIsTheSameRequest() {
+    String lines = BANNED + "\n{'id':'%s'}".formatted("x".repeat(1000)).repeat(30_000);
+    assertThatThrownBy(() -> submitGzippedAt(2, lines)).hasMessageContaining("line 1");
+    deployBanning("nothing");
+
+    InputStream zstd = new ByteArrayInputStream(Zstd.compress(ChangingStore.bytesOf(lines)));
+    assertRefusedBefore(() -> site.ingest.submit(MONDAY, "a", StreamCompression.ZSTD, zstd));
+    assertRefusedBefore(() -> site.submit(MONDAY, lines));
+  }
+
+  @Test
+  void aRefusedPipeIsRemembered() throws Exception {
+    String lines = BANNED + "\n{'id':'%s'}".formatted("x".repeat(1000)).repeat(30_000);
+    Path file = Files.write(folder.resolve("a.jsonl"), ChangingStore.bytesOf(lines));
+    Path pipe = folder.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Process writer = new ProcessBuilder("cp", file.toString(), pipe.toString()).start();
+    assertThatThrownBy(() -> site.ingest.submit(MONDAY, List.of(pipe)))
+        .hasMessageContaining("line 1");
+    writer.waitFor();
+    deployBanning("nothing");
+
+    assertRefusedBefore(() -> site.submit(MONDAY, lines));
   }
 
   @Test
