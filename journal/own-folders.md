@@ -8,23 +8,22 @@ Each mark was then beaten, since a block-level clone in its original's place is 
 
 ## The rule
 
-A store is changed only if `logs`, `input`, `uploads`, `ids` and `jobs` are real folders on the file system of the store's directory. A copy or a clone then has its own.
+A store is changed only if all the folders that it makes, down to a log's epochs, are real folders on the file system of the store's directory. A copy or a clone then has its own.
 Reading and `backup` need no write, so they are the way out.
 
 | option | why not |
 | --- | --- |
 | More marks | No mark can differ between a volume and its clone. |
 | Refuse links, but allow mounts | A clone of the outer volume, mounted in the same place, gets the same inner mount. |
-| Refuse a link at `state` too | Derived files on a fast disk are a sound use, and their loss costs no input. |
-| Ignore a link at `state` | A `cp -a` copy would delete its original's tables. The mark that makes a copy's version numbers jump already tells such a copy, so it is refused. |
+| Allow a link at `state`, except in a known copy | The first rule did, for derived files on a fast disk. But a clone is no known copy. It deleted its original's tables, and a full run brings back only the newest version's. |
+| Look only at the top folders | The first rule did. A clone then wrote its batches into its original's linked `logs/batches`, and those entries named uploads that the original lacked. |
 
-**What is left.** A clone of the volume that shares a linked `state` can delete its original's derived files. The next run is then a full one, and older versions' tables may be lost.
-One folder that is bind-mounted into two stores of the same file system is not seen.
+**What is left.** One folder that is bind-mounted into two stores of the same file system is not seen.
 
-**Tests.** The scripts on linked folders began by writing to a linked store, which the rule refuses, so they could no longer test. `PlainCopyTest.aStoreWithALinkedSourceOfTruthIsOnlyReadAndBackedUp` replaces them: no file appears or goes, whoever the store is.
+**Tests.** The scripts on linked folders began by writing to a linked store, which the rule refuses, so they could no longer test. `PlainCopyTest.aStoreWithALinkedFolderIsOnlyReadAndBackedUp` replaces them: no file appears or goes, whoever the store is.
 `a-clone-in-its-originals-place-deletes-its-input` stays, and now makes its link after the first version.
 
-**Cost.** About 330 lines fewer, and no listings before each change of a linked store. Whoever had such a link must move the folder back.
+**Cost.** About 330 lines fewer, and no listings before each change of a linked store. A process looks once at each draft, upload and epoch before its first change. Whoever had such a link must move the folder back.
 
 ## A folder that is away for a moment
 

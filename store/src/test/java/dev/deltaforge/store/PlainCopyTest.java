@@ -25,8 +25,18 @@ class PlainCopyTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"logs", "input", "uploads", "ids", "jobs"})
-  void aStoreWithALinkedSourceOfTruthIsOnlyReadAndBackedUp(String top) throws Exception {
+  @ValueSource(
+      strings = {
+        "logs",
+        "input",
+        "uploads",
+        "ids",
+        "jobs",
+        "state",
+        "logs/batches",
+        "logs/versions/0"
+      })
+  void aStoreWithALinkedFolderIsOnlyReadAndBackedUp(String top) throws Exception {
     Path root = folder.resolve("store");
     advance(Store.create(new LocalStorage(root), 1), "monday", 2);
     Fixtures.submit(open(root), "pending");
@@ -54,16 +64,13 @@ class PlainCopyTest {
   }
 
   @Test
-  void theStoreAndItsDerivedFilesMayBeLinksButACopyLeavesThoseFilesAlone() throws Exception {
+  void theStoreAndItsInboxMayBeLinks() throws Exception {
     Path root = folder.resolve("store");
     Store.create(new LocalStorage(root), 1).close();
-    link(root.resolve("state"));
+    link(root.resolve("inbox"));
     advance(open(root), "monday", 2);
-    Path copy = copy(root, "copy");
     link(root);
     advance(open(root), "tuesday", 1);
-
-    assertChangesNothing(copy);
 
     assertThat(wordsOf(open(root), 3)).hasSize(3);
   }

@@ -16,9 +16,7 @@ public interface FolderStorage extends Storage, Inbox {
   /** Makes the directory itself, with its parents, unless it exists. */
   void makeRoot();
 
-  /**
-   * Throws {@code BAD_USAGE} if a store here would share a source-of-truth folder with its copies.
-   */
+  /** Throws {@code BAD_USAGE} if a store here would share a folder with its copies. */
   default void requireOwnFolders() {}
 
   /**

@@ -8,8 +8,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -18,15 +18,27 @@ import java.util.stream.Stream;
  *
  * <p>A copy of a store shares whatever lies behind a link or on another volume, and each would then
  * clean up the other's files. No mark can tell a store from a clone of its volume. So a store is
- * changed only if its source-of-truth folders are real folders on one file system. The folder of
- * derived files may be a link, except in a store that is known to be a copy.
+ * changed only if all the folders that it makes are real folders on one file system.
  *
  * <p>What root makes in the store of another user is given to that user, whose server could
  * otherwise never write there again.
  */
 final class Ownership {
-  private static final List<String> SOURCE_OF_TRUTH =
-      List.of(Folders.LOGS, Folders.INPUT, Folders.UPLOADS, Folders.IDS, Folders.JOBS);
+  /** The top folders, and how many levels of folders the store makes in each. */
+  private static final Map<String, Integer> LEVELS =
+      Map.of(
+          Folders.LOGS,
+          2,
+          Folders.INPUT,
+          1,
+          Folders.STATE,
+          1,
+          Folders.UPLOADS,
+          1,
+          Folders.IDS,
+          1,
+          Folders.JOBS,
+          1);
 
   private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
 
@@ -52,10 +64,6 @@ final class Ownership {
     }
     requireOwnFolders();
     try {
-      if (Files.isSymbolicLink(root.resolve(Folders.STATE))
-          && new OriginalMark(logs, this).isCopied()) {
-        throw refusal(Folders.STATE, "is a link, and this store seems to be a copy");
-      }
       Map<String, Object> ids = IS_ROOT ? Files.readAttributes(logs, "unix:uid,gid") : Map.of();
       heir = ids.getOrDefault("uid", 0).equals(0) ? Map.of() : ids;
     } catch (IOException e) {
@@ -63,32 +71,45 @@ final class Ownership {
     }
   }
 
-  /** Throws unless the source-of-truth folders that exist are real, and on the store's volume. */
+  /** Throws unless the store's folders that exist are real, and on the store's volume. */
   void requireOwnFolders() {
     try {
       Object device = Files.getAttribute(root, "unix:dev");
-      for (String top : SOURCE_OF_TRUTH) {
-        Path folder = root.resolve(top);
-        if (Files.isSymbolicLink(folder)) {
-          throw refusal(top, "is a link");
-        }
-        if (Files.isDirectory(folder) && !Files.getAttribute(folder, "unix:dev").equals(device)) {
-          throw refusal(top, "is on another file system than its store");
-        }
+      for (Map.Entry<String, Integer> top : LEVELS.entrySet()) {
+        requireOwn(root.resolve(top.getKey()), top.getValue(), device);
       }
     } catch (IOException e) {
       throw LocalFiles.failure("look at", root, e);
     }
   }
 
-  private DeltaForgeException refusal(String top, String problem) {
+  private static void requireOwn(Path path, int levelsBelow, Object device) throws IOException {
+    Map<String, Object> found;
+    try {
+      found = Files.readAttributes(path, "unix:isSymbolicLink,isDirectory,dev", NOFOLLOW_LINKS);
+    } catch (NoSuchFileException cleanedUp) {
+      return;
+    }
+    if (found.get("isSymbolicLink").equals(true)) {
+      throw refusal(path, "is a link");
+    }
+    if (found.get("isDirectory").equals(true) && !found.get("dev").equals(device)) {
+      throw refusal(path, "is on another file system than its store");
+    }
+    String[] names = levelsBelow > 0 ? path.toFile().list() : null;
+    for (String name : names == null ? new String[0] : names) {
+      requireOwn(path.resolve(name), levelsBelow - 1, device);
+    }
+  }
+
+  private static DeltaForgeException refusal(Path folder, String problem) {
     return new DeltaForgeException(
         ErrorCode.BAD_USAGE,
         """
         %s %s. Another store could share that folder, so nothing was changed. Such a store can \
         still be read. To write to it, move the folder back into the store's directory, or go on \
         with a copy that `backup` or `cp -aL` makes."""
-            .formatted(root.resolve(top), problem));
+            .formatted(folder, problem));
   }
 
   /** Gives a new file or folder to the store's user, if this process is root. */
