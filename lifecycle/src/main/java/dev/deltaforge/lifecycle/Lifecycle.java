@@ -81,7 +81,7 @@ public final class Lifecycle implements Phases {
   }
 
   private static boolean hasBatchesOfUndeclaredInputs(Start start) {
-    return PendingRollback.of(start.batches()).later().stream()
+    return Batch.byInput(PendingRollback.of(start.batches()).later()).stream()
         .anyMatch(it -> !start.job().hasInput(it.input()));
   }
 

@@ -39,7 +39,7 @@ record BatchHistory(Store store, StoreLogs logs) {
               receipt.number(),
               receipt.id(),
               kindOf(receipt).toString(),
-              receipt.input().isEmpty() ? null : receipt.input(),
+              receipt.inputNames().isEmpty() ? null : receipt.inputNames(),
               RollbackTarget.of(receipt).map(RollbackTarget::version).orElse(null),
               receipt.number() > head.inputVersion(),
               versions.get(receipt.id()),
@@ -59,10 +59,11 @@ record BatchHistory(Store store, StoreLogs logs) {
                 receipts(after, Math.min(accepted, after + RECEIPTS_IN_MEMORY)).values().stream());
   }
 
-  /** The content of every batch but one of changes starts with its kind. */
+  /** A batch over several inputs counts as a snapshot if it replaces any of them. */
   static Batch.Kind kindOf(Receipt receipt) {
-    return Stream.of(Batch.Kind.values())
-        .filter(kind -> receipt.content().startsWith(kind + "-"))
+    return receipt.byInput().stream()
+        .map(share -> Batch.Kind.ofContent(share.content()))
+        .filter(kind -> kind != Batch.Kind.CHANGES)
         .findAny()
         .orElse(Batch.Kind.CHANGES);
   }

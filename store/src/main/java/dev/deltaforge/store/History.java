@@ -162,7 +162,8 @@ public final class History {
         part.index(),
         part.bodies(),
         part.rawBytes(),
-        new Part.Original(file, kept.start(), kept.size()));
+        new Part.Original(file, kept.start(), kept.size()),
+        part.input());
   }
 
   private void copy(String from, String to, FolderCopier copier) {

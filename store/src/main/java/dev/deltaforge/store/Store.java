@@ -286,6 +286,7 @@ public final class Store implements AutoCloseable {
   public Stream<String> contentsOf(String input, long after) {
     return new BatchHistory(this, logs)
         .receiptsAfter(after)
+        .flatMap(receipt -> receipt.byInput().stream())
         .filter(receipt -> receipt.input().equals(input))
         .map(Receipt::content);
   }

@@ -45,7 +45,7 @@ public record PendingInput(
     Set<String> replaced = new HashSet<>();
     Map<String, List<Part>> superseded = new HashMap<>();
     Map<String, List<Batch>> byInput = new HashMap<>();
-    for (Batch batch : batches) {
+    for (Batch batch : Batch.byInput(batches)) {
       byInput.computeIfAbsent(batch.input(), input -> new ArrayList<>()).add(batch);
       if (batch.snapshot()) {
         superseded

@@ -170,7 +170,7 @@ final class RevisitGuard implements Precondition {
   /** Compares only hashes of keys, so it may wrongly say no, but hardly ever. */
   private boolean isUnaffectedBy(List<Batch> batches) {
     List<Part> late = new ArrayList<>();
-    for (Batch batch : batches) {
+    for (Batch batch : Batch.byInput(batches)) {
       boolean isOurs = batch.input().equals(keys.input());
       if (batch.kind() == Batch.Kind.ROLLBACK || (isOurs && batch.snapshot())) {
         return false;

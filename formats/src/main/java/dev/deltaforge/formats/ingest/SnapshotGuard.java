@@ -89,7 +89,8 @@ final class SnapshotGuard implements Precondition {
     return loss;
   }
 
-  private long spareAfter(List<Batch> batches) {
+  private long spareAfter(List<Batch> logged) {
+    List<Batch> batches = Batch.byInput(logged);
     long spare = linesToSpare;
     for (Batch batch : batches) {
       if (batch.kind() == Batch.Kind.ROLLBACK || (batch.snapshot() && isOurs(batch))) {

@@ -69,7 +69,7 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
       try {
         List<Batch> pending = store.batches(base.inputVersion(), store.accepted());
         // Only a run of the live job can keep the records of an input that it does not declare.
-        if (PendingRollback.of(pending).later().stream()
+        if (Batch.byInput(PendingRollback.of(pending).later()).stream()
             .allMatch(it -> request.job().hasInput(it.input()))) {
           shadow.build(background, pending, request.mode());
           return;

@@ -29,7 +29,7 @@ public final class UndeclaredInputs {
         start
             .job()
             .borrowing(
-                PendingRollback.of(start.batches()).later().stream()
+                Batch.byInput(PendingRollback.of(start.batches()).later()).stream()
                     .map(Batch::input)
                     .distinct()
                     .filter(input -> !start.job().hasInput(input) && formats.containsKey(input))

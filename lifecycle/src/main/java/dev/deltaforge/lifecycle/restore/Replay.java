@@ -105,7 +105,7 @@ record Replay(Store backup, Store old, Store restored, Function<String, Optional
   private void acceptEmpty(Receipt receipt, String content) {
     // A rollback has no input.
     String input =
-        receipt.input().isEmpty()
+        receipt.inputNames().isEmpty()
             ? Collections.min(new Deployments(restored).inputs())
             : receipt.input();
     restored.history().acceptPlaceholder(receipt.id(), input, content);

@@ -141,7 +141,7 @@ final class ReplayPlan {
     }
     return options.filesOf().apply(receipt.id()).isPresent()
         ? Optional.empty()
-        : Optional.of("(%s of '%s') needs its files".formatted(kind, receipt.input()));
+        : Optional.of("(%s of '%s') needs its files".formatted(kind, receipt.inputNames()));
   }
 
   private boolean isWholeInOldStore(Receipt receipt) {

@@ -85,7 +85,8 @@ public record RollbackPhase(Store store, Runner runner, JobCode job, ProgressTra
         batches.add(new Batch("", difference.input(), "", false, Instant.EPOCH, all.parts()));
       }
       if (SetNames.isInput(set)
-          && rollback.later().stream().noneMatch(batch -> isOf(batch.input(), set))) {
+          && Batch.byInput(rollback.later()).stream()
+              .noneMatch(batch -> isOf(batch.input(), set))) {
         expected.put(set, to.contentDigest(set));
       }
     }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.github.luben.zstd.Zstd;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.JointContent;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -83,5 +84,17 @@ public record BatchEntry(
    * @param upload the folder that it came in, by which a writer tells its own batch from another
    *     submission of the same id
    */
-  public record Receipt(String id, long number, String input, String content, String upload) {}
+  public record Receipt(String id, long number, String input, String content, String upload) {
+    /** Returns a receipt for each input of the batch, as if that input's lines had come alone. */
+    public List<Receipt> byInput() {
+      return JointContent.byInput(input, content).entrySet().stream()
+          .map(share -> new Receipt(id, number, share.getKey(), share.getValue(), upload))
+          .toList();
+    }
+
+    /** Returns the names of its inputs, separated by commas. */
+    public String inputNames() {
+      return String.join(",", JointContent.byInput(input, content).keySet());
+    }
+  }
 }

@@ -6,12 +6,17 @@ import java.io.Serializable;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * One change to the inputs: upserts and deletes whose files are durable, or an {@link Operation}.
  *
+ * <p>A batch may have lines of several inputs. Whoever cares about one input reads {@link
+ * #byInput}.
+ *
+ * @param input empty for a rollback, and for a batch over several inputs
  * @param content identifies its decoded lines and their order, to tell a repeat from a reused id
- * @param snapshot whether it also deletes every record that it does not mention
+ * @param snapshot whether it also deletes every record that it does not mention, of any input
  * @param parts its lines, in order
  * @param operation what it does besides its lines, or null for an ordinary batch.
  */
@@ -34,6 +39,14 @@ public record Batch(
     RELEASE,
     ROLLBACK;
 
+    /** The content of every batch of one input, but one of changes, starts with its kind. */
+    public static Kind ofContent(String content) {
+      return Stream.of(values())
+          .filter(kind -> content.startsWith(kind + "-"))
+          .findAny()
+          .orElse(CHANGES);
+    }
+
     @Override
     public String toString() {
       return name().toLowerCase(Locale.ROOT);
@@ -54,6 +67,45 @@ public record Batch(
   public static Batch of(
       String id, String input, String content, Instant received, Operation operation) {
     return new Batch(id, input, content, false, received, List.of(), operation);
+  }
+
+  /** Returns one batch with the lines of these, which have one id and different inputs. */
+  public static Batch joining(List<Batch> shares) {
+    Batch first = shares.get(0);
+    if (shares.size() == 1) {
+      return first;
+    }
+    return new Batch(
+        first.id,
+        "",
+        JointContent.of(shares),
+        shares.stream().anyMatch(Batch::snapshot),
+        first.received,
+        shares.stream()
+            .flatMap(it -> it.parts.stream().map(part -> part.withInput(it.input)))
+            .toList());
+  }
+
+  /** Returns batches of one input each, which together have the effect of these. */
+  public static List<Batch> byInput(List<Batch> batches) {
+    return batches.stream().flatMap(Batch::shares).toList();
+  }
+
+  private Stream<Batch> shares() {
+    return JointContent.isJoint(content)
+        ? JointContent.byInput(input, content).entrySet().stream()
+            .map(it -> share(it.getKey(), it.getValue()))
+        : Stream.of(this);
+  }
+
+  private Batch share(String name, String itsContent) {
+    return new Batch(
+        id,
+        name,
+        itsContent,
+        snapshot && Kind.ofContent(itsContent) == Kind.SNAPSHOT,
+        received,
+        parts.stream().filter(part -> part.input().equals(name)).toList());
   }
 
   public Kind kind() {

@@ -1,6 +1,7 @@
 package dev.deltaforge.store.model;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.zset.Segment;
 import java.io.Serializable;
@@ -11,9 +12,15 @@ import java.io.Serializable;
  *
  * @param rawBytes the size of its records before compression
  * @param original what was kept as it came and holds the bodies, or null
+ * @param input its input in a batch over several, and otherwise null
  */
 @JsonIgnoreProperties("lacks_captures") // Format 5 wrote this.
-public record Part(Segment index, Segment bodies, long rawBytes, Original original)
+public record Part(
+    Segment index,
+    Segment bodies,
+    long rawBytes,
+    Original original,
+    @JsonInclude(JsonInclude.Include.NON_NULL) String input)
     implements Serializable {
   /**
    * Bytes as their producer wrote them: so many, from {@code start} on, of a file somewhere under
@@ -22,7 +29,11 @@ public record Part(Segment index, Segment bodies, long rawBytes, Original origin
   public record Original(String file, long start, long size) implements Serializable {}
 
   public Part(Segment index, Segment bodies, long rawBytes) {
-    this(index, bodies, rawBytes, null);
+    this(index, bodies, rawBytes, null, null);
+  }
+
+  Part withInput(String name) {
+    return new Part(index, bodies, rawBytes, original, name);
   }
 
   /** Returns a position near most of its bytes. */
