@@ -31,3 +31,8 @@ An independent review found three more guesses that gave wrong results:
 **Limits.** Clean-up drops a quarantine's keys with its log entry, so a replay can only name it. A replay asks costly maps again for the later batches. If the old logs are lost, no fix is possible.
 
 **Cost.** 1350 lines of the product were added, and 288 deleted. The runbook's steps are shorter by a third. Runs and uploads pay nothing. A restore reads the old store's files once more than `backup` did, to choose its way before it writes anything.
+
+## A repeat must not unmake a finished copy
+
+A repeated `restore` used to delete the copy's logs, and mirror the old store's folders, before it had new logs. If the old store was lost meanwhile, so were all batches since the backup.
+Now a repeat only adds files, and swaps the logs last. To delete the surplus files right afterwards was rejected: the check of the new logs may have passed thanks to one of them. Clean-up takes them later.

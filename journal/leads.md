@@ -10,7 +10,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - A writer that loses twelve races, the last two in tries of 100 s, and is then killed holds up other writers for 305 s. They cannot tell it from one that is paused for that long, which would starve.
 - Seen: since the first holds on uploads end after 5 s, a producer four times as fast as the maps, with poison in each batch, delayed the next version by 73 to 184 s, against 16 to 19 s. No test has a run place the renewed hold.
 - Seen: the runbook's way to an older version's quarantined records fails if the backup's newer job cannot process that version. No test shows that an explicit `--keep` overrides the hold on a restored store, though it does.
-- Read: if the old store has moved on, a repeated `restore` deletes the logs of its finished copy before it writes new ones. If the old store is lost for good in between, so are the batches since the backup.
 - Read: an upgrade on a disk without free inodes can use up clean-up's reserve.
 - Read: a warm server or executor keeps an earlier deployment's security providers and `ImageIO` plug-ins until it restarts. A provider that a module installs by reflection rebuilds no other module.
 - Read: times and numbers can mix as an input's order values if a batch races the input's first values, a snapshot or a rollback. The later line then wins.

@@ -10,6 +10,7 @@ import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.log.LogStore;
 import dev.deltaforge.store.metadata.ArchivedIds;
 import dev.deltaforge.store.metadata.BatchLog;
 import dev.deltaforge.store.metadata.CopiedLogs;
@@ -69,7 +70,9 @@ record Backup(
   }
 
   /**
-   * As {@link #make}, but it keeps the files that an earlier restore has copied.
+   * As {@link #make}, but it keeps the files that an earlier restore has copied. If that one ended,
+   * its store stays whole throughout: files are only added, and the logs are replaced last.
+   * Clean-up later deletes the files that only the earlier logs named.
    *
    * @param mark names the empty file that lets a repeat replace the target's logs
    */
@@ -80,11 +83,25 @@ record Backup(
       throw notEmpty();
     }
     target.putIfAbsent(mark, new byte[0]);
-    target.delete(List.of(Folders.LOGS));
-    // These are the homes of earlier copies of the logs.
-    target.delete(names.stream().filter(name -> name.matches("(\\.new|logs)-.*")).toList());
-    FolderCopier copier = makeFolders();
+    Optional<String> installed = LogStore.of(target).home();
+    if (installed.isEmpty()) {
+      target.delete(List.of(Folders.LOGS));
+    }
+    // These are the homes of unfinished copies of the logs.
+    target.delete(
+        names.stream()
+            .filter(
+                name -> name.matches("(\\.new|logs)-.*") && !installed.equals(Optional.of(name)))
+            .toList());
+    FolderCopier copier = makeFolders(installed.map(home -> filesOfEarlierCopy()));
     return copyAtRest(copier).orElseGet(() -> copyPinned(copier));
+  }
+
+  private Set<String> filesOfEarlierCopy() {
+    StoreLogs earlier = StoreLogs.open(target);
+    try (BatchLog unused = earlier.batches()) {
+      return new Store(target, earlier, clock).history().neededFiles();
+    }
   }
 
   /** Prepares the empty target. */
@@ -98,13 +115,13 @@ record Backup(
       target.delete(List.of(UNFINISHED));
       throw notEmpty();
     }
-    return makeFolders();
+    return makeFolders(Optional.empty());
   }
 
-  private FolderCopier makeFolders() {
+  private FolderCopier makeFolders(Optional<Set<String>> inUse) {
     Folders.DATA.forEach(target::prepare);
     copy.begin();
-    return new FolderCopier(store.storage(), target, this::isLeftOut);
+    return new FolderCopier(store.storage(), target, this::isLeftOut, inUse);
   }
 
   private DeltaForgeException notEmpty() {
@@ -123,7 +140,7 @@ record Backup(
       store.kept().require(pin.version());
       requireSameFullVersions();
       copy.changeRetention(copied -> halt.endedIn(pin.endedIn(copied)));
-      publish(head);
+      publish(head, copier);
       return head;
     }
   }
@@ -142,7 +159,7 @@ record Backup(
           head = head.filter(copied -> position().equals(start));
         }
       }
-      head.ifPresent(this::publish);
+      head.ifPresent(copied -> publish(copied, copier));
       return head;
     } catch (DeltaForgeException e) {
       if (e.code() != ErrorCode.EXPIRED) {
@@ -176,14 +193,16 @@ record Backup(
     return store.deployment().map(json -> new String(json, StandardCharsets.UTF_8));
   }
 
-  private void publish(Version head) {
+  private void publish(Version head, FolderCopier copier) {
     checkCopy(head);
     StoreCheck.run(target, copy.open());
     StoreLogs copied = copy.open();
     try (BatchLog unused = copied.batches()) {
       check.accept(new Store(target, copied, clock));
     }
-    if (!copy.install(clock.instant())) {
+    if (copier.inUse().isPresent()) {
+      copy.replaceInstalled(clock.instant());
+    } else if (!copy.install(clock.instant())) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           "Something else has written to %s meanwhile, so it holds no backup. Empty it, and try again."

@@ -81,6 +81,42 @@ class BackupTest extends OnAnyDisk {
     }
   }
 
+  @Test
+  void aFinishedRestoreStaysWholeWhereverItsRepeatIsKilled() {
+    Store old = Store.create(newDisk(0).connect(), 1);
+    advance(old, "early", 3);
+    Disk saved = newDisk(1);
+    old.copyTo(saved.connect());
+    Store backup = Store.open(saved.connect());
+    Fixtures.submit(old, "since");
+    Disk frozen = newDisk(2);
+    old.copyTo(frozen.connect());
+    Store oldAtFirst = Store.open(frozen.connect());
+    advance(old, "late", 2);
+    old.clean(1);
+
+    for (int step = 0; ; step++) {
+      Disk disk = newDisk(step);
+      oldAtFirst.restoreTo(disk.connect(), backup, copy -> {});
+      FaultyStorage target = disk.connect();
+      target.faults().crashAt(step);
+      Throwable crash = catchThrowable(() -> old.restoreTo(target, backup, copy -> {}));
+
+      Store restored = Store.open(disk.connect());
+      List<String> words = Fixtures.wordsOf(restored, Fixtures.run(restored).number());
+      assertThat(words).as("step %d", step).startsWith("early0", "early1", "early2", "since");
+      if (crash == null) {
+        assertThat(words).endsWith("late0", "late1");
+        Fixtures.openLater(disk).clean(1);
+        assertThat(disk.files().keySet())
+            .filteredOn(file -> file.matches("(input|state|uploads)/.*"))
+            .hasSameElementsAs(restored.state(restored.head().number()).files());
+        return;
+      }
+      assertThat(target.faults().struck()).as(crash.toString()).isOne();
+    }
+  }
+
   private static void tryBackup(Store store, FaultyStorage target, List<Store> done) {
     try {
       store.copyTo(target);

@@ -8,6 +8,7 @@ import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -190,8 +191,22 @@ public record Restore(Store backup, String location) {
 
   private void copy(Store source) {
     try (Storage target = Storage.at(location)) {
-      source.restoreTo(target, backup, BackupCheck::ofRestore);
+      Optional<List<Object>> before = ifRestored(Restore::position);
+      source.restoreTo(
+          target,
+          backup,
+          copy -> {
+            BackupCheck.ofRestore(copy);
+            if (!ifRestored(Restore::position).equals(before)) {
+              throw refusal(
+                  "%s was used during the restore. Restore to another place.".formatted(location));
+            }
+          });
     }
+  }
+
+  private static List<Object> position(Store store) {
+    return List.of(store.accepted(), store.head().id(), store.deployment().map(ByteBuffer::wrap));
   }
 
   private <T> Optional<T> ifRestored(Function<Store, T> look) {

@@ -6,6 +6,7 @@ import dev.deltaforge.zset.io.FileIO;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -19,17 +20,30 @@ import org.slf4j.LoggerFactory;
  * Names that start with a dot are not copied.
  *
  * @param leftOut is asked about each file or folder of the source just before it would be copied
+ * @param inUse the files on which a store in the target depends, if there is one. They are never
+ *     written again, and nothing is deleted from that store's data folders
  */
-public record FolderCopier(Storage source, Storage target, Predicate<String> leftOut) {
+public record FolderCopier(
+    Storage source, Storage target, Predicate<String> leftOut, Optional<Set<String>> inUse) {
   private static final Logger LOG = LoggerFactory.getLogger(FolderCopier.class);
   private static final int TRIES = 4;
   private static final int CHUNK_BYTES = 4 << 20;
+
+  public FolderCopier(Storage source, Storage target, Predicate<String> leftOut) {
+    this(source, target, leftOut, Optional.empty());
+  }
 
   /** Makes a path of the target like one of the source. Returns false if a file went meanwhile. */
   public boolean update(String from, String to) {
     OptionalLong size = source.size(from);
     if (size.isPresent()) {
-      return size.equals(target.size(to)) || copy(from, to, size.getAsLong(), TRIES);
+      OptionalLong copied = target.size(to);
+      // A source file that is shorter than its copy has been damaged since.
+      boolean stays =
+          copied.isPresent()
+              && inUse.isPresent()
+              && (inUse.get().contains(to) || copied.getAsLong() > size.getAsLong());
+      return stays || size.equals(copied) || copy(from, to, size.getAsLong(), TRIES);
     }
     if (leftOut.test(from)) {
       return true;
@@ -40,11 +54,13 @@ public record FolderCopier(Storage source, Storage target, Predicate<String> lef
       return false;
     }
     target.prepare(to);
-    target.delete(
-        target.list(to).stream()
-            .filter(it -> !names.contains(it))
-            .map((to + "/")::concat)
-            .toList());
+    if (inUse.isEmpty() || !Folders.DATA.contains(to.split("/", 2)[0])) {
+      target.delete(
+          target.list(to).stream()
+              .filter(it -> !names.contains(it))
+              .map((to + "/")::concat)
+              .toList());
+    }
     Function<String, Boolean> child = name -> update(from + "/" + name, to + "/" + name);
     List<Boolean> whole =
         isWide(from) ? source.each(List.copyOf(names), child) : names.stream().map(child).toList();

@@ -1,11 +1,16 @@
 package dev.deltaforge.store.log;
 
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.Folders;
+import java.util.List;
 import java.util.Optional;
 
 /** The logs of a store on a file system, which are installed by renaming their folder. */
 record FolderLogs(FolderStorage storage) implements LogStore {
+  /** Holds whole logs that are the store's as soon as it has no others. */
+  private static final String SUCCESSOR = ".next-logs";
+
   @Override
   public String newHome() {
     return ".new-" + Folders.uniqueName(0);
@@ -18,7 +23,29 @@ record FolderLogs(FolderStorage storage) implements LogStore {
   }
 
   @Override
+  public void replace(String home) {
+    storage.markAsOriginal(home);
+    storage.delete(List.of(SUCCESSOR));
+    if (!storage.move(home, SUCCESSOR)) {
+      throw new DamagedFileException(home, "something else is writing to this copy");
+    }
+    storage.delete(List.of(Folders.LOGS));
+    home().orElseThrow(() -> new DamagedFileException(Folders.LOGS, "it is missing"));
+  }
+
+  @Override
   public Optional<String> home() {
+    return installed()
+        .or(
+            () -> {
+              if (storage.stamp(SUCCESSOR).isPresent()) {
+                storage.move(SUCCESSOR, Folders.LOGS);
+              }
+              return installed();
+            });
+  }
+
+  private Optional<String> installed() {
     return storage.confirm(
         () -> {
           if (storage.stamp(Folders.LOGS + CHARTER).isEmpty()) {

@@ -28,6 +28,12 @@ public interface LogStore {
   /** Makes these logs the store's in one step. Returns false if there is a store already. */
   boolean install(String home);
 
+  /**
+   * Puts these logs in the place of the installed ones, which nobody may be writing to. Whenever it
+   * is cut short, the store has the earlier logs or these.
+   */
+  void replace(String home);
+
   /** Returns the confirmed home of the installed logs, if there is a store. */
   Optional<String> home();
 

@@ -2,6 +2,7 @@ package dev.deltaforge.store.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
@@ -32,8 +33,21 @@ final class ObjectLogs implements LogStore {
 
   @Override
   public boolean install(String home) {
+    return point(POINTER, home);
+  }
+
+  @Override
+  public void replace(String home) {
+    List<String> earlier = home().stream().toList();
+    if (!point(revision(POINTER, lastRevision(POINTER) + 1), home)) {
+      throw new DamagedFileException(home, "something else is writing to this copy");
+    }
+    objects.delete(earlier);
+  }
+
+  private boolean point(String pointer, String home) {
     markAsOriginal(home);
-    return objects.putIfAbsent(POINTER, EntryFile.encode(0, 0, home.getBytes(UTF_8), new byte[0]))
+    return objects.putIfAbsent(pointer, EntryFile.encode(0, 0, home.getBytes(UTF_8), new byte[0]))
         || home().equals(Optional.of(home));
   }
 
@@ -42,7 +56,7 @@ final class ObjectLogs implements LogStore {
     if (objects.size(POINTER).isEmpty()) {
       return Optional.empty();
     }
-    try (EntryFile pointer = new EntryFile(objects, POINTER, 0)) {
+    try (EntryFile pointer = new EntryFile(objects, revision(POINTER, lastRevision(POINTER)), 0)) {
       return Optional.of(new String(pointer.summary(), UTF_8));
     }
   }
@@ -54,13 +68,13 @@ final class ObjectLogs implements LogStore {
 
   @Override
   public String charter(String home) {
-    return charter(home, lastRevision(home));
+    return revision(home + CHARTER, lastRevision(home + CHARTER));
   }
 
   /** If a rival takes the revision, it is as if the rival's charter had replaced this one. */
   @Override
   public void replaceCharter(String home, byte[] charter) {
-    objects.putIfAbsent(charter(home, lastRevision(home) + 1), charter);
+    objects.putIfAbsent(revision(home + CHARTER, lastRevision(home + CHARTER) + 1), charter);
   }
 
   @Override
@@ -88,15 +102,15 @@ final class ObjectLogs implements LogStore {
     return MARK + UUID.nameUUIDFromBytes((objects.location() + " " + written).getBytes(UTF_8));
   }
 
-  private int lastRevision(String home) {
+  private int lastRevision(String file) {
     int revision = 0;
-    while (objects.size(charter(home, revision + 1)).isPresent()) {
+    while (objects.size(revision(file, revision + 1)).isPresent()) {
       revision++;
     }
     return revision;
   }
 
-  private static String charter(String home, int revision) {
-    return home + CHARTER + (revision == 0 ? "" : "-" + revision);
+  private static String revision(String file, int revision) {
+    return file + (revision == 0 ? "" : "-" + revision);
   }
 }

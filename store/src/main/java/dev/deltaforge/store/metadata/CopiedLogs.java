@@ -118,11 +118,23 @@ public final class CopiedLogs {
     return true;
   }
 
-  /**
-   * Records how long each log is, and a number for the next version, and makes the copy a store.
-   * Its logs refuse to open if they ever get shorter. Returns false if there is a store already.
-   */
+  /** Makes the copy a store. Returns false if there is a store already. */
   public boolean install(Instant now) {
+    seal(now);
+    return logs.install(home);
+  }
+
+  /** Puts them in the place of an earlier copy's logs. */
+  public void replaceInstalled(Instant now) {
+    seal(now);
+    logs.replace(home);
+  }
+
+  /**
+   * Records how long each log is, and a number for the next version. The logs refuse to open if
+   * they ever get shorter.
+   */
+  private void seal(Instant now) {
     Map<String, Long> heads = new TreeMap<>();
     IN_ORDER.forEach(name -> heads.put(name, log(name).head()));
     Origin origin = new Origin(heads, open().versions().numbersOfCopy(now), null);
@@ -135,7 +147,6 @@ public final class CopiedLogs {
     if (!target.putIfAbsent(charter, sealed)) {
       throw new DamagedFileException(charter, "something else is writing to this copy");
     }
-    return logs.install(home);
   }
 
   private boolean endBatchesBefore(long place, long least) {
