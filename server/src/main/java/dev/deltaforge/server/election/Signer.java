@@ -14,7 +14,7 @@ import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /** Signs with HMAC-SHA256, or encrypts. What is signed for one purpose is worthless for another. */
-final class Signer {
+public final class Signer {
   private static final String ALGORITHM = "HmacSHA256";
   private static final int SIGNATURE_BYTES = 32;
   private static final int NONCE_BYTES = 12;
@@ -23,11 +23,11 @@ final class Signer {
 
   private final SecretKeySpec key;
 
-  Signer(byte[] secret) {
+  public Signer(byte[] secret) {
     key = new SecretKeySpec(secret, ALGORITHM);
   }
 
-  byte[] sign(String purpose, byte[] message) {
+  public byte[] sign(String purpose, byte[] message) {
     try {
       Mac mac = Mac.getInstance(ALGORITHM);
       mac.init(key);
@@ -39,7 +39,7 @@ final class Signer {
   }
 
   /** Returns a nonce, and the message so that only a holder of the secret can read or change it. */
-  byte[] encrypt(String purpose, byte[] message) {
+  public byte[] encrypt(String purpose, byte[] message) {
     byte[] nonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(nonce);
     try {
@@ -51,7 +51,7 @@ final class Signer {
   }
 
   /** Returns the message, if it was encrypted for this purpose by a holder of the secret. */
-  Optional<byte[]> decrypt(String purpose, byte[] both) {
+  public Optional<byte[]> decrypt(String purpose, byte[] both) {
     if (both == null || both.length < NONCE_BYTES + TAG_BYTES) {
       return Optional.empty();
     }

@@ -87,6 +87,13 @@ public final class AccessCheck {
       }
     }
 
+    /** Returns the token that an upload needs at least, or no bytes if there is none. */
+    public byte[] ofWriters() {
+      return byRole
+          .getOrDefault(AccessRole.WRITE, byRole.getOrDefault(AccessRole.ADMIN, new byte[0]))
+          .clone();
+    }
+
     boolean isEmpty() {
       return byRole.isEmpty();
     }
