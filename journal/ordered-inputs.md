@@ -47,7 +47,7 @@ The first version only compared a line with the record. A delete without a value
 Each read from a pending compressed file unpacks that file from its start, so it is faster to publish such batches before the first ordered ones.
 The snapshot's guard at first read only stamps, so an older snapshot could undo such records without `--confirm`. It now replays each key through `DeclaredOrder`, as a run does. With the sort, that cost 100 lines, and a pass over the records where the field is declared.
 
-An export still loses web archives' dates if the input has no `orderedBy`. No field of a line can carry them, since `webindex` must ignore other fields. They need a file of their own beside the lines, which `submit` reads as touches and deletes.
+An input without `orderedBy` exports web archives' dates in `_deltaforge_fetched`, which every input reads. That is one exception to `webindex`'s rule that other fields are ignored, under a name that no crawler writes. A file of dates beside the lines would need none, but whoever copied only the lines would lose the order unawares.
 
 ## What it costs
 

@@ -105,6 +105,24 @@ class RecrawlTest {
     assertThat(tablesOf(store)).isEqualTo(rerunOfDay4);
   }
 
+  @Test
+  void aStoreFilledFromAnExportStillKnowsWhichCrawlsAreOlder() throws IOException {
+    Path first = newStore();
+    for (char day : "1234".toCharArray()) {
+      json("submit", first, archiveOf(day));
+    }
+    json("run", first);
+    Path export = folder.resolve("kept");
+    json("export", first, "--input", "crawl", "--out", export);
+
+    Path second = newStore();
+    json("submit", second, export.resolve("crawl"));
+    json("submit", second, archiveOf('1'));
+    json("run", second);
+
+    assertThat(tablesOf(second)).isEqualTo(rerunOfDay4);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"4321", "1423", "2413"})
   void crawlsMayComeInAnyOrder(String days) throws IOException {

@@ -5,7 +5,9 @@ import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.net.InternetDomainName;
+import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.examples.webindex.WebIndex;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -238,8 +240,15 @@ class ReleasedStoresTest {
     }
     assertThat(actual).isEqualTo(expected);
     String input = released.name().equals("crawl") ? "--input=crawl" : "--input=notes";
-    assertThat(export(released.path(), input)).isEqualTo(export(fresh, input));
+    assertThat(recordsOf(released.path(), input)).isEqualTo(recordsOf(fresh, input));
     assertSameLists(released.path(), fresh);
+  }
+
+  /** Leaves out web archives' dates, which no earlier release kept. */
+  private Map<String, List<JsonNode>> recordsOf(Path store, String input) throws IOException {
+    Map<String, List<JsonNode>> lines = export(store, input);
+    lines.values().forEach(all -> all.forEach(it -> ((ObjectNode) it).remove(Stamp.ARCHIVE_DATE)));
+    return lines;
   }
 
   private static void assertNoSavedAnswerWasAskedForAgain(

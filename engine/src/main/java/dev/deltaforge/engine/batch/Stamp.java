@@ -40,6 +40,9 @@ public final class Stamp {
   /** A time that is further ahead than this would freeze its key. */
   public static final Duration MOST_AHEAD = Duration.ofDays(1);
 
+  /** The field in which a line of any input may give a web archive's date, as an export does. */
+  public static final String ARCHIVE_DATE = "_deltaforge_fetched";
+
   private final int field;
   private final int nanos;
   private final long whole;

@@ -4,6 +4,7 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.schema.BatchSchema;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.state.SetNames;
@@ -68,11 +69,9 @@ public final class InputScan implements Serializable {
     InputSchema schema = new BatchSchema(store, job, input).preview();
     List<Segment> stamps = state.segments(SetNames.order(input.name()));
     List<Segment> quarantined = state.segments(SetNames.quarantined(input.name()));
+    String field = input.orderField().orElse(Stamp.ARCHIVE_DATE);
     KeptOrder order =
-        input
-            .orderField()
-            .map(field -> new KeptOrder(field, input.deleteMarker(), stamps, quarantined))
-            .orElse(null);
+        stamps.isEmpty() ? null : new KeptOrder(field, input.deleteMarker(), stamps, quarantined);
     return new InputScan(
         input.name(), false, schema, state.blobFiles(SetNames.records(input.name())), order);
   }
@@ -101,7 +100,7 @@ public final class InputScan implements Serializable {
     return BlobFile.usageOf(blobs).bytes();
   }
 
-  /** Returns the order of the current records, if the input is ordered by a field. */
+  /** Returns the order of the current records, if any of them has a stamp. */
   public Optional<KeptOrder> order() {
     return Optional.ofNullable(order);
   }

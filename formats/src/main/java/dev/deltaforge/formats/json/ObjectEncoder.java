@@ -4,9 +4,11 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.batch.Stamp;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Encodes a JSON object as a record. Fields come in any order, unknown ones are ignored, and of a
@@ -25,10 +27,10 @@ final class ObjectEncoder implements Encoder {
   private final RowWriter name = new RowWriter();
   private final Field marker;
 
-  /** Null unless the objects are lines of an ordered input. */
-  private Field order;
+  /** The fields that may give a line its order value, of which the first with one counts. */
+  private final List<Field> orders = new ArrayList<>();
 
-  /** The marker and the order, which are read besides any field of the same name. */
+  /** The marker and the orders, which are read besides any field of the same name. */
   private Field[] undeclared;
 
   /**
@@ -46,16 +48,21 @@ final class ObjectEncoder implements Encoder {
             : new Field(
                 new Shape.Field(markerName, Shape.Scalar.BOOLEAN),
                 any -> ObjectEncoder::encodeFlag);
-    undeclared = marker == null ? new Field[0] : new Field[] {marker};
+    undeclared = new Field[0];
+    if (marker != null) {
+      orderBy(Stamp.ARCHIVE_DATE, OrderValues::readArchiveDate);
+    }
   }
 
   /** Has it also read this field, whether the record declares it or not, for {@link #stamp}. */
   void orderBy(String field) {
-    order =
-        new Field(
-            new Shape.Field(field, Shape.Scalar.LONG),
-            any -> (in, out) -> OrderValues.read(field, in).appendTo(out));
-    undeclared = new Field[] {marker, order};
+    orderBy(field, in -> OrderValues.read(field, in));
+  }
+
+  private void orderBy(String field, Function<JsonScanner, Stamp> reader) {
+    Encoder encoder = (in, out) -> reader.apply(in).appendTo(out);
+    orders.add(0, new Field(new Shape.Field(field, Shape.Scalar.LONG), any -> encoder));
+    undeclared = Stream.concat(Stream.of(marker), orders.stream()).toArray(Field[]::new);
   }
 
   @Override
@@ -113,11 +120,16 @@ final class ObjectEncoder implements Encoder {
 
   /** Returns the order value of the last object, or throws if that is of no use. */
   Stamp stamp() {
-    if (order == null || !order.present) {
-      return Stamp.NONE;
+    for (Field order : orders) {
+      if (order.present) {
+        order.check();
+        Stamp stamp = Stamp.read(order.value.bytes(), 0, order.value.length());
+        if (stamp.hasValue()) {
+          return stamp;
+        }
+      }
     }
-    order.check();
-    return Stamp.read(order.value.bytes(), 0, order.value.length());
+    return Stamp.NONE;
   }
 
   /** Appends some of the fields that were read last. */

@@ -24,4 +24,13 @@ final class OrderValues {
     }
     return stamp;
   }
+
+  /** Reads {@link Stamp#ARCHIVE_DATE}. */
+  static Stamp readArchiveDate(JsonScanner in) {
+    Stamp stamp = read(Stamp.ARCHIVE_DATE, in);
+    if (stamp.hasValue() && !stamp.isTime()) {
+      throw new TypeMismatchException("is not " + ScalarText.expected(Shape.Scalar.INSTANT));
+    }
+    return stamp.isTime() ? Stamp.ofTime(stamp.time()) : stamp;
+  }
 }
