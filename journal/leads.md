@@ -12,7 +12,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Seen: the runbook's way to an older version's quarantined records fails if the backup's newer job cannot process that version. No test shows that an explicit `--keep` overrides the hold on a restored store, though it does.
 - Read: an upgrade on a disk without free inodes can use up clean-up's reserve.
 - Read: a warm server or executor keeps an earlier deployment's security providers and `ImageIO` plug-ins until it restarts. A provider that a module installs by reflection rebuilds no other module.
-- Read: times and numbers can mix as an input's order values if a batch races the input's first values, a snapshot or a rollback. The later line then wins.
 - After a snapshot in JSON Lines, a stale revisit is listed for fetching again, and its batch is not refused.
 - Read: an unconfirmed snapshot that races constant refetches gets 503 after 20 checks. That check is quadratic for a dump that changes most order values. Uploads with long zstd windows share no limit on native memory.
 - If a row's last reader changes an object that the row's producer emits again, later rows have the change. That breaks the rule against changing an argument.

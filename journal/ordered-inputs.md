@@ -28,7 +28,8 @@ And the JDK's parser of times took more than all the rest of accepting a short l
 ## What an independent review changed
 
 - **A time and a number did not compare, and the later line won.** One producer that writes milliseconds, as pandas does, could thus replace newer records. To rank one kind above the other would silently drop that producer's lines instead.
-  Such a batch is now refused. The input's kind is read from any one of its values, so rollbacks and snapshots need no bookkeeping. That check is not repeated at the commit: two kinds can still race into an input that has no values yet.
+  Such a batch is now refused. The input's kind is read from any one of its values, so rollbacks and snapshots need no bookkeeping. At first that check was trusted for a second and not repeated at the commit, so two kinds could race in beside an input's first values, a snapshot or a rollback.
+  It is now a `Precondition`, like the other guards. A receipt names the kind of its batch's values, so a verdict is carried forward from memory, and only a rollback or the other kind makes a server read again. That cost about 80 lines.
 - **An upload that a deployment overtook was accepted without values.** The check ran only for a store's first batch, and for staged files, whose refusal was then final. It is now one of the `LateChecks`.
 - **The snapshot's guard was quadratic on a table's dump,** whose oldest row makes every key a candidate. Sums of hashes first ruled out the keys whose values were the same on both sides, but a dump that changed most values still took many rounds. The guard now sorts all lines by key, in a temporary file, and reads the snapshot twice whatever its size.
 

@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 
@@ -61,6 +62,14 @@ public final class History {
       upTo = after;
     }
     return List.copyOf(own);
+  }
+
+  /**
+   * Returns the receipts that this process has seen after an input version, in no order and without
+   * a read of the storage. Returns nothing if some have been archived.
+   */
+  public Optional<List<Receipt>> knownAfter(long inputVersion) {
+    return logs.batches().knownReceiptsAfter(inputVersion);
   }
 
   /** Returns the batches whose entries clean-up has left, oldest first. */

@@ -116,7 +116,7 @@ public final class Upload implements AutoCloseable {
   public synchronized void require(Precondition condition) {
 
     condition.check();
-    precondition = condition;
+    precondition = precondition.and(condition);
   }
 
   /** Throws if its request is known to have been refused, as {@link #accept} would. */

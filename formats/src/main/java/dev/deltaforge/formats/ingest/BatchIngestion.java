@@ -159,7 +159,7 @@ record BatchIngestion(
       return repeated(files);
     }
     ParsedFile lines = ParsedFile.join(files.stream().map(StagedBatch::lines).toList());
-    orderKinds.check(input, lines.orderKinds(), isSnapshot());
+    upload.require(orderKinds.guard(input, lines.orderKinds(), isSnapshot()));
     // A repeat deletes nothing, and must not be told that it was refused.
     if (isSnapshot() && store.acceptedAs(submission.id()).isEmpty()) {
       lines.gaps().checkNoneUnchanged();

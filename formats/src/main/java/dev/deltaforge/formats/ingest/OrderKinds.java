@@ -8,40 +8,45 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.metadata.Precondition;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.JointContent;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * Keeps an input's order values all times or all numbers. The two do not compare, so a producer
  * that wrote its times as milliseconds would replace newer records. Thread-safe.
  *
- * <p>Since all the values that an input has are of one kind, the first that is found tells which.
+ * <p>The kind is a {@link Precondition}, so it holds at each batch's place in the log, whatever
+ * races the batch. All the values that an input has are thus of one kind, and the first that is
+ * found tells which. A verdict is then carried forward by the receipts of later batches, so a
+ * stream of uploads reads no file.
  */
 final class OrderKinds {
-  /** A stream of small uploads reads the store only this often. */
-  private static final Duration TRUSTED = Duration.ofSeconds(1);
-
-  /** After a deployment has changed the field, no value of the new one may be found at all. */
-  private static final int MOST_ROWS = 100_000;
-
   private final Store store;
-  private final Map<String, Sighting> byInput = new ConcurrentHashMap<>();
 
-  private record Sighting(String field, Stamp.Kind kind, long nanoTime) {
-    boolean vouchesFor(String otherField, Stamp.Kind otherKind) {
-      return field.equals(otherField)
-          && kind == otherKind
-          && System.nanoTime() - nanoTime < TRUSTED.toNanos();
+  /** An input version at which the input is known to have no value of another kind. */
+  private final Map<Order, Long> judgedAt = new ConcurrentHashMap<>();
+
+  private record Order(String input, String field, Stamp.Kind kind) {
+    /** Returns whether a batch with this input and content may bring values of the other kind. */
+    boolean isUpsetBy(String batchInput, String content) {
+      Stamp.Kind other = kind == Stamp.Kind.TIME ? Stamp.Kind.NUMBER : Stamp.Kind.TIME;
+      return Batch.Kind.ofContent(content) == Batch.Kind.ROLLBACK
+          || Repeat.hasValues(
+              JointContent.byInput(batchInput, content).getOrDefault(input, ""), other);
     }
   }
 
@@ -49,48 +54,90 @@ final class OrderKinds {
     this.store = store;
   }
 
-  /** Throws unless a batch with these kinds of values may join the input, or replace it. */
-  void check(Input<?> input, Set<Stamp.Kind> kinds, boolean isSnapshot) {
+  /** Returns the condition under which a batch with these kinds of values may join the input. */
+  Precondition guard(Input<?> input, Set<Stamp.Kind> kinds, boolean isSnapshot) {
     if (input.orderField().isEmpty() || kinds.isEmpty()) {
-      return;
+      return Precondition.NONE;
     }
-    String field = input.orderField().get();
-    Stamp.Kind kind = kinds.iterator().next();
-    Sighting last = byInput.get(input.name());
+    Order order = new Order(input.name(), input.orderField().get(), kinds.iterator().next());
     if (kinds.size() > 1) {
-      throw refusal("both times and numbers in \"%s\"".formatted(field));
+      throw refusal("both times and numbers in \"%s\"".formatted(order.field));
     } else if (isSnapshot) {
-      byInput.remove(input.name());
-    } else if (last == null || !last.vouchesFor(field, kind)) {
-      long now = System.nanoTime();
-      Optional<Stamp> kept = anyValue(input, field);
-      if (kept.isPresent() && kept.get().kind() != kind) {
-        throw refusal(
-            "%ss in \"%s\", but '%s' has values such as %s"
-                .formatted(kind.name().toLowerCase(Locale.ROOT), field, input.name(), kept.get()));
-      } else if (kept.isPresent()) {
-        byInput.put(input.name(), new Sighting(field, kind, now));
+      return Precondition.NONE;
+    }
+    return new Precondition() {
+      @Override
+      public void check() {
+        if (!stillHolds(order)) {
+          judge(order, new InputKeys(store, input.name(), input.keyShape()));
+        }
       }
+
+      @Override
+      public boolean holdsAfter(long logged, List<Batch> sameEntry) {
+        return stillHolds(order)
+            && sameEntry.stream().noneMatch(it -> order.isUpsetBy(it.input(), it.content()));
+      }
+    };
+  }
+
+  /** Carries the last verdict past all the batches that this process has seen. */
+  private boolean stillHolds(Order order) {
+    return judgedAt.computeIfPresent(
+            order,
+            (same, judged) ->
+                store
+                    .history()
+                    .knownAfter(judged)
+                    .filter(
+                        later ->
+                            later.stream()
+                                .noneMatch(it -> order.isUpsetBy(it.input(), it.content())))
+                    .map(later -> judged + later.size())
+                    .orElse(null))
+        != null;
+  }
+
+  /** One thread at a time reads: after a change of the field, that may be all the stamps. */
+  private synchronized void judge(Order order, InputKeys keys) {
+    if (!stillHolds(order)) {
+      judgedAt.put(order, store.atHead(head -> judge(order, keys, head)));
     }
   }
 
-  private Optional<Stamp> anyValue(Input<?> input, String field) {
-    InputKeys keys = new InputKeys(store, input.name(), input.keyShape());
-    return store.atHead(
-        head -> {
-          Contents contents = keys.after(store.accepted(), head);
-          try (SegmentReader reader = new SegmentReader(store.storage())) {
-            ZSetCursor stamps = reader.set(contents.state().segments(SetNames.order(input.name())));
-            return keptValue(keys, stamps, field)
-                .or(() -> pendingValue(keys, contents.lines(), field));
-          }
-        });
+  /** Throws if the input has a value of another kind. Returns the input version that it read. */
+  private long judge(Order order, InputKeys keys, Version head) {
+    long accepted = store.accepted();
+    Contents contents = keys.after(accepted, head);
+    Set<Part> suspects =
+        Batch.byInput(store.batches(head.inputVersion(), accepted)).stream()
+            .filter(batch -> order.isUpsetBy(batch.input(), batch.content()))
+            .flatMap(batch -> batch.parts().stream())
+            .collect(Collectors.toSet());
+    List<Part> pending = contents.lines().stream().filter(suspects::contains).toList();
+    try (SegmentReader reader = new SegmentReader(store.storage())) {
+      ZSetCursor stamps = reader.set(contents.state().segments(SetNames.order(order.input)));
+      Optional<Stamp> other =
+          keptValue(keys, stamps, order.field)
+              .filter(value -> value.kind() != order.kind)
+              .or(() -> pendingValue(keys, pending, order.field));
+      if (other.isPresent()) {
+        throw refusal(
+            "%ss in \"%s\", but '%s' has values such as %s"
+                .formatted(
+                    order.kind.name().toLowerCase(Locale.ROOT),
+                    order.field,
+                    order.input,
+                    other.get()));
+      }
+    }
+    return accepted;
   }
 
   private Optional<Stamp> keptValue(InputKeys keys, ZSetCursor stamps, String field) {
-    int rows = 0;
-    for (int partition = 0; partition < store.partitions() && rows < MOST_ROWS; partition++) {
-      for (Cursor row = stamps.selectPartition(partition); row.next() && rows++ < MOST_ROWS; ) {
+
+    for (int partition = 0; partition < store.partitions(); partition++) {
+      for (Cursor row = stamps.selectPartition(partition); row.next(); ) {
         Stamp stamp = Stamp.read(row.row(), keys.keyEnd(row, Partitions.PREFIX), row.length());
         if (stamp.hasValueOf(field)) {
           return Optional.of(stamp);
@@ -100,13 +147,12 @@ final class OrderKinds {
     return Optional.empty();
   }
 
-  /** The newest parts come first, since older ones may be from before the order. */
   private Optional<Stamp> pendingValue(InputKeys keys, List<Part> parts, String field) {
-    int rows = 0;
-    for (int part = parts.size() - 1; part >= 0 && rows < MOST_ROWS; part--) {
+
+    for (Part part : parts) {
       try (SegmentReader reader = new SegmentReader(store.storage())) {
-        Cursor line = reader.cursor(parts.get(part).index());
-        while (line.next() && rows++ < MOST_ROWS) {
+        Cursor line = reader.cursor(part.index());
+        while (line.next()) {
           int keyEnd = keys.keyEnd(line, PartLayout.HEADER);
           Stamp stamp = PartLayout.stampOf(line.row(), keyEnd, line.length());
           if (stamp.hasValueOf(field)) {

@@ -2,9 +2,11 @@ package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.OrderMark;
+import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.schema.BatchSchema.BatchContent;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import java.util.stream.Collectors;
 
 /**
  * A batch whose id is in the log. Its lines are parsed as they were then, and only compared. No
@@ -41,7 +43,20 @@ record Repeat(Receipt first) {
 
   private static String stampsOf(ParsedFile lines, Input<?> input) {
     boolean hasOrder = input.orderField().isPresent() || lines.stamps().lines() > 0;
-    return hasOrder ? OrderMark.of(input.orderField()) + lines.stamps().text() + STAMPS : "";
+    String kinds =
+        lines.orderKinds().stream().sorted().map(Repeat::markOf).collect(Collectors.joining());
+    return hasOrder
+        ? OrderMark.of(input.orderField()) + lines.stamps().text() + kinds + STAMPS
+        : "";
+  }
+
+  private static String markOf(Stamp.Kind kind) {
+    return "/" + kind.name();
+  }
+
+  /** Returns whether the lines of a batch with this content have order values of this kind. */
+  static boolean hasValues(String content, Stamp.Kind kind) {
+    return content.contains(markOf(kind));
   }
 
   /** Returns the input with the order that it had for the accepted batch, which may be none. */

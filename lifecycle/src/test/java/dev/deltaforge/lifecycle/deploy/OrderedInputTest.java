@@ -7,6 +7,7 @@ import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.QuarantineRequest;
@@ -19,7 +20,10 @@ import java.io.SequenceInputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +36,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OrderedInputTest {
   private static final String ROW = "record Row(long id, String v) {}";
   private static final String DECLARING = "record Row(long id, String v, Optional<Long> at) {}";
+
+  private static final String AT_A_TIME = "{'id':1,'v':'new','at':'2025-01-02T00:00:00Z'}";
+  private static final String AT_A_NUMBER = "{'id':1,'v':'old','at':1735689600000}";
 
   @TempDir Path folder;
   private ChangingStore site;
@@ -322,6 +329,60 @@ class OrderedInputTest {
     site.deployOrdered(ROW, "seen");
     site.submit(time.replace("'at'", "'seen'"));
     assertThat(published()).containsExactly("{'id':1,'v':'new'}");
+  }
+
+  @Test
+  void ofTwoKindsThatRaceIntoAnEmptyInputOneIsRefused() throws InterruptedException {
+    site.deployOrdered(ROW, "at");
+    site.store.holdOnUploads().place(Duration.ofMinutes(10));
+    var both = List.of(checkedAndWaiting(AT_A_TIME), checkedAndWaiting(AT_A_NUMBER));
+    site.store.holdOnUploads().lift();
+
+    assertThatThrownBy(CompletableFuture.allOf(both.get(0), both.get(1))::join)
+        .hasMessageContaining("do not compare");
+    assertThat(site.store.accepted()).isEqualTo(1);
+  }
+
+  @Test
+  void aBatchIsRefusedIfARollbackToTheOtherKindGetsAheadOfIt() throws InterruptedException {
+    site.deployOrdered(ROW, "at");
+    site.submit(AT_A_TIME);
+    long withTimes = site.run().version();
+    site.submit(snapshot(), AT_A_NUMBER);
+    site.run();
+    site.store.holdOnUploads().place(Duration.ofMinutes(10));
+    var late = checkedAndWaiting(AT_A_NUMBER);
+    site.store.rollBack("back", withTimes, true);
+    site.store.holdOnUploads().lift();
+
+    assertThatThrownBy(late::join).hasMessageContaining("has numbers");
+    assertThat(published()).containsExactly("{'id':1,'v':'new'}");
+  }
+
+  @Test
+  void aServerNoticesAtOnceThatAnotherOnesSnapshotHasChangedTheKind() {
+    site.deployOrdered(ROW, "at");
+    site.submit(AT_A_NUMBER);
+    site.submit(AT_A_NUMBER);
+    try (Ingest other = Jobs.ingest(site.store, 1)) {
+      other.submit(snapshot(), "body", StreamCompression.UNSTATED, streamOf(AT_A_TIME));
+    }
+
+    assertThatThrownBy(() -> site.submit(AT_A_NUMBER)).hasMessageContaining("has numbers");
+  }
+
+  /** Submits a line, and returns once it has passed its checks and waits for a hold to end. */
+  private CompletableFuture<?> checkedAndWaiting(String line) throws InterruptedException {
+    List<Thread> sender = new ArrayList<>();
+    var answer =
+        CompletableFuture.supplyAsync(
+            () -> site.submit(line), task -> sender.add(new Thread(task)));
+    sender.get(0).start();
+    while (!answer.isDone()
+        && !Arrays.toString(sender.get(0).getStackTrace()).contains("UploadHold.")) {
+      Thread.sleep(5);
+    }
+    return answer;
   }
 
   @Test

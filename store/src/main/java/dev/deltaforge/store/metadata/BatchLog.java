@@ -148,6 +148,14 @@ public final class BatchLog implements AutoCloseable {
     return tail.find(id);
   }
 
+  /**
+   * Returns the receipts that this process has seen after an input version, or nothing if some of
+   * them have been archived.
+   */
+  public Optional<List<Receipt>> knownReceiptsAfter(long inputVersion) {
+    return tail.receiptsAfter(inputVersion, log.knownHead());
+  }
+
   /** Returns the batches numbered above {@code after}, up to and with {@code upTo}. */
   public List<Batch> between(long after, long upTo) {
     List<Batch> batches = stillLogged(after, upTo);
@@ -336,6 +344,18 @@ public final class BatchLog implements AutoCloseable {
     synchronized NavigableMap<Long, BatchEntry> upTo(long head) {
       advanceTo(head);
       return new TreeMap<>(entries);
+    }
+
+    synchronized Optional<List<Receipt>> receiptsAfter(long inputVersion, long head) {
+      advanceTo(head);
+      List<Receipt> later = new ArrayList<>();
+      for (BatchEntry entry : entries.descendingMap().values()) {
+        entry.receipts().stream().filter(it -> it.number() > inputVersion).forEach(later::add);
+        if (entry.acceptedBefore() <= inputVersion) {
+          return Optional.of(later);
+        }
+      }
+      return Optional.empty();
     }
 
     /** Returns the receipt of an id, if it is in the entries read so far, or before them. */

@@ -28,4 +28,23 @@ public interface Precondition {
    * and then these. Other batches wait meanwhile, so it must be quick.
    */
   boolean holdsAfter(long logged, List<Batch> sameEntry);
+
+  /** Returns the condition that this one and the other both hold. */
+  default Precondition and(Precondition other) {
+    Precondition first = this;
+    return first == NONE
+        ? other
+        : new Precondition() {
+          @Override
+          public void check() {
+            first.check();
+            other.check();
+          }
+
+          @Override
+          public boolean holdsAfter(long logged, List<Batch> sameEntry) {
+            return first.holdsAfter(logged, sameEntry) && other.holdsAfter(logged, sameEntry);
+          }
+        };
+  }
 }
