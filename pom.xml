@@ -21,6 +21,7 @@
     <module>engine</module>
     <module>formats</module>
     <module>lifecycle</module>
+    <module>connect</module>
     <module>client</module>
     <module>server</module>
     <module>spark</module>
@@ -111,6 +112,11 @@
       <dependency>
         <groupId>dev.deltaforge</groupId>
         <artifactId>deltaforge-lifecycle</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.deltaforge</groupId>
+        <artifactId>deltaforge-connect</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -67,6 +67,7 @@ class ArchitectureTest {
                   "engine",
                   "formats",
                   "lifecycle")),
+          entry("connect", List.of("api", "errors", "zset", "store", "protocol", "engine")),
           entry("client", List.of("errors", "protocol")),
           entry(
               "server",
@@ -80,6 +81,7 @@ class ArchitectureTest {
                   "engine",
                   "formats",
                   "lifecycle",
+                  "connect",
                   "client")),
           entry("launcher", List.of("errors")),
           entry("examples", List.of("api")),

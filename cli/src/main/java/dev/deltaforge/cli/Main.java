@@ -3,6 +3,8 @@ package dev.deltaforge.cli;
 import dev.deltaforge.cli.command.CompletionCommand;
 import dev.deltaforge.cli.command.cluster.ClusterCommand;
 import dev.deltaforge.cli.command.cluster.NodeCommand;
+import dev.deltaforge.cli.command.connect.ConsumersCommand;
+import dev.deltaforge.cli.command.connect.SinkCommand;
 import dev.deltaforge.cli.command.operate.BackupCommand;
 import dev.deltaforge.cli.command.operate.CancelCommand;
 import dev.deltaforge.cli.command.operate.CleanCommand;
@@ -65,6 +67,8 @@ public final class Main {
           GetCommand.class,
           ChangesCommand.class,
           ExportCommand.class,
+          SinkCommand.class,
+          ConsumersCommand.class,
           VerifyCommand.class,
           ExplainCommand.class,
           QuarantineCommand.class,

@@ -8,6 +8,10 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.protocol.BatchList;
 import dev.deltaforge.protocol.CleanUp;
+import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.protocol.ConnectorStatus;
+import dev.deltaforge.protocol.ConsumerLimit;
+import dev.deltaforge.protocol.ConsumerStatus;
 import dev.deltaforge.protocol.Explanation;
 import dev.deltaforge.protocol.Export;
 import dev.deltaforge.protocol.Format;
@@ -32,6 +36,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -400,6 +405,61 @@ public final class Client implements Service {
     return servers.ask(request.with("format", format).with("out", out), Export.class);
   }
 
+  @Override
+  public ConnectorStatus addConnector(ConnectorSpec spec, ConsumerLimit limit) {
+    byte[] definition =
+        WIRE.write(
+            Map.of(
+                "url",
+                spec.url(),
+                "tables",
+                spec.tables(),
+                "fields",
+                spec.fields(),
+                "options",
+                spec.options()));
+    var request = new Request("PUT", "/v1/%ss/%s", spec.kind(), spec.name());
+    return servers.ask(
+        limited(request, limit).sending(BodyPublishers.ofByteArray(definition)),
+        ConnectorStatus.class);
+  }
+
+  @Override
+  public List<ConnectorStatus> connectors(ConnectorSpec.Kind kind) {
+    JsonNode answer = servers.askFor(kind + "s", new Request("GET", "/v1/%ss", kind));
+    return List.of(WIRE.read(answer.get(kind + "s"), ConnectorStatus[].class));
+  }
+
+  @Override
+  public boolean removeConnector(ConnectorSpec.Kind kind, String name) {
+    return remove(new Request("DELETE", "/v1/%ss/%s", kind, name));
+  }
+
+  @Override
+  public ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, boolean reload) {
+    return servers.ask(
+        new Request("POST", "/v1/%ss/%s/syncs", kind, name).with("reload", reload),
+        ConnectorStatus.class);
+  }
+
+  @Override
+  public List<ConsumerStatus> consumers() {
+    JsonNode answer = servers.askFor("consumers", new Request("GET", "/v1/consumers"));
+    return List.of(WIRE.read(answer.get("consumers"), ConsumerStatus[].class));
+  }
+
+  @Override
+  public ConsumerStatus saveConsumer(
+      String name, long version, String versionId, ConsumerLimit limit) {
+    var request = new Request("PUT", "/v1/consumers/%s", name).with("version", version);
+    return servers.ask(limited(request.with("version_id", versionId), limit), ConsumerStatus.class);
+  }
+
+  @Override
+  public boolean removeConsumer(String name) {
+    return remove(new Request("DELETE", "/v1/consumers/%s", name));
+  }
+
   /** Does nothing: a client need not be closed. */
   @Override
   public void close() {}
@@ -423,5 +483,15 @@ public final class Client implements Service {
           "The job has several inputs. Name one with --input: " + String.join(", ", inputs) + ".");
     }
     return inputs.get(0);
+  }
+
+  private boolean remove(Request request) {
+    return servers.askFor("removed", request).get("removed").asBoolean();
+  }
+
+  private static Request limited(Request request, ConsumerLimit limit) {
+    return limit == null
+        ? request
+        : request.with("keep", limit.versions()).with("keep_seconds", limit.seconds());
   }
 }

@@ -3,6 +3,10 @@ package dev.deltaforge.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.protocol.BatchList;
 import dev.deltaforge.protocol.CleanUp;
+import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.protocol.ConnectorStatus;
+import dev.deltaforge.protocol.ConsumerLimit;
+import dev.deltaforge.protocol.ConsumerStatus;
 import dev.deltaforge.protocol.Explanation;
 import dev.deltaforge.protocol.Export;
 import dev.deltaforge.protocol.Format;
@@ -125,6 +129,40 @@ public interface Service extends AutoCloseable {
   default CleanUp clean(int keepVersions, Optional<Duration> age) {
     return clean(OptionalInt.of(keepVersions), age);
   }
+
+  /**
+   * Adds a source or a sink, which the servers then keep going. To add the same again is harmless.
+   *
+   * @param limit how far a sink may lag before it must load all rows again; null for the default
+   */
+  ConnectorStatus addConnector(ConnectorSpec spec, ConsumerLimit limit);
+
+  /** Describes the sources or the sinks, in the order of their names. */
+  List<ConnectorStatus> connectors(ConnectorSpec.Kind kind);
+
+  /** Forgets a connector, and returns whether there was one. The other system is left as it is. */
+  boolean removeConnector(ConnectorSpec.Kind kind, String name);
+
+  /**
+   * Returns once a connector has caught up.
+   *
+   * @param reload whether a sink loads all its tables again
+   */
+  ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, boolean reload);
+
+  /** Describes the named consumers, those of sinks too. */
+  List<ConsumerStatus> consumers();
+
+  /**
+   * Records the version that a consumer has, so that the store keeps the changes after it.
+   *
+   * @param versionId may be null for version 0
+   * @param limit null for the one that it has, or else the default
+   */
+  ConsumerStatus saveConsumer(String name, long version, String versionId, ConsumerLimit limit);
+
+  /** Forgets a consumer, and returns whether there was one. */
+  boolean removeConsumer(String name);
 
   @Override
   void close();

@@ -2,6 +2,9 @@ package dev.deltaforge.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.protocol.ConnectorStatus;
+import dev.deltaforge.protocol.ConsumerStatus;
+import java.util.List;
 
 /**
  * Where a store stands.
@@ -19,9 +22,25 @@ public record Status(
     long accepted,
     JsonNode lastFailure,
     JsonNode deployment,
-    JsonNode sample) {
+    JsonNode sample,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ConnectorStatus> connectors,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ConsumerStatus> consumers) {
+
+  public Status {
+    connectors = connectors == null ? List.of() : connectors;
+    consumers = consumers == null ? List.of() : consumers;
+  }
 
   public Status withFailure(JsonNode failure) {
-    return new Status(version, versionId, inputVersion, accepted, failure, deployment, sample);
+    return new Status(
+        version,
+        versionId,
+        inputVersion,
+        accepted,
+        failure,
+        deployment,
+        sample,
+        connectors,
+        consumers);
   }
 }

@@ -6,11 +6,14 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.http.Listener;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.server.metrics.Metrics;
 import dev.deltaforge.server.routes.BatchRoutes;
+import dev.deltaforge.server.routes.ConnectorRoutes;
+import dev.deltaforge.server.routes.ConsumerRoutes;
 import dev.deltaforge.server.routes.DeploymentRoutes;
 import dev.deltaforge.server.routes.FailedRunRoutes;
 import dev.deltaforge.server.routes.HeadReader;
@@ -92,6 +95,8 @@ public final class Server implements AutoCloseable {
                 tables.routes(limiters),
                 new RecoveryRoutes(service, store, backend.job(), tables, election::arrived)
                     .routes(limiters),
+                new ConnectorRoutes(ConnectorSpec.Kind.SINK, service, election).routes(limiters),
+                new ConsumerRoutes(service).routes(limiters),
                 new DeploymentRoutes(service).routes(limiters),
                 new FailedRunRoutes(new FailedRuns(store)).routes(limiters),
                 PageRoutes.routes(limiters))

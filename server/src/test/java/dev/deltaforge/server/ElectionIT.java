@@ -265,7 +265,8 @@ class ElectionIT extends ServerCase {
   void anyServerCancelsTheLeadersRunOrVerification() throws Exception {
     Runnable run = () -> viaSecond.run("auto");
     assertCancels("run", run);
-    assertThat(viaSecond.status()).isEqualTo(new Status(0, "0".repeat(16), 0, 1, null, null, null));
+    assertThat(viaSecond.status())
+        .isEqualTo(new Status(0, "0".repeat(16), 0, 1, null, null, null, null, null));
 
     run.run();
     assertCancels("verify", () -> viaSecond.verify(1, Progress.IGNORED));

@@ -13,6 +13,7 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.BatchLog;
 import dev.deltaforge.store.metadata.MendedTables;
+import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.RetentionState.Progress;
 import dev.deltaforge.store.metadata.StoreLogs;
@@ -121,7 +122,12 @@ final class Cleaner {
                   return retentionState
                       .lapsing(released)
                       .expiringBefore(
-                          stands ? wanted : 0, own.minus(ahead), latest, head.inputVersion())
+                          stands
+                              ? Math.min(wanted, oldestConsumed(retentionState, head.number()))
+                              : 0,
+                          own.minus(ahead),
+                          latest,
+                          head.inputVersion())
                       .sparingFullVersions(head.number(), this::hasDelta, logs.versions()::after);
                 });
     releaser.forget(released);
@@ -148,6 +154,22 @@ final class Cleaner {
           "No version expires until a server has started on this restored or upgraded store, or --keep is given.");
     }
     return isHeld;
+  }
+
+  /** Returns the oldest version that a consumer has, among those that are within their limits. */
+  private long oldestConsumed(RetentionState state, long head) {
+    return state.registryOrEmpty().consumers().values().stream()
+        .filter(it -> it.version() > 0 && it.version() >= state.oldestKept())
+        .filter(it -> logs.versions().countBetween(it.version(), head) <= it.limit().versions())
+        .filter(
+            it ->
+                !isOlderThan(
+                    Duration.ofSeconds(it.limit().seconds()),
+                    logs.versions().after(it.version()),
+                    head))
+        .mapToLong(Registry.Position::version)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** A version's age counts from when the next one replaced it. */

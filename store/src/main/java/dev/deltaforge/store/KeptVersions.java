@@ -82,6 +82,29 @@ public final class KeptVersions {
         .orElseGet(() -> tableFrom(base, version, name));
   }
 
+  /** Returns whether the version with this number and this id is kept. */
+  public boolean has(long number, String id) {
+    try {
+      return version(number).id().equals(id);
+    } catch (DeltaForgeException e) {
+      if (e.code() != ErrorCode.NOT_FOUND && e.code() != ErrorCode.EXPIRED) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /**
+   * Returns what the runs after one kept version, up to a later one, added to a table. Unlike the
+   * difference of the two tables' segments, that has none which compaction rewrote. It is empty if
+   * one of those runs recorded no delta.
+   */
+  public Optional<SignedSegments> deltas(long from, long to, String name) {
+    return from > 0 && from <= to && reading(from, () -> deltasLead(from, to))
+        ? Optional.of(SignedSegments.of(written(from, to, Table.setOf(name))))
+        : Optional.empty();
+  }
+
   public MendedTables mended() {
     return mended;
   }
@@ -192,13 +215,18 @@ public final class KeptVersions {
 
   private SignedSegments tableFrom(long base, State ofBase, long version, String name) {
     String set = Table.setOf(name);
+    return SignedSegments.of(ofBase.segments(set))
+        .minus(SignedSegments.of(written(version, base, set)));
+  }
+
+  private List<Segment> written(long version, long base, String set) {
     List<Segment> since = new ArrayList<>();
     for (long later = logs.versions().after(version);
         later <= base;
         later = logs.versions().after(later)) {
       since.addAll(entryFor(version, later, logs.versions()::delta).segments(set));
     }
-    return SignedSegments.of(ofBase.segments(set)).minus(SignedSegments.of(since));
+    return since;
   }
 
   private void requirePublished(long number) {

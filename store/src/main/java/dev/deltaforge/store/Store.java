@@ -352,6 +352,11 @@ public final class Store implements AutoCloseable {
     return kept;
   }
 
+  /** Returns the named readers of changes, for which clean-up keeps versions. */
+  public Consumers consumers() {
+    return new Consumers(this, logs, clock);
+  }
+
   /** Returns the number of the version after this one, which in a restored store may be far off. */
   public long numberAfter(long version) {
     return logs.versions().after(version);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission.Kind;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletionException;
   @Type(LeaderRequest.Explain.class),
   @Type(LeaderRequest.ListWorkers.class),
   @Type(LeaderRequest.Verify.class),
+  @Type(LeaderRequest.Sync.class),
   @Type(LeaderRequest.Cancel.class),
   @Type(LeaderRequest.Export.class),
   @Type(LeaderRequest.ExportInputs.class)
@@ -44,6 +46,9 @@ public sealed interface LeaderRequest {
   record ListWorkers() implements LeaderRequest {}
 
   record Verify(long version) implements LeaderRequest {}
+
+  /** Catches a connector up. */
+  record Sync(ConnectorSpec.Kind kind, String name, boolean reload) implements LeaderRequest {}
 
   /** Stops the run and the verifications under way. */
   record Cancel() implements LeaderRequest {}

@@ -1,14 +1,19 @@
 package dev.deltaforge.server.routes;
 
+import dev.deltaforge.connect.ConnectorRegistry;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport;
 import dev.deltaforge.lifecycle.deploy.Deployments;
+import dev.deltaforge.protocol.ConnectorStatus;
+import dev.deltaforge.protocol.ConsumerStatus;
 import dev.deltaforge.server.schedule.Signal;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.model.Version;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 
 /**
  * Reads the store's latest version and the number of accepted batches. A read that the storage does
@@ -24,7 +29,12 @@ public final class HeadReader implements AutoCloseable {
    * @param deployment the newest deployment; null if it is live
    */
   record Position(
-      Version version, long accepted, Instant pendingSince, DeploymentReport deployment) {}
+      Version version,
+      long accepted,
+      Instant pendingSince,
+      DeploymentReport deployment,
+      List<ConnectorStatus> connectors,
+      List<ConsumerStatus> consumers) {}
 
   private final Store store;
   private final Signal wakeUp;
@@ -89,8 +99,14 @@ public final class HeadReader implements AutoCloseable {
           long accepted = store.accepted();
           long next = head.inputVersion() + 1;
           Instant since = accepted < next ? null : store.batches(next - 1, next).get(0).received();
+          Registry registry = store.consumers().peek();
           return new Position(
-              head, accepted, since, new Deployments(store).peekUnderWay(head).orElse(null));
+              head,
+              accepted,
+              since,
+              new Deployments(store).peekUnderWay(head).orElse(null),
+              new ConnectorRegistry(store).statusOf(registry),
+              store.consumers().statusOf(registry));
         });
   }
 }

@@ -132,7 +132,9 @@ public final class StatusRoutes {
             position.accepted(),
             Optional.ofNullable(activity.lastFailure()).map(WIRE::tree).orElse(null),
             Optional.ofNullable(position.deployment()).map(WIRE::tree).orElse(null),
-            version.report().get(SampleReport.FIELD)));
+            version.report().get(SampleReport.FIELD),
+            position.connectors(),
+            position.consumers()));
   }
 
   private void activity(Context request) throws IOException, InterruptedException {

@@ -53,6 +53,7 @@ public final class EngineWork implements LeaderWork {
 
   @Override
   public Optional<Instant> connect() {
+    service.runningConnectors().supervise();
     service.runner();
     Version head = store.head();
     published.accumulateAndGet(head.inputVersion(), Math::max);
@@ -132,6 +133,8 @@ public final class EngineWork implements LeaderWork {
       return Map.of("workers", runner.workers(), "preferred_workers", runner.preferredWorkers());
     } else if (request instanceof LeaderRequest.Verify verify) {
       return service.verify(verify.version(), progress);
+    } else if (request instanceof LeaderRequest.Sync sync) {
+      return service.syncConnector(sync.kind(), sync.name(), sync.reload());
     } else if (request instanceof LeaderRequest.Cancel) {
       return Map.of("cancelled", service.cancel());
     } else if (request instanceof LeaderRequest.Export export) {
@@ -159,6 +162,7 @@ public final class EngineWork implements LeaderWork {
     published.accumulateAndGet(report.inputVersion(), Math::max);
     if (report.mode() != Mode.NONE) {
       publications.raise();
+      service.runningConnectors().wake();
       recorder.published(report, started);
     }
   }

@@ -9,6 +9,9 @@ import dev.deltaforge.client.Page;
 import dev.deltaforge.client.Query;
 import dev.deltaforge.client.Service;
 import dev.deltaforge.client.Status;
+import dev.deltaforge.connect.ConnectorRegistry;
+import dev.deltaforge.connect.Connectors;
+import dev.deltaforge.connect.deliver.Sinks;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.input.SampleReport;
 import dev.deltaforge.engine.job.JobCode;
@@ -30,6 +33,10 @@ import dev.deltaforge.lifecycle.quarantine.Quarantines;
 import dev.deltaforge.lifecycle.rollback.RollbackGuard;
 import dev.deltaforge.protocol.BatchList;
 import dev.deltaforge.protocol.CleanUp;
+import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.protocol.ConnectorStatus;
+import dev.deltaforge.protocol.ConsumerLimit;
+import dev.deltaforge.protocol.ConsumerStatus;
 import dev.deltaforge.protocol.Explanation;
 import dev.deltaforge.protocol.Export;
 import dev.deltaforge.protocol.Format;
@@ -45,6 +52,7 @@ import dev.deltaforge.protocol.Verification;
 import dev.deltaforge.store.Pin;
 import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.read.TableChanges;
 import dev.deltaforge.store.read.TableReader;
@@ -75,6 +83,7 @@ public class LocalService implements Service {
   private final PoisonPolicy poison;
   private final Deployments deployments;
   private final Cancellations cancellations;
+  private final Connectors connectors;
   private final AtomicReference<Connection> connection = new AtomicReference<>();
   private volatile TableReader tables;
   private volatile boolean closed;
@@ -92,6 +101,8 @@ public class LocalService implements Service {
     this.poison = poison;
     deployments = new Deployments(store);
     cancellations = new Cancellations(store.storage());
+    var sinks = new Sinks(store, () -> background(runner()), job);
+    connectors = new Connectors(store, Map.of(ConnectorSpec.Kind.SINK, sinks), System::getenv);
   }
 
   /** Returns a service that refuses to run tasks, for a server that may not be the leader. */
@@ -198,6 +209,7 @@ public class LocalService implements Service {
     Version head = store.head();
     long accepted = store.accepted();
     JsonNode deployment = deployments.underWay().map(WIRE::tree).orElse(null);
+    Registry registry = store.consumers().registry();
     return new Status(
         head.number(),
         head.id(),
@@ -205,7 +217,9 @@ public class LocalService implements Service {
         accepted,
         null,
         deployment,
-        head.report().get(SampleReport.FIELD));
+        head.report().get(SampleReport.FIELD),
+        new ConnectorRegistry(store).statusOf(registry),
+        store.consumers().statusOf(registry));
   }
 
   @Override
@@ -321,6 +335,50 @@ public class LocalService implements Service {
     return BundleSweep.after(store.clean(new RetentionOptions(keepVersions, age)), store);
   }
 
+  @Override
+  public ConnectorStatus addConnector(ConnectorSpec spec, ConsumerLimit limit) {
+    return connectors.add(spec, limit);
+  }
+
+  @Override
+  public List<ConnectorStatus> connectors(ConnectorSpec.Kind kind) {
+    return new ConnectorRegistry(store)
+        .statusOf(store.consumers().registry()).stream()
+            .filter(it -> it.spec().kind() == kind)
+            .toList();
+  }
+
+  @Override
+  public boolean removeConnector(ConnectorSpec.Kind kind, String name) {
+    return new ConnectorRegistry(store).remove(kind, name);
+  }
+
+  @Override
+  public ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, boolean reload) {
+    return connectors.sync(kind, name, reload);
+  }
+
+  @Override
+  public List<ConsumerStatus> consumers() {
+    return store.consumers().statusOf(store.consumers().registry());
+  }
+
+  @Override
+  public ConsumerStatus saveConsumer(
+      String name, long version, String versionId, ConsumerLimit limit) {
+    return store.consumers().save(name, version, versionId, limit);
+  }
+
+  @Override
+  public boolean removeConsumer(String name) {
+    return store.consumers().remove(name);
+  }
+
+  /** Returns what runs the connectors in this process, for a leader to keep them going. */
+  public final Connectors runningConnectors() {
+    return connectors;
+  }
+
   /** Returns the runner, and takes one first if there is none yet. */
   public final Runner runner() {
     return connected().runner();
@@ -330,6 +388,7 @@ public class LocalService implements Service {
   @Override
   public void close() {
     closed = true;
+    connectors.close();
     disconnect();
     Optional.ofNullable(tables).ifPresent(TableReader::close);
   }

@@ -23,6 +23,7 @@ import java.util.function.LongUnaryOperator;
  * @param holds the leases of rollbacks, by a name that ends in that of the request's upload
  * @param checkpoints the full versions, or null while every version is one
  * @param policy what servers were last told to keep, or null for the default
+ * @param registry the consumers and connectors, or null if there are none
  */
 public record RetentionState(
     long oldestKept,
@@ -31,7 +32,8 @@ public record RetentionState(
     ArchivedIds ids,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, RollbackLease> holds,
     @JsonInclude(JsonInclude.Include.NON_NULL) FullVersions checkpoints,
-    @JsonInclude(JsonInclude.Include.NON_NULL) Policy policy) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) Policy policy,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Registry registry) {
   /** How long a branch's lease lasts from its last renewal. */
   public static final Duration BRANCH_LEASE = Duration.ofMinutes(10);
 
@@ -39,7 +41,7 @@ public record RetentionState(
 
   static final RetentionState NEW =
       new RetentionState(
-          0, Map.of(), new Progress(0, 0, 0, null), ArchivedIds.NONE, Map.of(), null, null);
+          0, Map.of(), new Progress(0, 0, 0, null), ArchivedIds.NONE, Map.of(), null, null, null);
 
   public RetentionState {
     holds = holds == null ? Map.of() : holds;
@@ -126,9 +128,18 @@ public record RetentionState(
     return policy == null ? Policy.DEFAULT : policy;
   }
 
+  public Registry registryOrEmpty() {
+    return registry == null ? Registry.EMPTY : registry;
+  }
+
+  public RetentionState withRegistry(Registry next) {
+    Registry saved = next.equals(Registry.EMPTY) ? null : next;
+    return new RetentionState(oldestKept, pins, done, ids, holds, checkpoints, policy, saved);
+  }
+
   public RetentionState withPolicy(Policy next) {
     Policy saved = next.equals(Policy.DEFAULT) ? null : next;
-    return new RetentionState(oldestKept, pins, done, ids, holds, checkpoints, saved);
+    return new RetentionState(oldestKept, pins, done, ids, holds, checkpoints, saved, registry);
   }
 
   /** Gives up the full versions before {@code head} that no pin and no bound on reads needs. */
@@ -141,7 +152,7 @@ public record RetentionState(
     FullVersions fewer = fullVersionsOrAll().advancedTo(head, oldestKept, pinned, hasDelta, after);
     return fewer.equals(fullVersionsOrAll())
         ? this
-        : new RetentionState(oldestKept, pins, done, ids, holds, fewer, policy);
+        : new RetentionState(oldestKept, pins, done, ids, holds, fewer, policy, registry);
   }
 
   /** Throws {@code EXPIRED} if the version is behind the fence. */
@@ -170,7 +181,7 @@ public record RetentionState(
         needed.values().stream().mapToLong(RollbackLease::version).reduce(wanted, Math::min);
     long fence = Math.max(oldestKept, fenceAllowedByLeases(allowed, now));
     live.values().removeIf(lease -> hasEnded(lease, now, fence));
-    return new RetentionState(fence, live, done, ids, needed, checkpoints, policy);
+    return new RetentionState(fence, live, done, ids, needed, checkpoints, policy, registry);
   }
 
   /** A lease that holds the fence back may keep that of an earlier branch from ending. */
@@ -206,20 +217,20 @@ public record RetentionState(
     }
     Map<String, Lease> more = new HashMap<>(pins);
     more.put(name, lease);
-    return new RetentionState(oldestKept, more, done, ids, holds, checkpoints, policy);
+    return new RetentionState(oldestKept, more, done, ids, holds, checkpoints, policy, registry);
   }
 
   /** Makes the time of these leases run out. The next clean-up that may end them does so. */
   public RetentionState lapsing(List<String> names) {
     Map<String, Lease> after = new HashMap<>(pins);
     names.forEach(name -> after.computeIfPresent(name, (same, lease) -> lease.lapsed()));
-    return new RetentionState(oldestKept, after, done, ids, holds, checkpoints, policy);
+    return new RetentionState(oldestKept, after, done, ids, holds, checkpoints, policy, registry);
   }
 
   public RetentionState withoutPin(String name) {
     Map<String, Lease> fewer = new HashMap<>(pins);
     fewer.remove(name);
-    return new RetentionState(oldestKept, fewer, done, ids, holds, checkpoints, policy);
+    return new RetentionState(oldestKept, fewer, done, ids, holds, checkpoints, policy, registry);
   }
 
   /** Adds or replaces a rollback lease, unless its version has expired. */
@@ -229,13 +240,13 @@ public record RetentionState(
     }
     Map<String, RollbackLease> more = new HashMap<>(holds);
     more.put(name, lease);
-    return new RetentionState(oldestKept, pins, done, ids, more, checkpoints, policy);
+    return new RetentionState(oldestKept, pins, done, ids, more, checkpoints, policy, registry);
   }
 
   public RetentionState withoutRollbackLease(String name) {
     Map<String, RollbackLease> fewer = new HashMap<>(holds);
     fewer.remove(name);
-    return new RetentionState(oldestKept, pins, done, ids, fewer, checkpoints, policy);
+    return new RetentionState(oldestKept, pins, done, ids, fewer, checkpoints, policy, registry);
   }
 
   /** Ends a rollback lease at {@code lastPlace}, unless it has ended or ends sooner. */
@@ -261,13 +272,13 @@ public record RetentionState(
             made.fullVersionsOrAll().revision() > done.fullVersionsOrAll().revision()
                 ? made.checkpoints
                 : done.checkpoints);
-    return new RetentionState(oldestKept, pins, both, ids, holds, checkpoints, policy);
+    return new RetentionState(oldestKept, pins, both, ids, holds, checkpoints, policy, registry);
   }
 
   /** Replaces the archived ids, unless another cleaner has since replaced {@code before}. */
   public RetentionState replacing(ArchivedIds before, ArchivedIds after) {
     return ids.equals(before)
-        ? new RetentionState(oldestKept, pins, done, after, holds, checkpoints, policy)
+        ? new RetentionState(oldestKept, pins, done, after, holds, checkpoints, policy, registry)
         : this;
   }
 }

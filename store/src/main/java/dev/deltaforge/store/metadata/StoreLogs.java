@@ -73,6 +73,11 @@ public record StoreLogs(
     return storage.watch(home + DEPLOYMENT, listener);
   }
 
+  /** Has {@code listener} hear when any process adds to the retention log. */
+  public Watch watchRetention(Storage storage, Runnable listener) {
+    return storage.watch(home + RETENTION, listener);
+  }
+
   /** Writes the logs, and installs them in one step: a store exists whole or not at all. */
   public static void create(Storage storage, StoreMetadata metadata, Instant now) {
     LogStore logs = LogStore.of(storage);

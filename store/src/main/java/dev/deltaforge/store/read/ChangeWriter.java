@@ -67,10 +67,7 @@ final class ChangeWriter {
       }
     }
     if (!written.digest().equals(expected)) {
-      throw new DeltaForgeException(
-          ErrorCode.AUDIT_FAILED,
-          "The changes of table '%s' do not add up to its digests. Discard them, and run verify."
-              .formatted(table.name()));
+      throw auditFailed(table);
     }
   }
 
@@ -123,5 +120,12 @@ final class ChangeWriter {
       rowJson.write(row, out);
       out.writeRaw("}\n");
     }
+  }
+
+  static DeltaForgeException auditFailed(Table table) {
+    return new DeltaForgeException(
+        ErrorCode.AUDIT_FAILED,
+        "The changes of table '%s' do not add up to its digests. Discard them, and run verify."
+            .formatted(table.name()));
   }
 }

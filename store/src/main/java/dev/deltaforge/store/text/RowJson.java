@@ -11,6 +11,7 @@ import dev.deltaforge.zset.Partitions;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
+import java.util.UUID;
 
 /** Renders rows of one shape as JSON objects, straight from their bytes. For one thread. */
 public final class RowJson {
@@ -32,7 +33,7 @@ public final class RowJson {
     void copyTo(JsonGenerator out) throws IOException;
   }
 
-  public RowJson(Shape.Struct shape) {
+  public RowJson(Shape shape) {
     row = of(shape);
   }
 
@@ -43,7 +44,12 @@ public final class RowJson {
 
   /** Writes a row, which starts with its partition. */
   public void write(byte[] bytes, JsonGenerator out) throws IOException {
-    in.reset(bytes, Partitions.PREFIX);
+    write(bytes, Partitions.PREFIX, out);
+  }
+
+  /** Writes the value that starts at {@code offset}. */
+  public void write(byte[] bytes, int offset, JsonGenerator out) throws IOException {
+    in.reset(bytes, offset);
     row.copyTo(out);
   }
 

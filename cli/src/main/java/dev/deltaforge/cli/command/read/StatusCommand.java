@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.cli.access.CommandService;
 import dev.deltaforge.cli.command.TargetCommand;
 import dev.deltaforge.cli.terminal.Words;
+import dev.deltaforge.cli.text.ConnectorText;
 import dev.deltaforge.cli.text.DeploymentText;
 import dev.deltaforge.cli.text.ProgressText;
 import dev.deltaforge.cli.text.RunText;
@@ -34,6 +35,7 @@ public final class StatusCommand extends TargetCommand {
                 + "\n"
                 + deployment(service, status)
                 + sample(status.sample())
+                + ConnectorText.of(status.connectors(), status.consumers())
                 + text(work));
   }
 

@@ -1,0 +1,2 @@
+/** The commands for connectors and named consumers. */
+package dev.deltaforge.cli.command.connect;

@@ -1,0 +1,53 @@
+package dev.deltaforge.cli.text;
+
+import dev.deltaforge.cli.terminal.Words;
+import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.protocol.ConnectorStatus;
+import dev.deltaforge.protocol.ConsumerStatus;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Says how connectors and consumers stand. */
+public final class ConnectorText {
+  private ConnectorText() {}
+
+  /** Returns a line or two for each connector, and a line for each consumer that is no sink's. */
+  public static String of(List<ConnectorStatus> connectors, List<ConsumerStatus> consumers) {
+    var text = new StringBuilder();
+    List<ConsumerStatus> others = new ArrayList<>(consumers);
+    for (ConnectorStatus connector : connectors) {
+      ConnectorSpec spec = connector.spec();
+      text.append(
+          "The %s '%s' (%s)".formatted(spec.kind(), spec.name(), Words.sanitize(spec.url())));
+      if (connector.position() != null) {
+        text.append(' ').append(position(connector.position()));
+        others.removeIf(consumer -> consumer.name().equals(spec.name()));
+      }
+      text.append(".\n");
+      if (connector.paused()) {
+        text.append(
+            "  It is paused, since this store is a copy or has moved. `deltaforge %s sync` resumes it here.\n"
+                .formatted(spec.kind()));
+      } else if (connector.failure() != null) {
+        text.append(
+            "  Its last try failed: %s\n".formatted(Words.sanitize(connector.failure().message())));
+      }
+    }
+    others.forEach(it -> text.append("The consumer '%s' %s.\n".formatted(it.name(), position(it))));
+    return text.toString();
+  }
+
+  private static String position(ConsumerStatus consumer) {
+    String has =
+        consumer.version() == 0 ? "has no version yet" : "has version " + consumer.version();
+    if (consumer.lagVersions() == 0) {
+      return has + ", and is up to date";
+    }
+    return "%s, and lags by %s%s%s"
+        .formatted(
+            has,
+            Words.count(consumer.lagVersions(), "version"),
+            consumer.lagS() == null ? "" : " and " + Words.seconds(consumer.lagS()),
+            consumer.expired() ? ". That is past its limit, so it must load all rows again" : "");
+  }
+}

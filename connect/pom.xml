@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.deltaforge</groupId>
+    <artifactId>deltaforge</artifactId>
+    <version>0.2.0</version>
+  </parent>
+
+  <artifactId>deltaforge-connect</artifactId>
+  <description>The interface for sinks, and what keeps connectors going.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-engine</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,125 @@
+package dev.deltaforge.connect;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.protocol.ConnectorStatus;
+import dev.deltaforge.protocol.ConsumerLimit;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Watch;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a store's connectors in this process: when asked, or all the time once it {@linkplain
+ * #supervise supervises} them. Each has a thread of its own, so none waits for another, and no run
+ * waits for any. Thread-safe.
+ */
+public final class Connectors implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Connectors.class);
+  private static final Duration POLL = Duration.ofSeconds(2);
+  private static final Duration POLL_IF_WATCHED = Duration.ofMinutes(1);
+
+  private final ConnectorRegistry registry;
+  private final Map<ConnectorSpec.Kind, Connector.Factory> factories;
+  private final UnaryOperator<String> environment;
+  private final Map<ConnectorSpec, RunningConnector> running = new ConcurrentHashMap<>();
+  private final Alarm alarm = new Alarm();
+  private volatile boolean closed;
+
+  /** {@code environment} gives the value of a variable, or null. */
+  public Connectors(
+      Store store,
+      Map<ConnectorSpec.Kind, Connector.Factory> factories,
+      UnaryOperator<String> environment) {
+    this.registry = new ConnectorRegistry(store);
+    this.factories = factories;
+    this.environment = environment;
+  }
+
+  /**
+   * Checks a connector, and saves it in the store.
+   *
+   * @param limit of a sink's consumer; null for the default
+   */
+  public ConnectorStatus add(ConnectorSpec spec, ConsumerLimit limit) {
+    return registry.add(spec, limit, factoryOf(spec));
+  }
+
+  /** Catches a connector up on the caller's thread, and ends its pause if it has one. */
+  public ConnectorStatus sync(ConnectorSpec.Kind kind, String name, boolean afresh) {
+    ConnectorSpec spec = registry.status(kind, name).spec();
+    registry.resume(spec);
+    runningOf(spec).catchUp(afresh);
+    return registry.status(kind, name);
+  }
+
+  /** Keeps all connectors going, also those that any process adds later, until this is closed. */
+  public void supervise() {
+    Alarm.startThread("connectors", this::followRegistry);
+  }
+
+  /** Has the connectors look for work now, as after a new version. Never waits. */
+  public void wake() {
+    running.values().forEach(RunningConnector::wake);
+  }
+
+  /** Does not wait for work under way, which is harmless. */
+  @Override
+  public void close() {
+    closed = true;
+    alarm.ring();
+    running.values().forEach(RunningConnector::stop);
+  }
+
+  private void followRegistry() {
+    try (Watch watch = registry.store().consumers().watch(alarm::ring)) {
+      while (!closed) {
+        boolean isCurrent = false;
+        try {
+          matchRegistry();
+          isCurrent = true;
+        } catch (RuntimeException | Error e) {
+          LOG.debug("The connectors cannot be listed.", e);
+        }
+        alarm.await(isCurrent && watch.isLive() ? POLL_IF_WATCHED : POLL);
+      }
+    }
+  }
+
+  /** Holds the lock, so that an old list cannot stop a connector that was just added and synced. */
+  private synchronized void matchRegistry() {
+    Set<ConnectorSpec> active = registry.active();
+    for (ConnectorSpec spec : Set.copyOf(running.keySet())) {
+      if (!active.contains(spec)) {
+        running.remove(spec).stop();
+      }
+    }
+    active.forEach(spec -> runningOf(spec).keepGoing());
+  }
+
+  private synchronized RunningConnector runningOf(ConnectorSpec spec) {
+    var config = new ConnectorConfig(spec, environment.apply(spec.passwordVariable()));
+    RunningConnector connector =
+        running.computeIfAbsent(
+            spec, same -> new RunningConnector(config, factoryOf(spec).create(config), registry));
+    if (closed) {
+      connector.stop();
+    }
+    return connector;
+  }
+
+  private Connector.Factory factoryOf(ConnectorSpec spec) {
+    Connector.Factory factory = factories.get(spec.kind());
+    if (factory == null) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE, "This process cannot run a %s.".formatted(spec.kind()));
+    }
+    return factory;
+  }
+}

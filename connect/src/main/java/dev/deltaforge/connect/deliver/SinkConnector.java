@@ -1,0 +1,111 @@
+package dev.deltaforge.connect.deliver;
+
+import dev.deltaforge.connect.Connector;
+import dev.deltaforge.connect.sink.Sink;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.metadata.Registry;
+import dev.deltaforge.store.model.Version;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes one sink's target to the newest version, in one step however far behind it is. */
+final class SinkConnector implements Connector {
+  private static final Logger LOG = LoggerFactory.getLogger(SinkConnector.class);
+
+  /** A target may lose a table, or be restored, while nothing is published. */
+  private static final Duration RECHECK = Duration.ofMinutes(1);
+
+  private final Store store;
+  private final SinkAddress address;
+  private final ConnectorSpec spec;
+  private final StepWriter writer;
+  private volatile long recheckNanos = System.nanoTime();
+
+  SinkConnector(Sinks sinks, SinkAddress address, int mostWriters) {
+    this.store = sinks.store();
+    this.address = address;
+    this.spec = address.config().spec();
+    this.writer = new StepWriter(sinks, address, mostWriters);
+  }
+
+  @Override
+  public boolean seemsBehind() {
+    Registry.Position position = store.consumers().peek().consumers().get(spec.name());
+    return position != null
+        && (position.version() != store.peekHead() || System.nanoTime() - recheckNanos >= 0);
+  }
+
+  @Override
+  public void catchUp(boolean afresh) {
+    checkWanted();
+    try (Sink sink = address.open()) {
+      var planner = new StepPlanner(store, spec, sink);
+      Version head = planner.head();
+      Optional<StepPlanner.Plan> plan =
+          head.number() == 0 ? Optional.empty() : planner.plan(afresh);
+      if (plan.isEmpty()) {
+        savePosition(head);
+      } else if (plan.get().step().tables().stream().anyMatch(plan.get().step()::loads)) {
+        LOG.info("The sink '{}' loads tables of version {}.", spec.name(), head.number());
+        // Its consumer may hold no version, and a load may take long.
+        store.kept().whilePinned(head.number(), () -> take(plan.get(), sink, head));
+      } else {
+        take(plan.get(), sink, head);
+      }
+    } catch (Exception e) {
+      throw address.config().withoutPassword(e);
+    }
+    recheckNanos = System.nanoTime() + RECHECK.toNanos();
+  }
+
+  @Override
+  public void stop() {
+    writer.stop();
+  }
+
+  private Registry take(StepPlanner.Plan plan, Sink sink, Version head) {
+    try {
+      checkWanted();
+      sink.begin(plan.step());
+      List<Sink.Receipt> receipts = writer.write(plan);
+      checkWanted();
+      sink.commit(plan.step(), receipts);
+    } catch (Exception e) {
+      throw address.config().withoutPassword(e);
+    }
+    return savePosition(head);
+  }
+
+  private void checkWanted() {
+    writer.checkWanted();
+    if (!isIn(store.consumers().peek())) {
+      throw new DeltaForgeException(
+          ErrorCode.NOT_FOUND, "The sink '%s' has been removed.".formatted(spec.name()));
+    }
+  }
+
+  /** A process that has slept since its commit must not move the position back. */
+  private Registry savePosition(Version reached) {
+    return store
+        .consumers()
+        .update(
+            registry -> {
+              Registry.Position old = registry.consumers().get(spec.name());
+              return isIn(registry) && old.version() < reached.number()
+                  ? registry.withConsumer(
+                      spec.name(),
+                      new Registry.Position(reached.number(), reached.id(), old.limit()))
+                  : registry;
+            });
+  }
+
+  private boolean isIn(Registry registry) {
+    return registry.connectors().values().stream().anyMatch(entry -> entry.spec().equals(spec));
+  }
+}

@@ -1,0 +1,155 @@
+package dev.deltaforge.connect.deliver;
+
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.connect.sink.Sink;
+import dev.deltaforge.connect.sink.SinkTable;
+import dev.deltaforge.connect.sink.Step;
+import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.read.KeyChanges;
+import dev.deltaforge.store.read.Projection;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Decides what takes a target from its checkpoint to a version.
+ *
+ * <p>Each key in the target has its row of the held version, or of an unfinished one. So the step
+ * writes the changes from each of those versions: a key in none of them is right already. A table
+ * for which the store cannot give them all is loaded whole.
+ */
+final class StepPlanner {
+  /** Each costs a pass over its changes, and a place in the checkpoint. */
+  private static final int MOST_UNFINISHED = 16;
+
+  /** A step, and the rows to write. */
+  record Plan(Step step, List<Feed> feeds) {}
+
+  /** See {@link KeyChanges#read} for {@code wasUnique}. */
+  record Feed(SinkTable table, KeyChanges changes, boolean wasUnique) implements Serializable {}
+
+  private final Store store;
+  private final ConnectorSpec spec;
+  private final Sink sink;
+  private final String saved;
+  private final Checkpoint before;
+  private final long number;
+  private final Version head;
+  private final List<Feed> feeds = new ArrayList<>();
+
+  /** Reads the head after the checkpoint, so that no step leads back to an earlier version. */
+  StepPlanner(Store store, ConnectorSpec spec, Sink sink) throws Exception {
+    this.store = store;
+    this.spec = spec;
+    this.sink = sink;
+    saved = sink.checkpoint().orElse(null);
+    before = saved == null ? Checkpoint.ofEmptyTarget() : Checkpoint.parse(saved);
+    number = before.step() + 1;
+    head = store.head();
+  }
+
+  Version head() {
+    return head;
+  }
+
+  /** Returns the tables of a version that a sink wants, or throws if one is missing. */
+  static List<Table> tablesOf(ConnectorSpec spec, Version version) {
+    spec.fields().keySet().forEach(version::table);
+    return spec.tables().isEmpty()
+        ? version.tables()
+        : spec.tables().stream().distinct().map(version::table).toList();
+  }
+
+  static Shape.Struct shapeOf(ConnectorSpec spec, Table table) {
+    return Projection.shapeOf(table, spec.fields().getOrDefault(table.name(), List.of()));
+  }
+
+  /** Returns nothing if the target has the head already. */
+  Optional<Plan> plan(boolean reload) throws Exception {
+    var goal = new Checkpoint.Mark(head.number(), head.id());
+    List<Version> bases = reload ? List.of() : bases();
+    List<SinkTable> tables = new ArrayList<>();
+    Map<String, Checkpoint.Copy> copies = new TreeMap<>();
+    for (Table table : tablesOf(spec, head)) {
+      SinkTable planned = plan(table, bases);
+      tables.add(planned);
+      copies.put(table.name(), new Checkpoint.Copy(planned.generation(), planned.layout()));
+    }
+    if (before.held().equals(goal)
+        && before.unfinished().isEmpty()
+        && before.tables().equals(copies)) {
+      return Optional.empty();
+    }
+    Set<Checkpoint.Mark> unfinished = new LinkedHashSet<>(before.unfinished());
+    if (!sink.isAtomic() && unfinished.size() <= MOST_UNFINISHED) {
+      unfinished.add(goal);
+    }
+    String nonce = UUID.randomUUID().toString();
+    var step =
+        new Step(
+            number,
+            head.number(),
+            head.id(),
+            tables,
+            feeds.stream().map(feed -> feed.table().name()).collect(Collectors.toSet()),
+            saved,
+            new Checkpoint(number, nonce, before.held(), List.copyOf(unfinished), before.tables())
+                .text(),
+            new Checkpoint(number, "", goal, List.of(), copies).text());
+    return Optional.of(new Plan(step, feeds));
+  }
+
+  private SinkTable plan(Table table, List<Version> bases) throws Exception {
+    Shape.Struct shape = shapeOf(spec, table);
+    Checkpoint.Copy copy = before.tables().get(table.name());
+    if (copy != null
+        && !bases.isEmpty()
+        && bases.stream().allMatch(base -> hasLayoutOf(base, table))) {
+      var kept = new SinkTable(table.name(), shape, table.keyFields(), copy.generation());
+      if (kept.layout().equals(copy.layout()) && sink.has(kept)) {
+        for (Version base : bases) {
+          if (!base.table(table.name()).digest().equals(table.digest())) {
+            KeyChanges changes = KeyChanges.of(store, table, shape, base.number(), head.number());
+            feeds.add(new Feed(kept, changes, base.number() == before.held().version()));
+          }
+        }
+        return kept;
+      }
+    }
+    var loaded = new SinkTable(table.name(), shape, table.keyFields(), number);
+    feeds.add(new Feed(loaded, KeyChanges.of(store, table, shape, 0, head.number()), true));
+    return loaded;
+  }
+
+  /**
+   * Returns the versions whose rows the target may have, or none if the store lacks any of them.
+   */
+  private List<Version> bases() {
+    List<Checkpoint.Mark> marks =
+        Stream.concat(Stream.of(before.held()), before.unfinished().stream()).distinct().toList();
+    boolean areKept =
+        before.unfinished().size() <= MOST_UNFINISHED
+            && marks.stream().allMatch(mark -> store.kept().has(mark.version(), mark.id()));
+    return areKept ? marks.stream().map(mark -> store.version(mark.version())).toList() : List.of();
+  }
+
+  private static boolean hasLayoutOf(Version version, Table table) {
+    return version.tables().stream()
+        .anyMatch(
+            it ->
+                it.name().equals(table.name())
+                    && it.shape().equals(table.shape())
+                    && it.keyFields() == table.keyFields());
+  }
+}

@@ -1,0 +1,137 @@
+package dev.deltaforge.connect.deliver;
+
+import dev.deltaforge.connect.sink.Sink;
+import dev.deltaforge.engine.report.ProgressTracker;
+import dev.deltaforge.engine.report.ShardRunner;
+import dev.deltaforge.engine.shuffle.Shards;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.zset.Digest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Has a step's rows written, and checks them against the versions' digests. A large step goes to
+ * the workers. A small one stays on threads of this process, where it waits for no other background
+ * work.
+ */
+final class StepWriter {
+  /** A connection is not worth opening for fewer bytes of the store. */
+  private static final long LEAST_BYTES_A_THREAD = 64 << 10;
+
+  private static final int MOST_THREADS = 8;
+
+  /** About how much larger rows are as they are sent than as they are saved. */
+  private static final int EXPANSION = 8;
+
+  private final Sinks sinks;
+  private final Store store;
+  private final SinkAddress address;
+  private final int mostWriters;
+  private volatile ShardRunner stage;
+  private volatile boolean stopped;
+
+  StepWriter(Sinks sinks, SinkAddress address, int mostWriters) {
+    this.sinks = sinks;
+    this.store = sinks.store();
+    this.address = address;
+    this.mostWriters = Math.min(mostWriters, store.partitions());
+  }
+
+  List<Sink.Receipt> write(StepPlanner.Plan plan) {
+    List<WriteTask.Result> results = plan.feeds().isEmpty() ? List.of() : run(plan);
+    for (int i = 0; i < plan.feeds().size(); i++) {
+      Digest read = Digest.EMPTY;
+      for (WriteTask.Result result : results) {
+        read = read.plus(result.digests().get(i));
+      }
+      plan.feeds().get(i).changes().audit(store, read);
+    }
+    return results.stream().flatMap(result -> result.receipts().stream()).toList();
+  }
+
+  void stop() {
+    stopped = true;
+    Optional.ofNullable(stage).ifPresent(ShardRunner::abandon);
+  }
+
+  void checkWanted() {
+    if (stopped) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE, "This process no longer runs the sink. Ask again.");
+    }
+  }
+
+  private List<WriteTask.Result> run(StepPlanner.Plan plan) {
+    long bytes = plan.feeds().stream().mapToLong(feed -> feed.changes().bytes()).sum();
+    if (bytes >= sinks.largeBytes()) {
+      Runner workers = sinks.workers().get();
+      int shards = Math.min(mostWriters, workers.shards(bytes * EXPANSION, store.partitions()));
+      // One task would gain nothing, and might take the only core from the runs.
+      if (shards > 1) {
+        stage = new ShardRunner(workers, sinks.job().get(), ProgressTracker.unwatched());
+        checkWanted();
+        return stage.run("write to a sink", shards, tasks(plan, shards)).results();
+      }
+    }
+    return runHere(
+        tasks(
+            plan,
+            (int) Math.min(Math.min(mostWriters, MOST_THREADS), 1 + bytes / LEAST_BYTES_A_THREAD)));
+  }
+
+  /** Returns only when all threads have ended, so that failed steps leave none behind. */
+  private List<WriteTask.Result> runHere(List<WriteTask> tasks) {
+    var failure = new AtomicReference<Throwable>();
+    Runnable checkWanted =
+        () -> {
+          checkWanted();
+          if (failure.get() != null) {
+            throw new DeltaForgeException(ErrorCode.CANCELLED, "Another writer has failed.");
+          }
+        };
+    List<CompletableFuture<WriteTask.Result>> writing =
+        tasks.stream()
+            .map(
+                task ->
+                    CompletableFuture.supplyAsync(
+                            () -> task.write(store.storage(), checkWanted), StepWriter::startThread)
+                        .exceptionally(
+                            thrown -> {
+                              failure.compareAndSet(null, thrown.getCause());
+                              return null;
+                            }))
+            .toList();
+    List<WriteTask.Result> results = writing.stream().map(CompletableFuture::join).toList();
+    if (failure.get() != null) {
+      throw address.config().withoutPassword(failure.get());
+    }
+    return results;
+  }
+
+  private static void startThread(Runnable work) {
+    new Thread(work, "sink-writer").start();
+  }
+
+  private List<WriteTask> tasks(StepPlanner.Plan plan, int shards) {
+    List<WriteTask> tasks = new ArrayList<>();
+    for (int shard = 0; shard < shards; shard++) {
+      int first = Shards.first(shard, shards, store.partitions());
+      int end = Shards.first(shard + 1, shards, store.partitions());
+      List<StepPlanner.Feed> feeds =
+          plan.feeds().stream()
+              .map(
+                  it ->
+                      new StepPlanner.Feed(
+                          it.table(), it.changes().within(first, end), it.wasUnique()))
+              .toList();
+      tasks.add(new WriteTask(shard, address, plan.step(), feeds, store.storage().location()));
+    }
+    return tasks;
+  }
+}
