@@ -11,7 +11,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Seen: since the first holds on uploads end after 5 s, a producer four times as fast as the maps, with poison in each batch, delayed the next version by 73 to 184 s, against 16 to 19 s. No test has a run place the renewed hold.
 - Seen: the runbook's way to an older version's quarantined records fails if the backup's newer job cannot process that version. No test shows that an explicit `--keep` overrides the hold on a restored store, though it does.
 - Read: an upgrade on a disk without free inodes can use up clean-up's reserve.
-- Read: a warm server or executor keeps an earlier deployment's security providers and `ImageIO` plug-ins until it restarts. A provider that a module installs by reflection rebuilds no other module.
 - After a snapshot in JSON Lines, a stale revisit is listed for fetching again, and its batch is not refused.
 - Read: an unconfirmed snapshot that races constant refetches gets 503 after 20 checks. That check is quadratic for a dump that changes most order values. Uploads with long zstd windows share no limit on native memory.
 - If a row's last reader changes an object that the row's producer emits again, later rows have the change. That breaks the rule against changing an argument.

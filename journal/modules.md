@@ -38,7 +38,9 @@ The first build crashed every command that loads a job, and no unit test showed 
 The lambda moved to the outer class.
 
 An independent review found two ways for a module to use another without including it, and each kept stale rows. A function could call `include` after `define`, which now fails.
-And one module could install a security provider that another used. The record now marks a module that registers plug-ins with the JDK, and its change rebuilds all.
+And one module could install a security provider that another used. The first fix marked such a module by its bytecode, and its change rebuilt all.
+That missed reflection, and a warm server still ran an earlier deployment's provider or `ImageIO` plug-in. Now the guard gives each loader its own (`PlugInRules`, 100 lines for 50 deleted).
+To refuse them would have been shorter, but libraries for PDF and images register both unasked. To remove them when a job is unloaded would not do, since a shadow build runs beside the live job.
 The review also found that namesakes in a returned `Map.of` were numbered differently in each process, which cost a rebuild at random.
 
 ## Measurements

@@ -42,6 +42,7 @@ public final class Guard {
   final NetworkRules network;
   final NativeRules nativeCode;
   final DefaultsRules defaults;
+  final PlugInRules plugIns = new PlugInRules();
 
   /** Makes a guard, after it has {@linkplain #install installed} the hooks. */
   public Guard(Policy policy, Listener listener) {

@@ -62,6 +62,10 @@ final class HookInstaller {
     MethodHandles.lookup().ensureInitialized(GuardedLoader.class);
     MethodHandles.lookup().ensureInitialized(PropertyRules.class);
     MethodHandles.lookup().ensureInitialized(DefaultsRules.class);
+    MethodHandles.lookup().ensureInitialized(PlugInRules.class);
+    ModuleLayer.boot()
+        .findModule("java.desktop")
+        .ifPresent(it -> open(jvm, it, "javax.imageio.spi"));
 
     Set<Class<?>> owners = new HashSet<>();
     for (Hook hook : hooks) {
@@ -96,8 +100,7 @@ final class HookInstaller {
   /** A jar on the boot class path would do too, but the JVM would then drop its class archive. */
   private static void defineBridge(Instrumentation jvm, List<Hook> hooks)
       throws ReflectiveOperationException {
-    Map<String, Set<Module>> opens = Map.of("java.lang", Set.of(HookInstaller.class.getModule()));
-    jvm.redefineModule(Object.class.getModule(), Set.of(), Map.of(), opens, Set.of(), Map.of());
+    open(jvm, Object.class.getModule(), "java.lang");
     Class<?> bridge =
         MethodHandles.privateLookupIn(Object.class, MethodHandles.lookup())
             .defineClass(HookWriter.bridge());
@@ -105,6 +108,11 @@ final class HookInstaller {
     bridge
         .getField(HookWriter.RULES)
         .set(null, hooks.stream().map(Hook::rule).toArray(Hook.Rule[]::new));
+  }
+
+  private static void open(Instrumentation jvm, Module module, String packageName) {
+    Map<String, Set<Module>> opens = Map.of(packageName, Set.of(HookInstaller.class.getModule()));
+    jvm.redefineModule(module, Set.of(), Map.of(), opens, Set.of(), Map.of());
   }
 
   private static DeltaForgeException cannotGuard(Throwable cause, String advice) {

@@ -51,6 +51,7 @@ final class Hooks {
     all.network();
     all.nativeCode();
     all.defaults();
+    all.plugIns();
     all.classLoaders();
     return all.hooks;
   }
@@ -204,6 +205,27 @@ final class Hooks {
     answer("java.util.Locale", "setDefault", "(Ljava/util/Locale$Category;", setLocale, 1);
     answer(SYSTEM, "setSecurityManager", "(", setter("security manager"));
     answer("java.net.URL", "setURLStreamHandlerFactory", "(", setter("handlers of URLs"));
+  }
+
+  private void plugIns() {
+    String providers = "sun.security.jca.Providers";
+    answer(providers, "getSystemProviderList", "(", (a, b) -> PlugInRules.providers());
+    Rule set = forJob((guard, list, unused) -> guard.plugIns.setProviders(list));
+    answer(providers, "setSystemProviderList", "(", set, 0);
+    answer("java.time.zone.ZoneRulesProvider", "registerProvider", "(", setter("time zone rules"));
+    if (ModuleLayer.boot().findModule("java.desktop").isPresent()) {
+      String images = PlugInRules.IMAGE_REGISTRY;
+      answer(images, "getDefaultInstance", "(", (a, b) -> PlugInRules.imageRegistry());
+      Rule scan = (a, b) -> PlugInRules.scanForImagePlugIns();
+      answer(images, "registerApplicationClasspathSpis", "(", scan);
+      replace(
+          "javax.imageio.spi.ServiceRegistry",
+          "registerServiceProvider deregisterServiceProvider deregisterAll contains"
+              + " getServiceProviders getServiceProviderByClass setOrdering unsetOrdering",
+          "(",
+          (registry, unused) -> PlugInRules.inPlaceOf(registry),
+          0);
+    }
   }
 
   private void classLoaders() {

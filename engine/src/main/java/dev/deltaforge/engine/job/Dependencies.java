@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * What each of a job's modules has used of its bundle to make a state, in any run and on any
@@ -92,17 +91,6 @@ public final class Dependencies {
 
   public State savedIn(State state) {
     return hashes.isEmpty() ? state : NOTE.savedIn(state, new Saved(hashes));
-  }
-
-  /** Returns the modules that share plug-ins through the JDK, in the state's job or in this one. */
-  public List<String> sharingPlugIns() {
-    Stream<String> before =
-        hashes.keySet().stream().filter(it -> hashes.get(it).containsKey(LoadRecord.SHARING));
-    Stream<String> now =
-        Report.of(job.graph()).keys.entrySet().stream()
-            .filter(it -> Arrays.binarySearch(it.getValue(), LoadRecord.SHARING) >= 0)
-            .map(Map.Entry::getKey);
-    return Stream.concat(before, now).distinct().sorted().toList();
   }
 
   /** Says how the job differs in what a module has used, as in "the class a.Parser changed". */

@@ -269,11 +269,6 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
   }
 
   @Override
-  public void sharesPlugIns() {
-    record.noteSharing();
-  }
-
-  @Override
   public JobPools pools() {
     return running().pools;
   }

@@ -5,7 +5,6 @@ import dev.deltaforge.guard.Declared;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 
 /**
  * All that one module has asked of its bundle in this process, including what the bundle lacks.
@@ -17,9 +16,6 @@ import java.util.stream.IntStream;
 final class LoadRecord {
   /** A job may look up a resource for each row. Beyond this many keys, it depends on everything. */
   private static final int MOST_KEYS = 20_000;
-
-  /** Marks a module that shares plug-ins through the JDK. No bundle has anything under it. */
-  static final int SHARING = Kind.DEFAULT.keyOf("sharing");
 
   /** What a module can ask for. */
   enum Kind {
@@ -65,16 +61,9 @@ final class LoadRecord {
         name);
   }
 
-  void noteSharing() {
-    keys.add(SHARING);
-  }
-
   int[] keys() {
     return keys.size() < MOST_KEYS
         ? keys.stream().mapToInt(Integer::intValue).toArray()
-        : IntStream.concat(
-                Arrays.stream(Kind.values()).mapToInt(kind -> kind.keyOf(Declared.ALL)),
-                IntStream.of(SHARING).filter(keys::contains))
-            .toArray();
+        : Arrays.stream(Kind.values()).mapToInt(kind -> kind.keyOf(Declared.ALL)).toArray();
   }
 }

@@ -31,13 +31,6 @@ public final class HoldingHooks {
     }
   }
 
-  /** Comes before a call after which the JDK may run the caller's classes for any module. */
-  public static void sharesPlugIns() {
-    if (STACK.getCallerClass().getClassLoader() instanceof JobClasses job) {
-      job.sharesPlugIns();
-    }
-  }
-
   /** The hook of a discarded load never runs: it might remove what a later load uses. */
   public static void addsShutdownHook(Thread hook) {
     if (STACK.getCallerClass().getClassLoader() instanceof JobClasses job) {

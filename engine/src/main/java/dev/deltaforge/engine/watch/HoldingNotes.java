@@ -2,7 +2,6 @@ package dev.deltaforge.engine.watch;
 
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -21,14 +20,6 @@ final class HoldingNotes extends MethodVisitor {
           "java/util/concurrent/ThreadPoolExecutor",
           "java/util/concurrent/ScheduledThreadPoolExecutor",
           "java/util/concurrent/ForkJoinPool");
-
-  /** {@code ImageIO} registers the plug-ins of whoever calls it first. */
-  private static final Pattern SHARES_PLUG_INS =
-      Pattern.compile(
-          "java/security/Security\\.(addProvider|insertProviderAt)"
-              + "|java/time/zone/ZoneRulesProvider\\.registerProvider"
-              + "|java/net/URL\\.setURLStreamHandlerFactory"
-              + "|javax/imageio/(ImageIO|spi/IIORegistry)\\..*");
 
   /** How many were allocated and duplicated, as compilers do, and await their constructors. */
   private int unconstructed;
@@ -77,8 +68,6 @@ final class HoldingNotes extends MethodVisitor {
   private String before(String owner, String name, String descriptor, boolean constructs) {
     if (constructs || (owner.equals("java/util/concurrent/Executors") && name.startsWith("new"))) {
       return "madePool";
-    } else if (owner.startsWith("java") && SHARES_PLUG_INS.matcher(owner + "." + name).matches()) {
-      call("sharesPlugIns", "()V");
     }
     switch (name) {
       case "start" -> {

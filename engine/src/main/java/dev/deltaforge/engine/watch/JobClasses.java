@@ -18,9 +18,6 @@ public interface JobClasses {
   /** Returns the context class loader of the job's tasks, if the job is divided into modules. */
   Optional<ClassLoader> sharedByModules();
 
-  /** Notes that this module's classes may run for other modules, as plug-ins of the JDK. */
-  void sharesPlugIns();
-
   /** Returns the first thing that the guard has refused them. That taints them too. */
   Optional<RefusedException> refusal();
 

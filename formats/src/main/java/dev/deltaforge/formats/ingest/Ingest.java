@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.api.input.CaseSensitive;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.input.ReplacesSurrogates;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.schema.Schemas;
@@ -648,11 +649,22 @@ public final class Ingest implements AutoCloseable {
    * @param format that of its records
    */
   public record FormerInput(
-      String format, String deleteMarker, Optional<String> orderField, boolean isCaseSensitive) {
+      String format,
+      String deleteMarker,
+      Optional<String> orderField,
+      boolean isCaseSensitive,
+      boolean replacesSurrogates) {
     private record Unknown() {}
 
     @CaseSensitive
     private record UnknownAndCaseSensitive() {}
+
+    @ReplacesSurrogates
+    private record UnknownAndReplacing() {}
+
+    @CaseSensitive
+    @ReplacesSurrogates
+    private record UnknownAndBoth() {}
 
     /**
      * Returns an input that is good for parsing, and has neither the job's class nor its checks.
@@ -660,7 +672,9 @@ public final class Ingest implements AutoCloseable {
     public Input<?> standIn(String name) {
       InputLayout layout = Schemas.UNCHANGED.layoutOf(name, format);
       Class<? extends Record> type =
-          isCaseSensitive ? UnknownAndCaseSensitive.class : Unknown.class;
+          replacesSurrogates
+              ? (isCaseSensitive ? UnknownAndBoth.class : UnknownAndReplacing.class)
+              : (isCaseSensitive ? UnknownAndCaseSensitive.class : Unknown.class);
       return new Input<>(
           name,
           type,

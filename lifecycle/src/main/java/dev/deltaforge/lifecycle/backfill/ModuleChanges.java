@@ -28,11 +28,6 @@ final class ModuleChanges {
     for (Modules.Entry module : modules.all()) {
       changes.put(module.name(), changeOf(module, ofAll));
     }
-    dependencies.sharingPlugIns().stream()
-        .filter(module -> !changes.containsKey(module) || hasChanged(module))
-        .findFirst()
-        .map(module -> simpleNameOf(module) + " changed, and shares plug-ins through the JDK")
-        .ifPresent(why -> changes.replaceAll((module, own) -> Optional.of(own.orElse(why))));
   }
 
   private Optional<String> changeOf(Modules.Entry module, Optional<String> ofAll) {

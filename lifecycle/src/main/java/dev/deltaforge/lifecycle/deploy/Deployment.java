@@ -51,6 +51,7 @@ import java.util.stream.Stream;
  * @param deleteMarkers likewise their delete markers, which older releases did not record
  * @param orderFields likewise the fields by which they are ordered
  * @param caseSensitive likewise those whose records are marked {@code CaseSensitive}
+ * @param replacesSurrogates likewise those marked {@code ReplacesSurrogates}
  * @param codes this job's code and that of the latest ones before it, newest first
  * @param rollout whether it is live yet, and the deployments before it
  * @param binding null if it is empty, so that earlier releases can read such a record
@@ -67,6 +68,7 @@ record Deployment(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> deleteMarkers,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> orderFields,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> caseSensitive,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> replacesSurrogates,
     List<String> codes,
     Deployment.Rollout rollout,
     @JsonInclude(JsonInclude.Include.NON_NULL) JobBinding binding) {
@@ -80,6 +82,7 @@ record Deployment(
     deleteMarkers = Objects.requireNonNullElse(deleteMarkers, Map.of());
     orderFields = Objects.requireNonNullElse(orderFields, Map.of());
     caseSensitive = Objects.requireNonNullElse(caseSensitive, Set.of());
+    replacesSurrogates = Objects.requireNonNullElse(replacesSurrogates, Set.of());
     binding = JobBinding.NONE.equals(binding) ? null : binding;
   }
 
@@ -106,6 +109,7 @@ record Deployment(
         deleteMarkers,
         orderFields,
         caseSensitive,
+        replacesSurrogates,
         codes,
         rollout.following(earlier),
         binding);
@@ -117,7 +121,8 @@ record Deployment(
         inputs.get(input),
         deleteMarkers.getOrDefault(input, "deleted"),
         Optional.ofNullable(orderFields.get(input)),
-        caseSensitive.contains(input));
+        caseSensitive.contains(input),
+        replacesSurrogates.contains(input));
   }
 
   /** The release that first required a costly map's label also began to record delete markers. */
@@ -178,6 +183,7 @@ record Deployment(
         deleteMarkers,
         orderFields,
         caseSensitive,
+        replacesSurrogates,
         codes,
         other,
         bound);
@@ -196,6 +202,7 @@ record Deployment(
         deleteMarkers,
         orderFields,
         caseSensitive,
+        replacesSurrogates,
         List.of(),
         rollout,
         binding);

@@ -3,6 +3,7 @@ package dev.deltaforge.lifecycle.deploy;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.CaseSensitive;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.input.ReplacesSurrogates;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.schema.InputFormat;
 import dev.deltaforge.engine.schema.SchemaChange;
@@ -12,6 +13,7 @@ import dev.deltaforge.lifecycle.deploy.Deployment.Rollout;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Version;
+import java.lang.annotation.Annotation;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -107,13 +109,7 @@ record DeploymentWriter(Store store, CandidateJob job) {
     Map<String, String> markers =
         new TreeMap<>(kept.map(Deployment::deleteMarkers).orElse(Map.of()));
     Map<String, String> orders = new TreeMap<>(kept.map(Deployment::orderFields).orElse(Map.of()));
-    Set<String> caseSensitive = new TreeSet<>(kept.map(Deployment::caseSensitive).orElse(Set.of()));
     for (Input<?> input : job.graph().inputs()) {
-      if (input.type().isAnnotationPresent(CaseSensitive.class)) {
-        caseSensitive.add(input.name());
-      } else {
-        caseSensitive.remove(input.name());
-      }
       orders.compute(input.name(), (name, before) -> input.orderField().orElse(null));
       inputs.put(input.name(), InputFormat.of(input));
       markers.put(input.name(), input.deleteMarker());
@@ -132,13 +128,27 @@ record DeploymentWriter(Store store, CandidateJob job) {
         inputs,
         markers,
         orders,
-        caseSensitive,
+        marked(CaseSensitive.class, kept.map(Deployment::caseSensitive)),
+        marked(ReplacesSurrogates.class, kept.map(Deployment::replacesSurrogates)),
         Stream.concat(Stream.of(job.code()), last.stream().flatMap(old -> old.codes().stream()))
             .distinct()
             .limit(REMEMBERED_CODES)
             .toList(),
         rollout,
         job.binding());
+  }
+
+  /** Returns the inputs whose records have a mark, in this job or else in the earlier ones. */
+  private Set<String> marked(Class<? extends Annotation> mark, Optional<Set<String>> earlier) {
+    Set<String> names = new TreeSet<>(earlier.orElse(Set.of()));
+    for (Input<?> input : job.graph().inputs()) {
+      if (input.type().isAnnotationPresent(mark)) {
+        names.add(input.name());
+      } else {
+        names.remove(input.name());
+      }
+    }
+    return names;
   }
 
   /** The deployments of a store that may have records, as a new one must take them into account. */

@@ -17,19 +17,20 @@ import dev.deltaforge.store.model.State;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.Security;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import javax.imageio.ImageIO;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Tries to make a changed job keep state that is no longer right. In each case, the text «old|new»
@@ -722,7 +723,6 @@ class ChangedCodeTest {
     runner.close();
     store.close();
     System.clearProperty(SETTING);
-    Security.removeProvider("Own");
   }
 
   @ParameterizedTest
@@ -779,10 +779,41 @@ class ChangedCodeTest {
         new Edit(
             "provider",
             DIGEST,
-            "java.security.Security.removeProvider(\"Own\"); java.security.Security.addProvider(new Own());",
+            "java.security.Security.addProvider(new Own());",
             "call(() -> java.security.MessageDigest.getInstance(\"Own\").digest()[0])");
 
     checkNewAnswer(edit, build(edit));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDeploymentHasNoImagePlugInOfAnEarlierOne(boolean isInServices) throws IOException {
+    String plugIn =
+        """
+        public static class Own extends javax.imageio.spi.ImageInputStreamSpi {
+          public Own() { super("us", "1", Long.class); }
+          public void onRegistration(javax.imageio.spi.ServiceRegistry registry, Class<?> category) {
+            if (!registry.contains(this)) throw new IllegalStateException("another registry");
+          }
+          public String getDescription(Locale locale) { return ""; }
+          public javax.imageio.stream.ImageInputStream createInputStreamInstance(Object from, boolean cache, java.io.File in) {
+            return new javax.imageio.stream.MemoryCacheImageInputStream(new java.io.ByteArrayInputStream(new byte[] {«1|2»}));
+          }
+        }""";
+    Edit edit =
+        new Edit(
+            "image plug-in",
+            plugIn,
+            isInServices
+                ? ""
+                : "javax.imageio.spi.IIORegistry.getDefaultInstance().registerServiceProvider(new Own());",
+            "call(() -> javax.imageio.ImageIO.createImageInputStream(1L).readByte())",
+            isInServices
+                ? Map.of("META-INF/services/javax.imageio.spi.ImageInputStreamSpi", "Mine$Own")
+                : Map.of());
+
+    checkNewAnswer(edit, build(edit));
+    assertThat(ImageIO.createImageInputStream(1L)).isNull();
   }
 
   @Test

@@ -311,32 +311,19 @@ class ModulesTest {
     assertThat(words.words()).contains("\"fox\"");
   }
 
-  /** Count does not include the module that installs the provider. */
-  @ParameterizedTest
-  @CsvSource({"old, new", "none, new", "old, none"})
-  void aModuleThatInstallsAProviderInTheJdkCountsForAll(String before, String after)
-      throws IOException {
+  @Test
+  void aProviderThatOneModuleInstallsIsHiddenFromTheOthersAndTheEngine() throws IOException {
     countBy(
         "",
         "Optional.ofNullable(java.security.Security.getProvider(\"Mod\")).map(it -> it.getInfo()).orElse(\"none\")");
-    try {
-      install(before);
-      build();
-      Security.removeProvider("Mod");
-      install(after);
+    install("old");
+    build();
+    install("new");
 
-      String reason = redeploy().reason();
+    redeploy();
 
-      assertThat(words.words()).contains(after);
-      assertThat(reason).isEqualTo("Install changed, and shares plug-ins through the JDK");
-
-      if (!after.equals("none")) {
-        parameters.put("factor", "2");
-        assertThat(redeploy().action()).isEqualTo("keep");
-      }
-    } finally {
-      Security.removeProvider("Mod");
-    }
+    assertThat(words.words()).contains("none").doesNotContain("old", "new");
+    assertThat(Security.getProvider("Mod")).isNull();
   }
 
   private void install(String info) {
@@ -351,9 +338,7 @@ class ModulesTest {
             .formatted(info));
     sources.put(
         "Whole.java",
-        WHOLE.formatted(
-            info.equals("none") ? "" : "job.include(Count.class); job.include(Install.class);",
-            "word"));
+        WHOLE.formatted("job.include(Count.class); job.include(Install.class);", "word"));
   }
 
   @ParameterizedTest

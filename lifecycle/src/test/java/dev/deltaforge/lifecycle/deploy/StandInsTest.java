@@ -29,6 +29,7 @@ class StandInsTest {
   private static final String SOURCE =
       """
       public class Mine implements Job {
+        @dev.deltaforge.api.input.ReplacesSurrogates
         @dev.deltaforge.api.input.CaseSensitive record Note(String id, %s) {}
         public void define(Pipeline job) {
           new java.io.File("%s").exists();
@@ -117,6 +118,15 @@ class StandInsTest {
     deploy("mended", NARROW);
 
     assertRows("{'id':'a','size':1},{'id':'b','size':3}");
+  }
+
+  @Test
+  void anUnpairedSurrogateIsReplacedIfTheInputSaysSo() throws IOException {
+    refuse("first");
+    submit("{'id':'b\\ud800','size':3}");
+    deploy("mended", NARROW);
+
+    assertRows("{'id':'a','size':1},{'id':'b','size':2},{'id':'b\uFFFD','size':3}");
   }
 
   @Test
