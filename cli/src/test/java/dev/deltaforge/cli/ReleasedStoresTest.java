@@ -244,10 +244,13 @@ class ReleasedStoresTest {
     assertSameLists(released.path(), fresh);
   }
 
-  /** Leaves out web archives' dates, which no earlier release kept. */
+  /** Leaves out the dates of fetches and of deletes, which no earlier release kept. */
   private Map<String, List<JsonNode>> recordsOf(Path store, String input) throws IOException {
     Map<String, List<JsonNode>> lines = export(store, input);
-    lines.values().forEach(all -> all.forEach(it -> ((ObjectNode) it).remove(Stamp.ARCHIVE_DATE)));
+    for (List<JsonNode> all : lines.values()) {
+      all.removeIf(line -> line.has("deleted") && line.has(Stamp.ARCHIVE_DATE));
+      all.forEach(line -> ((ObjectNode) line).remove(Stamp.ARCHIVE_DATE));
+    }
     return lines;
   }
 
