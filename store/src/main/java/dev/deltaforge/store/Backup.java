@@ -330,7 +330,7 @@ record Backup(
           && head.equals(store.version(head.number()))
           // The deployments were copied last, and must not speak of a later cutover.
           && head.job().equals(store.head().job())
-          && copy.dropRollbacksWithoutLeases(accepted)
+          && copy.dropBatchesWithoutTheirVersions(accepted)
           && copyKnowsTheBranchesOf(head)) {
         // Only now, since the longer a failed try takes, the more the next one has to catch up.
         copier.update(Folders.UPLOADS, Folders.UPLOADS);

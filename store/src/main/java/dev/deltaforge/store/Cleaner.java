@@ -101,7 +101,10 @@ final class Cleaner {
     long counted =
         upTo >= head.number() ? head.number() : logs.versions().isSkipped(upTo) ? 0 : upTo;
     long due = oldestWanted(retention, before.oldestKept(), counted);
-    long wanted = due > before.oldestKept() && isHeld(options, before) ? before.oldestKept() : due;
+    long wanted =
+        due <= before.oldestKept() || isHeld(options, before)
+            ? Math.min(due, before.oldestKept())
+            : new KeptBases(storage, logs, clock).fenceBefore(due, head);
     LeaseReleaser releaser = new LeaseReleaser(storage);
     List<String> released = before.pins().isEmpty() ? List.of() : releaser.pending();
     Set<String> branchesBefore = new HashSet<>();

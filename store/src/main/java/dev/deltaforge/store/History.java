@@ -11,6 +11,7 @@ import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.Version;
+import dev.deltaforge.zset.SegmentFile;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -23,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BiFunction;
 
 /** A store's log of batches, as a restore compares it with another store's and continues it. */
 public final class History {
@@ -92,11 +94,21 @@ public final class History {
   /**
    * Accepts a batch of the store that this is a copy of, with its files. It gets a receipt of its
    * own, since the batches before it may differ.
+   *
+   * @param withBodies writes a part that has markers to a file, with their bodies
    */
-  public void copyFrom(Store original, Batch batch) {
+  public void copyFrom(
+      Store original, Batch batch, BiFunction<Part, SegmentFile, Part> withBodies) {
     FolderCopier copier = new FolderCopier(original.storage(), store.storage(), path -> false);
-    List<Part> parts = batch.parts().stream().map(part -> copy(part, copier)).toList();
-    try (Upload upload = store.upload()) {
+    try (Upload upload = store.upload();
+        SegmentFile file = new SegmentFile(store.storage(), upload.folder() + "/whole.seg")) {
+      List<Part> parts =
+          batch.parts().stream()
+              .map(
+                  part ->
+                      part.markers() == null ? copy(part, copier) : withBodies.apply(part, file))
+              .toList();
+      file.finish();
       upload.accept(
           new Batch(
               batch.id(),
@@ -172,7 +184,8 @@ public final class History {
         part.bodies(),
         part.rawBytes(),
         new Part.Original(file, kept.start(), kept.size()),
-        part.input());
+        part.input(),
+        part.markers());
   }
 
   private void copy(String from, String to, FolderCopier copier) {

@@ -357,6 +357,11 @@ public final class Store implements AutoCloseable {
     return new Consumers(this, logs, clock);
   }
 
+  /** Returns the way to keep the versions that markers need. */
+  public KeptBases bases() {
+    return new KeptBases(storage, logs, clock);
+  }
+
   /** Returns the number of the version after this one, which in a restored store may be far off. */
   public long numberAfter(long version) {
     return logs.versions().after(version);

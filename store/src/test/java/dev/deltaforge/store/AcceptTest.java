@@ -157,7 +157,7 @@ class AcceptTest extends OnAnyDisk {
     storage.putIfAbsent(original.file(), new byte[1]);
     Upload own = store.upload();
     Part plain = part(store, own, "one");
-    own.accept(batch("b", new Part(plain.index(), plain.bodies(), 1, original, null)));
+    own.accept(batch("b", new Part(plain.index(), plain.bodies(), 1, original, null, null)));
 
     openLater(disk).clean(1);
 

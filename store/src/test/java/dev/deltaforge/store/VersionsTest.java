@@ -24,6 +24,8 @@ import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.metadata.BatchLog;
+import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
@@ -281,6 +283,13 @@ class VersionsTest {
         store.clean(48);
       }
     }
+    // Clean-up's fences have taken slots too, so the batch log is padded to the same place.
+    try (BatchLog batches = StoreLogs.open(storage).batches()) {
+      while (batches.entries().lastKey() % 32 != version % 32) {
+        batches.fenceUploads(batches.head().uploadFence() + 1);
+      }
+    }
+    store.clean(48);
     FaultyStorage process = disk.connect();
     Store fresh = Store.open(process);
     fresh.state(fresh.head().number());

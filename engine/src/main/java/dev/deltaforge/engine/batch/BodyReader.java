@@ -22,9 +22,21 @@ public final class BodyReader implements AutoCloseable {
   private final SegmentCursor rows;
   private final RowWriter header = new RowWriter();
   private final OriginalLines original;
+  private final SegmentReader reader;
+  private final Bases bases;
   private BodyEncoder encoder;
+  private SegmentCursor index;
+  private Bases.Reader marked;
 
   public BodyReader(SegmentReader reader, Part part, InputLayout input, Schemas schemas) {
+    this(reader, part, input, schemas, Bases.NONE);
+  }
+
+  /** With the part's bases, it can read markers too. */
+  public BodyReader(
+      SegmentReader reader, Part part, InputLayout input, Schemas schemas, Bases bases) {
+    this.reader = reader;
+    this.bases = bases;
     this.schemas = schemas;
     this.part = part;
     this.input = input;
@@ -40,7 +52,10 @@ public final class BodyReader implements AutoCloseable {
     if (rows.seek(header.bytes(), HEADER) < HEADER) {
       throw lacks(part, line);
     }
-    if (original == null) {
+    if (rows.length() == HEADER) {
+      readMarker(line, out);
+      return;
+    } else if (original == null) {
       out.writeBytes(rows.row(), HEADER, rows.length());
       return;
     }
@@ -56,6 +71,17 @@ public final class BodyReader implements AutoCloseable {
       encoder = new BodyEncoder(schemas.of(input).asOf(version));
     }
     original.format().parse(text, encoder, rules, out);
+  }
+
+  private void readMarker(int line, RowWriter out) {
+    if (index == null) {
+      index = reader.cursor(part.index());
+      marked = bases.open(reader);
+    }
+    if (index.seek(header.bytes(), HEADER) < HEADER || !PartLayout.isMarker(index)) {
+      throw lacks(part, line);
+    }
+    marked.append(index, out);
   }
 
   /** Reads every line of a part, and throws at the first damage. It needs no job. */

@@ -8,8 +8,8 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * The layout of a {@link Part}. Each row has weight 1, and starts with a header: partition 0, then
- * the line's number within the part, from 0, in four bytes, high first.
+ * The layout of a {@link Part}. Each row starts with a header: partition 0, then the line's number
+ * within the part, from 0, in four bytes, high first.
  *
  * <pre>
  *           upsert                                   delete
@@ -24,6 +24,10 @@ import java.util.zip.CRC32C;
  *
  * <p>In the index, a line that has a {@link Stamp} ends in that stamp and one byte for its {@link
  * Kind}. Only then does an odd number of bytes follow the key. A touch is laid out like a delete.
+ *
+ * <p>A <em>marker</em> is an upsert whose body is in the part's {@linkplain Part.Markers basis}.
+ * Its row of the bodies is a bare header. Its row of the index is as any upsert's, but has as its
+ * weight minus the position at which its key ends. All other rows have weight 1.
  */
 public final class PartLayout {
   /** How many bytes a fingerprint has. */
@@ -73,6 +77,23 @@ public final class PartLayout {
   /** Returns whether the row of the index that a cursor stands on has a fingerprint and a body. */
   public static boolean isUpsert(Cursor line, int keyEnd) {
     return kindOf(line.row(), keyEnd, line.length()) == Kind.UPSERT;
+  }
+
+  /** Returns the weight of a marker's row of the index. */
+  public static long weightOfMarker(int keyEnd) {
+    return -keyEnd;
+  }
+
+  /** Returns whether the row of the index that a cursor stands on is a marker. */
+  public static boolean isMarker(Cursor line) {
+    return line.weight() < 0;
+  }
+
+  /** Makes {@code out} the start of a marker's record: its partition, key and fingerprint. */
+  public static void routeMarker(Cursor marker, int partitions, RowWriter out) {
+    out.truncate(0).writeFixed(0, Partitions.PREFIX);
+    out.writeBytes(marker.row(), HEADER, FINGERPRINT - (int) marker.weight());
+    Partitions.route(out.bytes(), out.length() - FINGERPRINT, partitions);
   }
 
   /** Returns whether a row of the index has more than a key and a fingerprint. */

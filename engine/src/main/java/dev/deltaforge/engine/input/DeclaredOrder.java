@@ -4,6 +4,7 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.InputLayout;
+import dev.deltaforge.engine.batch.Bases;
 import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.batch.PartLayout;
@@ -15,6 +16,7 @@ import dev.deltaforge.engine.operator.OperatorFailures;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.store.Store;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.blob.BlobReader;
 import dev.deltaforge.store.model.Part;
@@ -61,22 +63,31 @@ public final class DeclaredOrder {
       Schemas schemas,
       NavigableMap<Integer, Order> orders,
       List<Part> parts,
+      Bases bases,
       List<BlobFile> liveBlobs,
       List<BlobFile> quarantinedBlobs)
       implements Serializable {
-    public static Config of(InputLayout input, Schemas schemas, State state, PendingInput pending) {
+    public static Config of(
+        Store store, InputLayout input, Schemas schemas, State state, PendingInput pending) {
       String name = input.name();
       var orders = pending.operations().getOrDefault(name, PendingOperations.EMPTY).orders();
       List<String> fields = schemas.of(input).current().names();
       if (orders.values().stream().map(Order::field).noneMatch(fields::contains)) {
         return new Config(
-            input, schemas, Collections.emptyNavigableMap(), List.of(), List.of(), List.of());
+            input,
+            schemas,
+            Collections.emptyNavigableMap(),
+            List.of(),
+            Bases.NONE,
+            List.of(),
+            List.of());
       }
       return new Config(
           input,
           schemas,
           orders,
           pending.partsOfEarlierOrders(name),
+          Bases.of(store, name, pending.partsOfEarlierOrders(name)),
           state.blobFiles(SetNames.records(name)),
           state.blobFiles(SetNames.quarantined(name)));
     }
@@ -86,7 +97,12 @@ public final class DeclaredOrder {
      * have the number that follows {@link #parts}.
      */
     public static Config beforeNextBatch(
-        InputLayout input, Schemas schemas, State state, PendingInput pending, String field) {
+        Store store,
+        InputLayout input,
+        Schemas schemas,
+        State state,
+        PendingInput pending,
+        String field) {
       String name = input.name();
       List<Part> parts = pending.allParts(name);
       var orders =
@@ -99,6 +115,7 @@ public final class DeclaredOrder {
           schemas,
           orders,
           parts,
+          Bases.of(store, name, parts),
           state.blobFiles(SetNames.records(name)),
           state.blobFiles(SetNames.quarantined(name)));
     }
@@ -110,6 +127,7 @@ public final class DeclaredOrder {
           schemas,
           orders,
           parts,
+          bases.within(first, last),
           liveBlobs.stream().filter(file -> file.overlaps(first, last)).toList(),
           quarantinedBlobs.stream().filter(file -> file.overlaps(first, last)).toList());
     }
@@ -249,7 +267,8 @@ public final class DeclaredOrder {
       int keyEnd = key.routed.length();
       if (key.winningPart != KEPT) {
         Part part = config.parts.get(key.winningPart);
-        try (BodyReader lines = new BodyReader(reader, part, config.input, config.schemas)) {
+        try (BodyReader lines =
+            new BodyReader(reader, part, config.input, config.schemas, config.bases)) {
           lines.read(key.winningLine, OperatorContext.begin(record));
         }
       } else if (quarantined.select(key.routed.bytes(), keyEnd).next()) {

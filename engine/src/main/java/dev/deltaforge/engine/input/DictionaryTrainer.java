@@ -34,7 +34,7 @@ record DictionaryTrainer(FileIO files, Thresholds.Blobs thresholds, Schemas sche
       InputLayout input, List<Part> parts, List<Segment> inline, String folder) {
     Samples samples = new Samples(input);
     long bytes = parts.stream().mapToLong(Part::rawBytes).sum();
-    long mean = bytes / Math.max(1, parts.stream().mapToLong(Part::lines).sum());
+    long mean = bytes / Math.max(1, parts.stream().mapToLong(Part::wholeLines).sum());
     try (SegmentReader reader = new SegmentReader(files)) {
       if (bytes >= thresholds.sampleBytes() && gains(mean)) {
         int count = Math.min(SAMPLED_PARTS, parts.size());
@@ -78,7 +78,8 @@ record DictionaryTrainer(FileIO files, Thresholds.Blobs thresholds, Schemas sche
       RowWriter record = new RowWriter();
       try (BodyReader lines = new BodyReader(reader, part, input, schemas)) {
         for (Cursor line = reader.cursor(part.index()); seenBytes < upToBytes && line.next(); ) {
-          if (PartLayout.isUpsert(line, keyEnd(line.row(), PartLayout.HEADER))) {
+          if (PartLayout.isUpsert(line, keyEnd(line.row(), PartLayout.HEADER))
+              && !PartLayout.isMarker(line)) {
             lines.read(ByteBuffer.wrap(line.row()).getInt(Partitions.PREFIX), record.truncate(0));
             add(record.bytes(), 0, record.length());
           }

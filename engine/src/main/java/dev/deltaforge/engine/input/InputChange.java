@@ -16,6 +16,9 @@ public final class InputChange implements Serializable {
   public long deleted;
   public long updated;
 
+  /** Whether a marker needs its body, because its key has changed since its basis. */
+  public boolean needsBases;
+
   /** The sizes of those records; and from a mapper, what mapping them took. */
   public MapWork work = MapWork.NONE;
 
@@ -45,6 +48,7 @@ public final class InputChange implements Serializable {
     inserted += other.inserted;
     deleted += other.deleted;
     updated += other.updated;
+    needsBases |= other.needsBases;
     add(other.work);
     blobs.add(other.blobs);
     checked.addAll(other.checked);

@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.input;
 
 import dev.deltaforge.api.graph.InputLayout;
+import dev.deltaforge.engine.batch.Bases;
 import dev.deltaforge.engine.operator.Coordinator;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.shuffle.Shards;
@@ -30,6 +31,7 @@ public final class InputStores {
   private final Map<String, List<InputStore.Config>> configs = new HashMap<>();
 
   private final Map<String, DeclaredOrder.Config> orders = new HashMap<>();
+  private final Map<String, Bases> bases = new HashMap<>();
 
   /** Throws if a later job has given one of the {@code declared} inputs another key. */
   public InputStores(Coordinator.Context run, List<InputLayout> declared, PendingInput pending) {
@@ -68,8 +70,18 @@ public final class InputStores {
     Shards shards = run.shards();
     return orders
         .computeIfAbsent(
-            input, name -> DeclaredOrder.Config.of(inputs.get(name), schemas, run.base(), pending))
+            input,
+            name ->
+                DeclaredOrder.Config.of(
+                    run.store(), inputs.get(name), schemas, run.base(), pending))
         .within(shards.first(shard), shards.first(shard + 1) - 1);
+  }
+
+  /** Returns what a task needs to read the bodies of the input's markers. */
+  public Bases basesFor(String input, int shard) {
+    return bases
+        .computeIfAbsent(input, name -> Bases.of(run.store(), name, pending.allParts(name)))
+        .within(run.shards().first(shard), run.shards().last(shard));
   }
 
   /** Goes with adding the segments of the tasks that reported the change. */

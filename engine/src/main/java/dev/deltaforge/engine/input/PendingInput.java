@@ -40,6 +40,9 @@ public record PendingInput(
     Set<String> replaced,
     Map<String, List<Part>> superseded,
     Map<String, PendingOperations> operations) {
+  /** What a marker counts as in estimates of work, since its key is still compared. */
+  public static final int MARKER_BYTES = 256;
+
   public static PendingInput of(List<Batch> batches) {
     Map<String, List<Part>> parts = new HashMap<>();
     Set<String> replaced = new HashSet<>();
@@ -111,13 +114,23 @@ public record PendingInput(
     return parts.values().stream().flatMap(List::stream).mapToLong(Part::lines).sum();
   }
 
+  /** Returns the mean size of the records that were written, which markers were not. */
+  public double meanRecordBytes() {
+    List<Part> all = parts.values().stream().flatMap(List::stream).toList();
+    double bytes = all.stream().mapToLong(Part::rawBytes).sum();
+    return bytes / Math.max(1, all.stream().mapToLong(Part::wholeLines).sum());
+  }
+
   /** Returns the size of the keys and fingerprints, which a run reads whatever has changed. */
   public long indexBytes() {
     return parts.values().stream().flatMap(List::stream).mapToLong(it -> it.index().bytes()).sum();
   }
 
   public long bytes() {
-    return parts.values().stream().flatMap(List::stream).mapToLong(Part::rawBytes).sum();
+    return parts.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(part -> part.rawBytes() + MARKER_BYTES * (part.lines() - part.wholeLines()))
+        .sum();
   }
 
   /**

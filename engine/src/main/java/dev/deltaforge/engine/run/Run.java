@@ -178,8 +178,8 @@ public record Run(
 
   /** Estimates what the maps will read, if the changed lines are as long as the average line. */
   private static long likelyBytes(InputChange keys, PendingInput pending) {
-    double changedShare = (double) (keys.inserted + keys.updated) / Math.max(1, pending.lines());
-    return keys.work.old().bytes() + Math.round(changedShare * pending.bytes());
+    return keys.work.old().bytes()
+        + Math.round((keys.inserted + keys.updated) * pending.meanRecordBytes());
   }
 
   private long leastWorkBytes(State base) {

@@ -1,6 +1,7 @@
 package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.batch.Bases;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.watch.CallTimer;
@@ -97,7 +98,8 @@ record LateChecks(Store store, List<JobCode> jobs) {
       InputChecks<?> checks = new InputChecks<>(input, schemas.of(input), loader, timer);
       timer.onGivingUp(() -> giveUp.accept(Optional.of(checks.noteStop())));
       for (Part part : file.lines().parts()) {
-        Optional<String> problem = checks.problemWith(part, reader, schemas);
+        Optional<String> problem =
+            checks.problemWith(part, reader, schemas, Bases.of(store, input.name(), List.of(part)));
         if (problem.isPresent()) {
           return problem;
         }

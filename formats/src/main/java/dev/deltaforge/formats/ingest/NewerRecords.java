@@ -138,7 +138,8 @@ final class NewerRecords {
       this.reader = reader;
       this.sort = sort;
       Schemas schemas = Schemas.in(keys.store());
-      config = DeclaredOrder.Config.beforeNextBatch(input, schemas, state, pending, field);
+      config =
+          DeclaredOrder.Config.beforeNextBatch(keys.store(), input, schemas, state, pending, field);
       declared = new DeclaredOrder(config, reader, this::open);
       firstPendingPart = pending.superseded().getOrDefault(input.name(), List.of()).size();
       firstSnapshotPart = config.parts().size();
@@ -191,7 +192,8 @@ final class NewerRecords {
     private void addLines(int number, Part part) {
       boolean isPending = number < firstSnapshotPart;
       boolean holdsValues = isPending && declared.appliesTo(firstSnapshotPart);
-      try (BodyReader bodies = new BodyReader(reader, part, input, config.schemas())) {
+      try (BodyReader bodies =
+          new BodyReader(reader, part, input, config.schemas(), config.bases())) {
         Cursor index = reader.cursor(part.index());
         for (int line = 0; index.next(); line++) {
           int keyEnd = keys.keyEnd(index, HEADER);

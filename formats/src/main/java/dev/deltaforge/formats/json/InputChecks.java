@@ -7,6 +7,7 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.batch.Bases;
 import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.schema.BodyFormat.BodyDecoder;
@@ -91,11 +92,12 @@ public final class InputChecks<T extends Record> {
   }
 
   /** Returns the first fault that a check finds with the lines of a part. */
-  public Optional<String> problemWith(Part part, SegmentReader reader, Schemas schemas) {
+  public Optional<String> problemWith(
+      Part part, SegmentReader reader, Schemas schemas, Bases bases) {
     SegmentCursor index = reader.cursor(part.index());
     Shape key = input.keyShape();
     Optional<String> problem = Optional.empty();
-    try (BodyReader stored = new BodyReader(reader, part, InputLayout.of(input), schemas)) {
+    try (BodyReader stored = new BodyReader(reader, part, InputLayout.of(input), schemas, bases)) {
       for (int line = 0; problem.isEmpty() && index.next(); line++) {
         key.skip(in.reset(index.row(), PartLayout.HEADER));
         int keyEnd = in.position();

@@ -90,7 +90,9 @@ final class PartWriter {
   ParsedFile finish() {
     List<Part> parts =
         index.finish().stream()
-            .map(keys -> new Part(keys, bodies.finish().orElseThrow(), rawBytes, original, null))
+            .map(
+                keys ->
+                    new Part(keys, bodies.finish().orElseThrow(), rawBytes, original, null, null))
             .toList();
     return new ParsedFile(parts, content, stamps, orderKinds, 0, SkippedRecords.NONE, offered);
   }

@@ -49,7 +49,7 @@ final class KeyLookup {
       ZSetCursor quarantined = reader.set(state.segments(SetNames.quarantined(input.name())));
       ZSetCursor stamps = reader.set(state.segments(SetNames.order(input.name())));
       var config =
-          DeclaredOrder.Config.of(InputLayout.of(input), Schemas.in(store), state, pending);
+          DeclaredOrder.Config.of(store, InputLayout.of(input), Schemas.in(store), state, pending);
       DeclaredOrder declared =
           new DeclaredOrder(config, reader, set -> reader.set(state.segments(set)));
       for (RecordKey key : keys) {

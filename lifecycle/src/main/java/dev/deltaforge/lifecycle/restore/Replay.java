@@ -73,7 +73,10 @@ record Replay(Store backup, Store old, Store restored, Function<String, Optional
     switch (step.way()) {
       case EMPTY -> acceptEmpty(receipt, receipt.content());
       case SKIPPED -> acceptEmpty(receipt, Divergence.SKIPPED);
-      case COPIED -> restored.history().copyFrom(old, step.logged());
+      case COPIED ->
+          restored
+              .history()
+              .copyFrom(old, step.logged(), new MarkedBodies(old, backup, step.logged())::fill);
       case RESENT -> ingest.replay(receipt, files.apply(receipt.id()).orElseThrow());
       case ROLLED_BACK -> restored.rollBack(receipt.id(), versionFor(receipt), true);
     }

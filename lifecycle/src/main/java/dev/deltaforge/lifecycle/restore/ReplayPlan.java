@@ -151,6 +151,7 @@ final class ReplayPlan {
     }
     try (SegmentReader reader = new SegmentReader(old.storage())) {
       batch.parts().forEach(part -> BodyReader.check(reader, part));
+      new MarkedBodies(old, backup, batch).check();
       return true;
     } catch (DeltaForgeException lost) {
       // Clean-up deletes the files of a published batch. The operator is asked for them.

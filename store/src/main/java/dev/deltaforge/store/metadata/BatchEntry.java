@@ -23,6 +23,8 @@ import java.util.TreeSet;
  * @param claimed further uploads that are needed until these batches are published, and no longer:
  *     those that they adopt, and those of kept snapshots
  * @param refused the requests that this entry refuses
+ * @param basisFence no later entry accepts a marker whose basis is an earlier version than this
+ * @param oldestBasis the oldest version that the markers of these batches need, or 0 without any
  */
 // Format 5 kept its last refusals, which shut out only tries that had begun by then.
 @JsonIgnoreProperties("refusals")
@@ -32,8 +34,11 @@ public record BatchEntry(
     long uploadFence,
     Map<String, KeptSnapshot> snapshots,
     Set<String> claimed,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Refusal> refused) {
-  static final BatchEntry FIRST = new BatchEntry(0, List.of(), 0, Map.of(), Set.of(), List.of());
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Refusal> refused,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long basisFence,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long oldestBasis) {
+  static final BatchEntry FIRST =
+      new BatchEntry(0, List.of(), 0, Map.of(), Set.of(), List.of(), 0, 0);
 
   public BatchEntry {
     refused = Objects.requireNonNullElse(refused, List.of());
@@ -41,7 +46,14 @@ public record BatchEntry(
 
   /** Returns an entry to follow this one, which adds no batch. */
   BatchEntry next(long newFence) {
-    return new BatchEntry(accepted, List.of(), newFence, snapshots, Set.of(), List.of());
+    return new BatchEntry(
+        accepted, List.of(), newFence, snapshots, Set.of(), List.of(), basisFence, 0);
+  }
+
+  /** As {@link #next}, but it moves the basis fence. */
+  BatchEntry fencingBases(long fence) {
+    return new BatchEntry(
+        accepted, List.of(), uploadFence, snapshots, Set.of(), List.of(), fence, 0);
   }
 
   /** The uploads that hold the files of a snapshot, which may be published or pending. */

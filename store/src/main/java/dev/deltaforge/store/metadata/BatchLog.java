@@ -194,6 +194,16 @@ public final class BatchLog implements AutoCloseable {
     committer.fenceUploads(fence);
   }
 
+  /** Returns once no marker whose basis is below {@code fence} can be accepted any more. */
+  public void fenceBases(long fence) {
+    committer.fenceBases(fence);
+  }
+
+  /** Returns the basis fence as this process last saw it. */
+  public long knownBasisFence() {
+    return tail.advanceTo(log.knownHead()).getValue().basisFence();
+  }
+
   /** Returns once no earlier release can accept a batch. */
   void raiseFormat() {
     committer.raiseFormat();

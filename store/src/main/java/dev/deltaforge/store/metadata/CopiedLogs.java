@@ -17,6 +17,7 @@ import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
+import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.util.List;
@@ -98,20 +99,23 @@ public final class CopiedLogs {
   }
 
   /**
-   * Sees to it that they have a lease on the version of each of their pending rollbacks. One that
-   * was accepted during the copy may lack its lease, or even its version, so the copy's batches end
-   * before it.
+   * Sees to it that they have a lease on the version of each of their pending rollbacks, and the
+   * basis of each marker. A batch that was accepted during the copy may lack either, so the copy's
+   * batches end before it.
    *
    * @return false if that would leave fewer than {@code leastBatches}
    */
-  public boolean dropRollbacksWithoutLeases(long leastBatches) {
+  public boolean dropBatchesWithoutTheirVersions(long leastBatches) {
     RetentionState retentionState = retentionState();
-    long published = head().inputVersion();
+    Version head = head();
+    long published = head.inputVersion();
     long place = published;
     for (Batch batch : batchesAfter(published)) {
       place++;
-      if (batch.operation() instanceof Operation.Rollback rollback
-          && !retentionState.hasRollbackLease(rollback.toVersion(), place)) {
+      boolean lacksLease =
+          batch.operation() instanceof Operation.Rollback rollback
+              && !retentionState.hasRollbackLease(rollback.toVersion(), place);
+      if (lacksLease || Part.basesOf(batch.parts()).higher(head.number()) != null) {
         return endBatchesBefore(place, Math.max(published, leastBatches));
       }
     }

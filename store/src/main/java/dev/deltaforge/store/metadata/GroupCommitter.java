@@ -10,6 +10,7 @@ import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.BatchLog.BatchTail;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Part;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,6 +22,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Appends to the batch log, one entry for all the batches and refusals that are waiting.
@@ -56,13 +59,22 @@ final class GroupCommitter {
 
   /** Returns once the log accepts no more uploads with a number below {@code fence}. */
   void fenceUploads(long fence) {
+    appendUntil(entry -> entry.uploadFence() >= fence, before -> before.next(fence));
+  }
+
+  /** Returns once the log accepts no more markers whose basis is below {@code fence}. */
+  void fenceBases(long fence) {
+    appendUntil(entry -> entry.basisFence() >= fence, before -> before.fencingBases(fence));
+  }
+
+  private void appendUntil(Predicate<BatchEntry> isDone, UnaryOperator<BatchEntry> next) {
     while (true) {
       Map.Entry<Long, BatchEntry> last = tail.advanceTo(log.head());
       BatchEntry before = last.getValue();
-      if (before.uploadFence() >= fence) {
+      if (isDone.test(before)) {
         return;
       }
-      append(last.getKey() + 1, before.next(fence), List.of());
+      append(last.getKey() + 1, next.apply(before), List.of());
     }
   }
 
@@ -139,6 +151,9 @@ final class GroupCommitter {
       if (receipts.containsKey(batch.id()) || !proposal.isIntact(before.uploadFence(), unclaimed)) {
         continue;
       }
+      if (batch.oldestBasis() < before.basisFence()) {
+        continue;
+      }
       long number = before.accepted() + added.size() + 1;
       if (!proposal.attempt().isComparedWith(tail.findRefusals(batch.id()))
           || !proposal.place().mayFollow(before.accepted(), batches)) {
@@ -161,7 +176,12 @@ final class GroupCommitter {
             before.uploadFence(),
             Map.of(),
             claimed,
-            refused);
+            refused,
+            before.basisFence(),
+            batches.stream()
+                .flatMap(it -> Part.basesOf(it.parts()).stream())
+                .min(Long::compare)
+                .orElse(0L));
     return (added.isEmpty() && refused.isEmpty()) || append(last.getKey() + 1, entry, batches)
         ? Optional.of(receipts)
         : Optional.empty();

@@ -108,6 +108,11 @@ public record Batch(
         parts.stream().filter(part -> part.input().equals(name)).toList());
   }
 
+  /** Returns the oldest version that its markers need, or {@link Long#MAX_VALUE}. */
+  public long oldestBasis() {
+    return Part.basesOf(parts).stream().findFirst().orElse(Long.MAX_VALUE);
+  }
+
   public Kind kind() {
     if (operation != null) {
       return operation.kind();

@@ -5,14 +5,18 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.zset.Segment;
 import java.io.Serializable;
+import java.util.Collection;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /**
  * Some consecutive lines of a batch. Their keys and fingerprints are kept apart from their bodies,
  * so that a run reads only the bodies that changed.
  *
- * @param rawBytes the size of its records before compression
+ * @param rawBytes the size of its records before compression, without those of markers
  * @param original what was kept as it came and holds the bodies, or null
  * @param input its input in a batch over several, and otherwise null
+ * @param markers its lines whose bodies were not written, or null
  */
 @JsonIgnoreProperties("lacks_captures") // Format 5 wrote this.
 public record Part(
@@ -20,8 +24,12 @@ public record Part(
     Segment bodies,
     long rawBytes,
     Original original,
-    @JsonInclude(JsonInclude.Include.NON_NULL) String input)
+    @JsonInclude(JsonInclude.Include.NON_NULL) String input,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Markers markers)
     implements Serializable {
+  /** So many upserts have no body, since the version {@code basis} has the very same records. */
+  public record Markers(long basis, int count) implements Serializable {}
+
   /**
    * Bytes as their producer wrote them: so many, from {@code start} on, of a file somewhere under
    * the folder that holds the part's segments.
@@ -29,11 +37,28 @@ public record Part(
   public record Original(String file, long start, long size) implements Serializable {}
 
   public Part(Segment index, Segment bodies, long rawBytes) {
-    this(index, bodies, rawBytes, null, null);
+    this(index, bodies, rawBytes, null, null, null);
   }
 
   Part withInput(String name) {
-    return new Part(index, bodies, rawBytes, original, name);
+    return new Part(index, bodies, rawBytes, original, name, markers);
+  }
+
+  /** Returns the part with another basis, which must have the records of all its markers. */
+  public Part withBasis(long version) {
+    return new Part(index, bodies, rawBytes, original, input, new Markers(version, markers.count));
+  }
+
+  /** Returns the versions that the markers of these parts need. */
+  public static NavigableSet<Long> basesOf(Collection<Part> parts) {
+    NavigableSet<Long> bases = new TreeSet<>();
+    parts.stream().filter(it -> it.markers != null).forEach(it -> bases.add(it.markers.basis));
+    return bases;
+  }
+
+  /** Returns how many of its lines are no markers. */
+  public long wholeLines() {
+    return lines() - (markers == null ? 0 : markers.count);
   }
 
   /** Returns a position near most of its bytes. */

@@ -8,6 +8,7 @@ import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.cost.MapWork.InputVolume;
 import dev.deltaforge.engine.input.InputChange;
+import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.QuarantineNote;
 import dev.deltaforge.engine.input.QuarantineStore;
 import dev.deltaforge.engine.operator.GroupCursor;
@@ -34,7 +35,8 @@ import java.util.Optional;
  *
  * <p>A real delete goes to the {@link Mapper} as a bare key. For a real upsert, {@link BodyFetch}
  * is asked for the body in the shard that reads its part, or the mapper is sent a {@link
- * BodyReference}. Keys that are or will be quarantined go through the {@link
+ * BodyReference}. A marker is a real upsert only if its key has changed since its basis, and then
+ * the mapper reads the body there. Keys that are or will be quarantined go through the {@link
  * QuarantineChangeDetector}.
  */
 public record ChangeDetector(
@@ -162,10 +164,15 @@ public record ChangeDetector(
         return;
       }
       Part inPlace = partsReadInPlace.get(PendingScan.partOf(line));
-      if (inPlace == null) {
+      if (PendingScan.isMarker(line)) {
+        boolean hasVolume = kept != null && !context.shardInput().full();
+        long bytes = hasVolume ? OutputHash.volume(kept).bytes() : PendingInput.MARKER_BYTES;
+        found.add(MapWork.atMost(InputVolume.NONE, new InputVolume(bytes, 0)));
+        context.send(mapper, referToBasis(routedKey, line), 1);
+      } else if (inPlace == null) {
         context.send(fetch, BodyFetch.request(line, request), 1);
       } else {
-        InputVolume likely = new InputVolume(inPlace.rawBytes() / inPlace.lines(), 0);
+        InputVolume likely = new InputVolume(inPlace.rawBytes() / inPlace.wholeLines(), 0);
         found.add(MapWork.atMost(InputVolume.NONE, likely));
         context.send(mapper, BodyReference.to(routedKey, line, request), 1);
       }
@@ -179,6 +186,11 @@ public record ChangeDetector(
 
     /** Quarantines the record of a line, which is given without its key. */
     void quarantine(RowWriter routedKey, RowWriter line, QuarantineNote note) {
+      if (PendingScan.isMarker(line)) {
+        note.appendTo(referToBasis(routedKey, line));
+        context.send(quarantine, request, 1);
+        return;
+      }
       boolean inPlace = partsReadInPlace.containsKey(PendingScan.partOf(line));
       note.appendTo(
           inPlace ? BodyReference.to(routedKey, line, request) : BodyFetch.request(line, request));
@@ -192,6 +204,11 @@ public record ChangeDetector(
         found.add(MapWork.atMost(InputVolume.NONE, record));
         context.send(mapper, BodyReference.toQuarantined(routedKey, request), 1);
       }
+    }
+
+    private RowWriter referToBasis(RowWriter routedKey, RowWriter marker) {
+      found.needsBases = true;
+      return BodyReference.toBasis(routedKey, marker, request);
     }
 
     /** Returns whether the fingerprint at {@code from} in {@code row} is not the kept one. */
@@ -232,7 +249,21 @@ public record ChangeDetector(
   static final class BodyReference {
     private static final int BYTES = 2 * PendingScan.ORDINAL;
 
+    private static final int OF_BASIS_BYTES = PartLayout.FINGERPRINT - 1;
+
     private BodyReference() {}
+
+    /** Fills {@code out} with a marker's key, and all but the last byte of its fingerprint. */
+    static RowWriter toBasis(RowWriter routedKey, RowWriter marker, RowWriter out) {
+      out.truncate(0).writeBytes(routedKey.bytes(), 0, routedKey.length());
+      out.writeBytes(marker.bytes(), PendingScan.PLACE, PendingScan.PLACE + OF_BASIS_BYTES);
+      return out;
+    }
+
+    /** Returns whether the group's row, up to {@code end}, is a reference to a marker's basis. */
+    static boolean isToBasis(GroupCursor change, int end) {
+      return end == change.key().length() + OF_BASIS_BYTES;
+    }
 
     /** Fills {@code out} with the reference to a scanned line, which is given without its key. */
     static RowWriter to(RowWriter routedKey, RowWriter line, RowWriter out) {

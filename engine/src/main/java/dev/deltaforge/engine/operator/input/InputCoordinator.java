@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.operator.input;
 
 import dev.deltaforge.api.graph.InputLayout;
+import dev.deltaforge.engine.batch.Bases;
 import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.input.DeclaredOrder;
 import dev.deltaforge.engine.input.InputChange;
@@ -137,6 +138,7 @@ public final class InputCoordinator
         pending.replaced().contains(input),
         findsKeys ? null : storeFor(operator, input, shard, full),
         operator instanceof ChangeDetector ? stores.orderFor(input, shard) : null,
+        found.needsBases && operator.role().writes() ? stores.basesFor(input, shard) : Bases.NONE,
         salt,
         0,
         operator instanceof Mapper && !full ? slicesOf(operator, shard) : List.of());
@@ -225,7 +227,8 @@ public final class InputCoordinator
           Part part = placed.getValue();
           String file = part.bodies().file();
           if (part.hasPlainBodies()
-              && part.rawBytes() >= leastBytes * part.lines()
+              && part.rawBytes() >= leastBytes * part.wholeLines()
+              && part.wholeLines() > 0
               && (files.contains(file) || files.size() < MOST_FILES_READ_IN_PLACE)) {
             files.add(file);
             partsInPlace.computeIfAbsent(input, none -> new HashMap<>()).put(placed.getKey(), part);
@@ -271,6 +274,7 @@ public final class InputCoordinator
    * @param replaced whether the pending parts are all that the input is now to hold
    * @param store what reads the input's records. Null until the keys are found
    * @param order what reads order values from records. Only the {@link ChangeDetector} has it
+   * @param bases where the markers whose keys have changed find their bodies
    * @param salt a secret of the store's, for hashes in which crafted input must not be able to
    *     cause collisions
    * @param sampleEvery in a sample, of how many changed records one is mapped; otherwise 0
@@ -282,6 +286,7 @@ public final class InputCoordinator
       boolean replaced,
       InputStore.Config store,
       DeclaredOrder.Config order,
+      Bases bases,
       long salt,
       int sampleEvery,
       List<SampleRotation.Slice> toCheck)
@@ -291,7 +296,8 @@ public final class InputCoordinator
     }
 
     InputConfig sampling(int stride) {
-      return new InputConfig(parts, operations, replaced, store, order, salt, stride, List.of());
+      return new InputConfig(
+          parts, operations, replaced, store, order, bases, salt, stride, List.of());
     }
   }
 }

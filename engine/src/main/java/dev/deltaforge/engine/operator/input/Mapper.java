@@ -6,6 +6,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.InputLayout;
+import dev.deltaforge.engine.batch.Bases;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.cost.MapWork.InputVolume;
@@ -149,6 +150,7 @@ public record Mapper<T>(
     private final MapOutput made;
     private final FailedRecords failed = new FailedRecords(input(), name(), key);
     private final InputStore kept;
+    private final Bases.Reader bases;
     private final ZSetCursor fingerprints;
     private final SetWriter fingerprintChanges;
     private final RowWriter oldRecord = new RowWriter();
@@ -174,6 +176,7 @@ public record Mapper<T>(
       context.divertTo(made);
       lanes = output.open(context).lanes();
       kept = new InputStore(context, source, InputConfig.of(context).store());
+      bases = InputConfig.of(context).bases().open(context.reader());
       fingerprints = context.saved(SetNames.fingerprints(input()));
       fingerprintChanges = context.changes(SetNames.fingerprints(input()));
     }
@@ -247,6 +250,8 @@ public record Mapper<T>(
       boolean isUpsert = change.next() && change.length() > change.key().length();
       if (isUpsert && BodyReference.endsAt(change, change.length())) {
         BodyReference.read(change, source, context, newRecord);
+      } else if (isUpsert && BodyReference.isToBasis(change, change.length())) {
+        bases.read(change.row(), change.length(), newRecord);
       } else if (isUpsert && BodyReference.isToQuarantined(change)) {
         if (!kept.readQuarantined(change, newRecord)) {
           throw OperatorFailures.belowZero();

@@ -25,15 +25,15 @@ import java.util.Map;
 
 /**
  * Sends each pending line to its key's partition as: key, part, line, a partition of the shard that
- * has the part, and what follows the key in the part's index. Shard 0 also sends, bare, each key
- * that a pending quarantine or release names.
+ * has the part, whether it is a marker, and what follows the key in the part's index. Shard 0 also
+ * sends, bare, each key that a pending quarantine or release names.
  */
 public record PendingScan(String input, Shape key, int detector) implements Operator {
   /** The bytes of a part's place in the input's order, and of a line's in its part. */
   static final int ORDINAL = 4;
 
   /** The bytes between a sent line's key and its fingerprint. */
-  static final int PLACE = 2 * ORDINAL + Partitions.PREFIX;
+  static final int PLACE = 2 * ORDINAL + Partitions.PREFIX + 1;
 
   /** Returns the part of a sent line, which is given without its key. */
   static int partOf(RowWriter line) {
@@ -53,6 +53,11 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
   /** Returns whether a sent line, which is given without its key, is an upsert. */
   static boolean isUpsert(RowWriter line) {
     return PartLayout.kindOf(line.bytes(), PLACE, line.length()) == PartLayout.Kind.UPSERT;
+  }
+
+  /** Returns whether a sent line, which is given without its key, is a marker. */
+  static boolean isMarker(RowWriter line) {
+    return line.bytes()[PLACE - 1] != 0;
   }
 
   @Override
@@ -125,6 +130,7 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
       out.writeFixed(ordinal, ORDINAL);
       out.writeBytes(line.row(), Partitions.PREFIX, keyStart);
       out.writeFixed(here, Partitions.PREFIX);
+      out.writeBoolean(PartLayout.isMarker(line));
       out.writeBytes(line.row(), in.position(), line.length());
       context.send(detector, out, 1);
     }

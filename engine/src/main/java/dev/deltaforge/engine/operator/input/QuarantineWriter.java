@@ -3,6 +3,7 @@ package dev.deltaforge.engine.operator.input;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.InputLayout;
+import dev.deltaforge.engine.batch.Bases;
 import dev.deltaforge.engine.input.QuarantineNote;
 import dev.deltaforge.engine.input.QuarantineStore;
 import dev.deltaforge.engine.operator.GroupCursor;
@@ -24,7 +25,7 @@ import java.util.Optional;
  *
  * <ul>
  *   <li>a bare key stands for the record that the key has, whether quarantined or live;
- *   <li>a {@link BodyReference} for a record of a pending batch;
+ *   <li>a {@link BodyReference} for a record of a pending batch, or of a marker's basis;
  *   <li>anything longer is such a record, as {@link BodyFetch} has read it.
  * </ul>
  */
@@ -81,9 +82,11 @@ public record QuarantineWriter(InputLayout input, Shape key) implements Operator
       return;
     }
     QuarantineStore store = new QuarantineStore(context, input, InputConfig.of(context).store());
+    Bases.Reader bases = InputConfig.of(context).bases().open(context.reader());
     RowWriter row = new RowWriter();
     do {
-      context.withKey(changes, () -> store.replace(changes, read(changes, store, context, row)));
+      context.withKey(
+          changes, () -> store.replace(changes, read(changes, store, bases, context, row)));
     } while (changes.nextKey());
     context.declareChange(store.finish());
   }
@@ -92,7 +95,11 @@ public record QuarantineWriter(InputLayout input, Shape key) implements Operator
    * Makes {@code row} the record that the key is to have and its note, or empty, and returns it.
    */
   private RowWriter read(
-      GroupCursor change, QuarantineStore store, OperatorContext context, RowWriter row) {
+      GroupCursor change,
+      QuarantineStore store,
+      Bases.Reader bases,
+      OperatorContext context,
+      RowWriter row) {
     row.truncate(0);
     if (!change.next() || change.length() == change.key().length()) {
       return row;
@@ -104,6 +111,8 @@ public record QuarantineWriter(InputLayout input, Shape key) implements Operator
       }
     } else if (BodyReference.endsAt(change, noteStart)) {
       BodyReference.read(change, input, context, row);
+    } else if (BodyReference.isToBasis(change, noteStart)) {
+      bases.read(change.row(), noteStart, row);
     } else {
       row.writeBytes(change.row(), 0, noteStart);
     }

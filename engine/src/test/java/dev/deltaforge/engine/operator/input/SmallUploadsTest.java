@@ -74,7 +74,8 @@ class SmallUploadsTest implements FileIO {
   }
 
   private static Part part(String file, int end, Part.Original original) {
-    return new Part(segment(file, 10, 10), segment(file, end, end - 10), 1000, original, null);
+    return new Part(
+        segment(file, 10, 10), segment(file, end, end - 10), 1000, original, null, null);
   }
 
   private static Segment segment(String file, int end, int bytes) {

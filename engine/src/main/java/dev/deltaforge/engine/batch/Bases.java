@@ -1,0 +1,123 @@
+package dev.deltaforge.engine.batch;
+
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.blob.BlobFile;
+import dev.deltaforge.store.blob.BlobReader;
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.zset.Cursor;
+import dev.deltaforge.zset.Partitions;
+import dev.deltaforge.zset.Segment;
+import dev.deltaforge.zset.SegmentReader;
+import dev.deltaforge.zset.ZSetCursor;
+import java.io.Serializable;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * The records of one input in the versions that some markers name. Equal fingerprints mean equal
+ * bytes, so a marker may take its body from whichever of them has its key and fingerprint.
+ */
+public record Bases(String input, int partitions, List<Bases.Records> versions)
+    implements Serializable {
+  public static final Bases NONE = new Bases("", 1, List.of());
+
+  /** The files of the input's current records in one version. */
+  public record Records(List<Segment> rows, List<BlobFile> blobs) implements Serializable {}
+
+  /** Returns the bases of these parts, which last while the parts are pending. */
+  public static Bases of(Store store, String input, Collection<Part> parts) {
+    return ofVersions(store, input, Part.basesOf(parts).descendingSet());
+  }
+
+  public static Bases ofVersions(Store store, String input, Collection<Long> numbers) {
+    String set = SetNames.records(input);
+    return new Bases(
+        input,
+        store.partitions(),
+        numbers.stream()
+            .map(store::state)
+            .map(state -> new Records(state.segments(set), state.blobFiles(set)))
+            .toList());
+  }
+
+  /** Returns the share of the partitions from {@code first} to {@code last}. */
+  public Bases within(int first, int last) {
+    return new Bases(
+        input,
+        partitions,
+        versions.stream()
+            .map(
+                all ->
+                    new Records(
+                        all.rows.stream().filter(it -> it.overlaps(first, last)).toList(),
+                        all.blobs.stream().filter(it -> it.overlaps(first, last)).toList()))
+            .toList());
+  }
+
+  public Reader open(SegmentReader files) {
+    return new Reader(this, files);
+  }
+
+  /** Finds the records of markers, best in the order of their routed keys. For one thread. */
+  public static final class Reader {
+    private final Bases bases;
+    private final SegmentReader files;
+    private final Opened[] opened;
+    private final RowWriter routed = new RowWriter();
+    private final RowWriter found = new RowWriter();
+
+    private record Opened(ZSetCursor rows, BlobReader bodies) {}
+
+    private Reader(Bases bases, SegmentReader files) {
+      this.bases = bases;
+      this.files = files;
+      opened = new Opened[bases.versions.size()];
+    }
+
+    /** Appends the key, fingerprint and other fields of the marker that an index stands on. */
+    public void append(Cursor marker, RowWriter out) {
+      PartLayout.routeMarker(marker, bases.partitions, routed);
+      read(routed.bytes(), routed.length(), found);
+      out.writeBytes(found.bytes(), Partitions.PREFIX, found.length());
+    }
+
+    /** Makes {@code record} the one that starts with a routed key and most of a fingerprint. */
+    public void read(byte[] start, int length, RowWriter record) {
+      DamagedFileException damage = null;
+      for (int version = 0; version < opened.length; version++) {
+        try {
+          Opened basis = open(version);
+          if (basis.rows.select(start, length).next()) {
+            basis.bodies.read(basis.rows.row(), basis.rows.length(), record);
+            return;
+          }
+        } catch (DamagedFileException e) {
+          // A cursor that failed stands nowhere.
+          opened[version] = null;
+          damage = e;
+        }
+      }
+      throw damage != null
+          ? damage
+          : new DeltaForgeException(
+              ErrorCode.AUDIT_FAILED,
+              """
+              A pending line of '%s' repeats a record that its version lacks. Nothing was \
+              published. Roll back to the newest version, and send the pending batches again."""
+                  .formatted(bases.input));
+    }
+
+    private Opened open(int version) {
+      if (opened[version] == null) {
+        Records records = bases.versions.get(version);
+        opened[version] = new Opened(files.set(records.rows), new BlobReader(files, records.blobs));
+      }
+      return opened[version];
+    }
+  }
+}
