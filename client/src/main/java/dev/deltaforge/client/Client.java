@@ -16,6 +16,7 @@ import dev.deltaforge.protocol.Explanation;
 import dev.deltaforge.protocol.Export;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.Headers;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.QuarantineList;
@@ -40,6 +41,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -97,22 +99,27 @@ public final class Client implements Service {
    * Uploads local paths. URLs must be in the store's inbox, and are {@link #takeOver taken over}.
    */
   @Override
-  public Submitted submit(Submission submission, List<String> locations) {
-    // Only a server knows which input an id was accepted for, before any deployment since.
-    return submit(submission.input().orElse(Submission.UNNAMED_INPUT), submission, locations);
-  }
-
-  private Submitted submit(String input, Submission submission, List<String> locations) {
-    var batch = new NewBatch(input, submission.id(), submission.kind());
-    if (locations.stream().anyMatch(BatchFiles::isUrl)) {
+  public Submitted submit(JointBatch batch) {
+    if (batch.locations().stream().anyMatch(BatchFiles::isUrl)) {
+      List<String> from =
+          batch.shares().stream()
+              .flatMap(it -> it.locations().stream().map(url -> it.input() + "=" + url))
+              .toList();
       return servers.ask(
-          takeoverOf(batch, locations)
-              .with("ignore_table_log", submission.ignoresTableLog() ? true : null),
+          Uploads.request(batch, "/takeover")
+              .withEach("from", from)
+              .with("ignore_table_log", batch.ignoresTableLog() ? true : null),
           Submitted.class);
     }
-    List<Path> files = BatchFiles.of(locations.stream().map(Path::of).toList());
-    if (!submission.ignoresTableLog()) {
-      TableLogs.checkNoneAbove(files);
+    Map<String, List<Path>> files = new TreeMap<>();
+    batch
+        .shares()
+        .forEach(
+            it ->
+                files.put(
+                    it.input(), BatchFiles.of(it.locations().stream().map(Path::of).toList())));
+    if (!batch.ignoresTableLog()) {
+      files.values().forEach(TableLogs::checkNoneAbove);
     }
     return new Uploads(servers).submit(batch, files);
   }
@@ -138,7 +145,18 @@ public final class Client implements Service {
 
   /** Accepts staged files, in this order, as one batch: all of them or none. */
   public Submitted accept(NewBatch batch, List<String> receipts) {
-    return new Uploads(servers).accept(batch, receipts);
+    return new Uploads(servers).accept(Uploads.request("POST", batch), receipts);
+  }
+
+  /**
+   * Accepts files that were staged for any inputs as one batch. {@code batch} has no locations, and
+   * need name only the inputs whose files are not plain changes.
+   */
+  public Submitted accept(JointBatch batch, List<String> receipts) {
+    if (!batch.locations().isEmpty()) {
+      throw new IllegalArgumentException("A batch of staged files cannot have locations too.");
+    }
+    return new Uploads(servers).accept(Uploads.request(batch, ""), receipts);
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.deltaforge.protocol.ConsumerStatus;
 import dev.deltaforge.protocol.Explanation;
 import dev.deltaforge.protocol.Export;
 import dev.deltaforge.protocol.Format;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.QuarantineList;
@@ -33,7 +34,12 @@ import java.util.OptionalInt;
  */
 public interface Service extends AutoCloseable {
   /** Accepts the files and folders at these paths or URLs as one batch. */
-  Submitted submit(Submission submission, List<String> locations);
+  default Submitted submit(Submission submission, List<String> locations) {
+    return submit(JointBatch.of(submission, locations));
+  }
+
+  /** Accepts files and folders for any number of inputs as one batch: all of them or none. */
+  Submitted submit(JointBatch batch);
 
   /** Accepts a batch that quarantines records: they count as deleted, but their bodies are kept. */
   Submitted quarantine(QuarantineRequest request);

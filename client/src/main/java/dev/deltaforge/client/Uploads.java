@@ -6,16 +6,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.BatchFiles;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.protocol.Submitted;
 import java.io.FileNotFoundException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** Sends files as one batch: each is staged by itself, and one last request accepts them all. */
 final class Uploads {
@@ -42,19 +43,42 @@ final class Uploads {
         .with("skip_revisits", batch.kind() == Kind.CHANGES_SKIPPING_REVISITS ? true : null);
   }
 
+  static Request request(JointBatch batch, String below) {
+    Request request = new Request("POST", "/v1/batches/%s" + below, batch.id());
+    for (JointBatch.Share share : batch.shares()) {
+      request = request.with(share.kind().parameter(), share.input());
+    }
+    return request;
+  }
+
+  Submitted submit(JointBatch batch, Map<String, List<Path>> files) {
+    if (batch.shares().size() != 1) {
+      return stageAndAccept(batch.id(), files, request(batch, ""));
+    }
+    JointBatch.Share only = batch.shares().get(0);
+    return submit(new NewBatch(only.input(), batch.id(), only.kind()), files.get(only.input()));
+  }
+
   Submitted submit(NewBatch batch, List<Path> files) {
     if (files.size() == 1) {
       return servers.ask(withFile(request("PUT", batch), files.get(0)), Submitted.class);
     }
-    List<Supplier<String>> uploads =
-        IntStream.range(0, files.size())
-            .<Supplier<String>>mapToObj(
-                i -> () -> stage(batch.input(), batch.id(), files.get(i), i))
-            .toList();
+    return stageAndAccept(batch.id(), Map.of(batch.input(), files), request("POST", batch));
+  }
+
+  private Submitted stageAndAccept(String id, Map<String, List<Path>> byInput, Request accept) {
+    List<Supplier<String>> uploads = new ArrayList<>();
+    byInput.forEach(
+        (input, files) -> {
+          for (Path file : files) {
+            int offset = uploads.size();
+            uploads.add(() -> stage(input, id, file, offset));
+          }
+        });
     for (int tries = 1; ; tries++) {
       List<String> receipts = Parallel.call(AT_ONCE, uploads);
       try {
-        return accept(batch, receipts);
+        return accept(accept, receipts);
       } catch (ErrorResponseException e) {
         if (tries == MOST_STAGINGS || !e.getMessage().contains(STAGE_AGAIN)) {
           throw e;
@@ -74,10 +98,9 @@ final class Uploads {
         .asText();
   }
 
-  Submitted accept(NewBatch batch, List<String> receipts) {
+  Submitted accept(Request request, List<String> receipts) {
     String body = WIRE.mapper().valueToTree(Map.of("receipts", receipts)).toString();
-    Request request = request("POST", batch).sending(BodyPublishers.ofString(body));
-    return servers.ask(request, Submitted.class);
+    return servers.ask(request.sending(BodyPublishers.ofString(body)), Submitted.class);
   }
 
   private static Request withFile(Request request, Path file) {

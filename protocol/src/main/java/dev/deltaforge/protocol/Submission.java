@@ -33,6 +33,16 @@ public record Submission(String id, Optional<String> input, Kind kind, boolean i
     /** They stay, and revisits of another URL are skipped. */
     CHANGES_SKIPPING_REVISITS;
 
+    /** Returns the query parameter that names the inputs of this kind in a batch over several. */
+    public String parameter() {
+      return switch (this) {
+        case CHANGES -> "input";
+        case SNAPSHOT -> "snapshot_of";
+        case CONFIRMED_SNAPSHOT -> "confirmed_snapshot_of";
+        case CHANGES_SKIPPING_REVISITS -> "skip_revisits_of";
+      };
+    }
+
     public boolean isSnapshot() {
       return this == SNAPSHOT || this == CONFIRMED_SNAPSHOT;
     }

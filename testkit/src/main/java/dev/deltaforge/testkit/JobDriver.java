@@ -13,6 +13,7 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.lifecycle.Lifecycle;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submission;
@@ -20,12 +21,15 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.ByteArrayInputStream;
 import java.io.File;
+import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -42,6 +46,7 @@ import java.util.stream.Stream;
  */
 public final class JobDriver implements AutoCloseable {
   private static final int PARTITIONS = 4;
+  private static final String FILE = "batch.jsonl";
 
   /** Keeps the scratch folder. */
   @SuppressWarnings("UnusedVariable")
@@ -124,6 +129,27 @@ public final class JobDriver implements AutoCloseable {
   /** Submits a batch that is all that the input is now to hold. */
   public void submitSnapshot(String input, List<Change> changes) {
     submit(input, changes, Submission.Kind.CONFIRMED_SNAPSHOT);
+  }
+
+  /**
+   * Submits one batch over several inputs.
+   *
+   * @param snapshots those of the inputs whose changes are all that they are now to hold
+   */
+  public void submit(Map<String, List<Change>> changes, String... snapshots) {
+    JointBatch batch = JointBatch.withId(Submission.fresh().id());
+    for (String name : snapshots) {
+      batch = batch.with(input(name).name(), Submission.Kind.CONFIRMED_SNAPSHOT, List.of());
+    }
+    List<Ingest.StagedBatch> files = new ArrayList<>();
+    new TreeMap<>(changes)
+        .forEach(
+            (name, own) ->
+                files.add(
+                    ingest.stage(name, FILE, StreamCompression.UNSTATED, linesOf(name, own))));
+    ingest.accept(batch, files);
+    Stream.of(snapshots).forEach(name -> inputs.put(name, new SentInput()));
+    changes.forEach(this::noteSent);
   }
 
   /** Submits a batch that makes all inputs what they were in a version that {@link #run} made. */
@@ -246,25 +272,34 @@ public final class JobDriver implements AutoCloseable {
   }
 
   private void submit(String name, List<Change> changes, Submission.Kind kind) {
-    Input<?> input =
-        job.graph().inputs().stream()
-            .filter(declared -> declared.name().equals(name))
-            .findAny()
-            .orElseThrow(() -> new IllegalArgumentException("The job has no input " + name + "."));
-    byte[] lines;
-    try (var unused = ContextLoader.set(job.graph().loader())) {
-      lines = Change.toJsonLines(changes, input);
-    }
     ingest.submit(
         Submission.fresh().withInput(name).withKind(kind),
-        "batch.jsonl",
+        FILE,
         StreamCompression.UNSTATED,
-        new ByteArrayInputStream(lines));
+        linesOf(name, changes));
     if (kind != Submission.Kind.CHANGES) {
       inputs.put(name, new SentInput());
     }
+    noteSent(name, changes);
+  }
+
+  private InputStream linesOf(String name, List<Change> changes) {
+    try (var unused = ContextLoader.set(job.graph().loader())) {
+      return new ByteArrayInputStream(Change.toJsonLines(changes, input(name)));
+    }
+  }
+
+  private void noteSent(String name, List<Change> changes) {
+    Input<?> input = input(name);
     try (var unused = ContextLoader.set(job.graph().loader())) {
       changes.forEach(change -> inputs.get(name).apply(change, input));
     }
+  }
+
+  private Input<?> input(String name) {
+    return job.graph().inputs().stream()
+        .filter(declared -> declared.name().equals(name))
+        .findAny()
+        .orElseThrow(() -> new IllegalArgumentException("The job has no input " + name + "."));
   }
 }

@@ -16,10 +16,10 @@ import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import dev.deltaforge.protocol.BatchFiles;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
-import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.server.service.LocalService;
 import dev.deltaforge.store.RetentionOptions;
@@ -75,10 +75,9 @@ public final class CommandService extends LocalService {
   }
 
   @Override
-  public Submitted submit(Submission submission, List<String> locations) {
-    boolean reachable = hasCluster && locations.stream().allMatch(BatchFiles::isUrl);
-    return submit(
-        submission, locations, THREADS, reachable ? Optional.of(runner()) : Optional.empty());
+  public Submitted submit(JointBatch batch) {
+    boolean reachable = hasCluster && batch.locations().stream().allMatch(BatchFiles::isUrl);
+    return submit(batch, THREADS, reachable ? Optional.of(runner()) : Optional.empty());
   }
 
   /** Also builds a newly deployed job, which servers do beside their runs. */

@@ -4,7 +4,6 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.schema.BatchSchema;
-import dev.deltaforge.engine.schema.BatchSchema.BatchContent;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.SchemaRetirement;
 import dev.deltaforge.engine.schema.Schemas;
@@ -21,7 +20,6 @@ import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
-import dev.deltaforge.store.Upload.Accepted;
 import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
@@ -32,12 +30,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * The ingestion of one batch. Closing it deletes its files, unless they were accepted or kept.
+ * The ingestion of a batch's lines for one input. Closing it deletes its files, unless they were
+ * accepted or kept.
  *
  * @param outgoing the job that still publishes in place of {@code job}, if there is one
  * @param later present if this may be the store's first batch; returns the store's job at the time
@@ -109,6 +107,23 @@ record BatchIngestion(
         new RevisitGuard(new InputKeys(store, input.name(), then.key())));
   }
 
+  /** Returns this ingestion with another upload in place of its own, which must be unused. */
+  BatchIngestion movedTo(Upload shared) {
+    upload.close();
+    return new BatchIngestion(
+        store,
+        job,
+        outgoing,
+        later,
+        submission,
+        input,
+        schema,
+        earlier,
+        lacksNewFields,
+        shared,
+        revisits);
+  }
+
   boolean isRepeat() {
     return earlier.filter(first -> first.input().equals(input.name())).isPresent();
   }
@@ -150,13 +165,15 @@ record BatchIngestion(
   }
 
   /**
-   * Returns the batch of these files, if it is fit for the job that the store has by now.
+   * Has these files pass the guards. The result makes their batch, if that is fit for the job which
+   * the store has by then. It may seal the schemas for good, so every other refusal comes first.
    *
    * @param check a further check of each file that is in a usable schema
    */
-  Batch batch(List<StagedBatch> files, OrderKinds orderKinds, Consumer<StagedBatch> check) {
+  Supplier<Batch> guard(
+      List<StagedBatch> files, OrderKinds orderKinds, Consumer<StagedBatch> check) {
     if (isRepeat()) {
-      return repeated(files);
+      return () -> repeated(files);
     }
     ParsedFile lines = ParsedFile.join(files.stream().map(StagedBatch::lines).toList());
     upload.require(orderKinds.guard(input, lines.orderKinds(), isSnapshot()));
@@ -172,17 +189,18 @@ record BatchIngestion(
         upload.require(new SnapshotGuard(store, input, lines));
       }
     }
-    List<Part> parts = lines.parts();
-    if (hasRevisits(lines)) {
-      parts = revisits.judge(parts, upload);
-      if (submission.kind() == Kind.CHANGES && store.acceptedAs(submission.id()).isEmpty()) {
-        upload.require(revisits);
-      }
+    List<Part> parts = hasRevisits(lines) ? revisits.judge(lines.parts(), upload) : lines.parts();
+    if (hasRevisits(lines)
+        && submission.kind() == Kind.CHANGES
+        && store.acceptedAs(submission.id()).isEmpty()) {
+      upload.require(revisits);
     }
     // Before any file leaves the inbox.
     upload.checkNotRefused();
-    // Every other refusal comes before this, which may seal the schemas for good.
-    int version = checkSchemas(files, check);
+    return () -> batch(lines, parts, checkSchemas(files, check));
+  }
+
+  private Batch batch(ParsedFile lines, List<Part> parts, int version) {
     if (!SchemaRetirement.claim(store, input.name(), version, upload.number())) {
       throw retired(version);
     }
@@ -193,13 +211,6 @@ record BatchIngestion(
         isSnapshot(),
         Instant.now(),
         parts);
-  }
-
-  /** Appends the batch to the log with the given function. */
-  Accepted accept(Batch batch, Function<Batch, Accepted> append) {
-    Accepted accepted = append.apply(batch);
-    SchemaRetirement.noteWritten(store, input.name(), BatchContent.versionOf(batch.content()));
-    return accepted;
   }
 
   @Override

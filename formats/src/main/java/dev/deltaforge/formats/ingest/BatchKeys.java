@@ -6,11 +6,14 @@ import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.metadata.RequestKeys;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * The keys of a request for a batch of lines, as far as one try has come to know the request. Two
@@ -26,6 +29,13 @@ final class BatchKeys implements RequestKeys, AutoCloseable {
   private final Set<String> inputNames = new HashSet<>();
   private Supplier<Optional<List<FileKey>>> fileKeys = Optional::empty;
   private Optional<List<ParsedFile>> lines = Optional.empty();
+
+  /** What two requests may agree in. */
+  private enum Way {
+    STORED,
+    PLAIN,
+    LINES
+  }
 
   BatchKeys(Submission submission) {
     kind = submission.kind();
@@ -68,19 +78,56 @@ final class BatchKeys implements RequestKeys, AutoCloseable {
     lines = Optional.of(parsed);
   }
 
+  /** Returns the keys of a batch that has these shares, in the order of their inputs. */
+  static RequestKeys joining(List<BatchKeys> shares) {
+    return shares.size() == 1
+        ? shares.get(0)
+        : new RequestKeys() {
+          @Override
+          public Set<String> own() {
+            Map<Way, String> keys = shares.get(0).byWay();
+            for (BatchKeys share : shares.subList(1, shares.size())) {
+              Map<Way, String> next = share.byWay();
+              keys.keySet().retainAll(next.keySet());
+              keys.replaceAll((way, key) -> RequestKeys.keyOf(key, next.get(way)));
+            }
+            return Set.copyOf(keys.values());
+          }
+
+          @Override
+          public Set<String> included() {
+            return shares.stream()
+                .flatMap(it -> it.included().stream())
+                .collect(Collectors.toSet());
+          }
+        };
+  }
+
   @Override
   public Set<String> own() {
+    return inputNames.stream()
+        .flatMap(it -> byWay(it).values().stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** For a share of a batch over several inputs, which has named its own. */
+  private Map<Way, String> byWay() {
+    return byWay(inputNames.iterator().next());
+  }
+
+  private Map<Way, String> byWay(String input) {
     // A web archive may be refused for a record that made no line, and be corrected in only that.
     Optional<String> content =
         lines
             .map(ParsedFile::join)
             .filter(all -> all.skipped() == 0)
             .map(all -> all.content().text() + " " + all.stamps().text());
-    Set<String> keys = new HashSet<>();
-    for (String input : inputNames) {
-      files().forEach(files -> keys.add(RequestKeys.keyOf("files", input, kind.name(), files)));
-      content.ifPresent(hash -> keys.add(RequestKeys.keyOf("lines", input, kind.name(), hash)));
-    }
+    Map<Way, String> keys = new EnumMap<>(Way.class);
+    files()
+        .forEach(
+            (way, files) -> keys.put(way, RequestKeys.keyOf("files", input, kind.name(), files)));
+    content.ifPresent(
+        hash -> keys.put(Way.LINES, RequestKeys.keyOf("lines", input, kind.name(), hash)));
     return keys;
   }
 
@@ -88,21 +135,23 @@ final class BatchKeys implements RequestKeys, AutoCloseable {
   @Override
   public Set<String> included() {
     Set<String> keys = new HashSet<>();
-    for (String file : files().stream().flatMap(List::stream).toList()) {
+    for (String file : files().values().stream().flatMap(List::stream).toList()) {
       inputNames.forEach(input -> keys.add(RequestKeys.keyOf("staged file", input, file)));
     }
     return keys;
   }
 
   /** Returns the files by each kind of key. */
-  private List<List<String>> files() {
+  private Map<Way, List<String>> files() {
     Optional<List<FileKey>> keys = fileKeys.get();
     fileKeys = () -> keys;
     return keys.map(
             all ->
-                List.of(
+                Map.of(
+                    Way.STORED,
                     all.stream().map(FileKey::stored).toList(),
+                    Way.PLAIN,
                     all.stream().map(FileKey::plain).toList()))
-        .orElse(List.of());
+        .orElse(Map.of());
   }
 }

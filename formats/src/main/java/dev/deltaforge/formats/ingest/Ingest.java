@@ -25,6 +25,7 @@ import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadAdmission;
 import dev.deltaforge.formats.stream.UploadWait;
 import dev.deltaforge.protocol.BatchFiles;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.Store;
@@ -42,14 +43,18 @@ import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -122,34 +127,41 @@ public final class Ingest implements AutoCloseable {
    * @param runner parses the files in place of this process, and so must be able to reach them
    */
   public Submitted submit(Submission submission, List<String> locations, Optional<Runner> runner) {
-    return submit(submission, locations, runner, Asker.USER);
+    return submit(JointBatch.of(submission, locations), runner);
+  }
+
+  /** As the previous {@code submit}, for any number of inputs. */
+  public Submitted submit(JointBatch batch, Optional<Runner> runner) {
+    return submit(batch, runner, Asker.USER);
   }
 
   /** As the previous {@code submit}, for a client: only from the inbox, and through no link. */
-  public Submitted takeOver(
-      Submission submission, List<String> locations, Optional<Runner> runner) {
-    return submit(submission, locations, runner, Asker.CLIENT);
+  public Submitted takeOver(JointBatch batch, Optional<Runner> runner) {
+    return submit(batch, runner, Asker.CLIENT);
   }
 
-  private Submitted submit(
-      Submission submission, List<String> locations, Optional<Runner> runner, Asker asker) {
-    BatchKeys keys = new BatchKeys(submission);
-    keys.noteFiles(() -> keysOfUnlisted(submission, locations, asker));
-    try (keys) {
+  private Submitted submit(JointBatch batch, Optional<Runner> runner, Asker asker) {
+    List<BatchKeys> keys = batch.submissions().stream().map(BatchKeys::new).toList();
+    for (int i = 0; i < keys.size(); i++) {
+      List<String> locations = batch.shares().get(i).locations();
+      keys.get(i).noteFiles(() -> keysOfUnlisted(batch.id(), locations, asker));
+    }
+    try {
       return store.attempt(
-          submission.id(),
-          keys,
-          attempt -> submit(submission, locations, runner, asker, attempt, keys));
+          batch.id(),
+          BatchKeys.joining(keys),
+          attempt -> submit(batch, runner, asker, attempt, keys));
+    } finally {
+      keys.forEach(BatchKeys::close);
     }
   }
 
   /**
    * Lists the files of a batch that was refused before that, as for an input that the job lacks.
    */
-  private Optional<List<FileKey>> keysOfUnlisted(
-      Submission submission, List<String> locations, Asker asker) {
+  private Optional<List<FileKey>> keysOfUnlisted(String id, List<String> locations, Asker asker) {
     try (Upload upload = store.upload()) {
-      InboxClaim inbox = new InboxClaim(store, upload, submission.id(), locations, asker);
+      InboxClaim inbox = new InboxClaim(store, upload, id, locations, asker);
       return FileKeys.of(new FileSources(store.storage(), inbox, false).at(locations)).get();
     } catch (DeltaForgeException e) {
       if (!blamesTheBatch(e)) {
@@ -160,24 +172,23 @@ public final class Ingest implements AutoCloseable {
   }
 
   private Submitted submit(
-      Submission submission,
-      List<String> locations,
+      JointBatch batch,
       Optional<Runner> runner,
       Asker asker,
       Attempt attempt,
-      BatchKeys keys) {
+      List<BatchKeys> keys) {
     Set<String> places = new HashSet<>();
     for (int tries = 1; ; tries++) {
       try {
         Optional<byte[]> deployment = store.knownDeployment();
         return ingest(
-            submission,
+            batch.submissions(),
             attempt,
             keys,
-            ingestion -> submit(ingestion, keys, locations, runner, asker, places, deployment));
+            ingestion -> submit(ingestion, keys, batch, runner, asker, places, deployment));
       } catch (Overtaken e) {
         // A pipe cannot be read twice.
-        if (tries == MOST_TRIES || locations.stream().anyMatch(FileSources::isPipe)) {
+        if (tries == MOST_TRIES || batch.locations().stream().anyMatch(FileSources::isPipe)) {
           throw e;
         }
       }
@@ -186,39 +197,44 @@ public final class Ingest implements AutoCloseable {
 
   /** {@code places} collects where other tries at the batch were seen to have put its files. */
   private Submitted submit(
-      BatchIngestion ingestion,
-      BatchKeys keys,
-      List<String> locations,
+      JointIngestion ingestion,
+      List<BatchKeys> keys,
+      JointBatch request,
       Optional<Runner> runner,
       Asker asker,
       Set<String> places,
       Optional<byte[]> deployment) {
-    String id = ingestion.submission().id();
-    InboxClaim inbox = new InboxClaim(store, ingestion.upload(), id, locations, asker);
+    String id = request.id();
+    List<BatchIngestion> shares = ingestion.shares();
+    boolean isRepeat = shares.stream().allMatch(BatchIngestion::isRepeat);
+    InboxClaim inbox = new InboxClaim(store, ingestion.upload(), id, request.locations(), asker);
     boolean isRead = false;
     try {
       FileSources sources =
-          new FileSources(
-              store.storage(),
-              inbox,
-              !ingestion.submission().ignoresTableLog() && !ingestion.isRepeat());
+          new FileSources(store.storage(), inbox, !request.ignoresTableLog() && !isRepeat);
       // Files that cannot be listed make no request yet, so that failure is not final.
-      keys.noteFiles(Optional::empty);
-      List<FileSource> files = sources.at(locations);
-      keys.noteSources(files);
-      List<ParsedFile> parsed = parse(ingestion, files, runner);
-      List<StagedBatch> staged =
-          parsed.stream().map(it -> ingestion.staged(it, null, null)).toList();
+      keys.forEach(it -> it.noteFiles(Optional::empty));
+      List<List<FileSource>> files =
+          request.shares().stream().map(share -> sources.at(share.locations())).toList();
+      IntStream.range(0, shares.size()).forEach(i -> keys.get(i).noteSources(files.get(i)));
+      List<List<StagedBatch>> staged = new ArrayList<>();
+      for (int i = 0; i < shares.size(); i++) {
+        BatchIngestion share = shares.get(i);
+        staged.add(
+            parse(share, files.get(i), runner).stream()
+                .map(it -> share.staged(it, null, null))
+                .toList());
+      }
       sources.checkUnchanged();
       LateChecks checks = checksSince(deployment);
-      if (!ingestion.isRepeat() && staged.stream().anyMatch(checks::applyTo)) {
+      if (!isRepeat && staged.stream().flatMap(List::stream).anyMatch(checks::applyTo)) {
         // The parts may name files by paths that those do not have yet, so all is read again.
         throw new Overtaken("A deployment", id, null);
       }
-      keys.noteLines(parsed);
+      noteLines(keys, staged);
       Batch batch = ingestion.batch(staged, orderKinds, any -> {});
       isRead = true;
-      return submitted(ingestion, ingestion.accept(batch, inbox::takeOver), parsed);
+      return ingestion.submitted(ingestion.accept(batch, inbox::takeOver), staged);
     } catch (DeltaForgeException e) {
       // A file that has just been moved away may also look like a failure of the storage.
       boolean mayBeMoot = blamesTheBatch(e) || (!isRead && e.code() == ErrorCode.UNAVAILABLE);
@@ -229,7 +245,7 @@ public final class Ingest implements AutoCloseable {
         throw e;
       }
       Receipt first = inbox.settled().filter(ingestion::mayRepeat).orElseThrow(() -> e);
-      return submitted(ingestion, new Accepted(first.number(), true), List.of());
+      return ingestion.submitted(new Accepted(first.number(), true), List.of());
     }
   }
 
@@ -254,16 +270,16 @@ public final class Ingest implements AutoCloseable {
         keys,
         attempt ->
             ingest(
-                submission,
+                List.of(submission),
                 attempt,
-                keys,
+                List.of(keys),
                 ingestion -> {
-                  StagedBatch file = receive(ingestion, bytes, uploadWait);
+                  StagedBatch file = receive(ingestion.shares().get(0), bytes, uploadWait);
                   // Another try names the line, or skips it if it is a web archive's.
                   return accept(
                       ingestion,
-                      keys,
-                      List.of(file),
+                      List.of(keys),
+                      List.of(List.of(file)),
                       checksSince(deployment),
                       ErrorCode.UNAVAILABLE);
                 }));
@@ -287,7 +303,12 @@ public final class Ingest implements AutoCloseable {
     return store.attempt(
         batch.id(),
         keys::included,
-        attempt -> ingest(batch, attempt, keys, ingestion -> stage(ingestion, bytes, uploadWait)));
+        attempt ->
+            ingest(
+                List.of(batch),
+                attempt,
+                List.of(keys),
+                ingestion -> stage(ingestion.shares().get(0), bytes, uploadWait)));
   }
 
   private StagedBatch stage(BatchIngestion ingestion, KeyedStream bytes, UploadWait uploadWait) {
@@ -327,53 +348,93 @@ public final class Ingest implements AutoCloseable {
 
   /** Accepts staged files, in this order, as one batch. */
   public Submitted accept(Submission submission, List<StagedBatch> files) {
-    BatchKeys keys = new BatchKeys(submission);
-    keys.noteFiles(() -> Optional.of(files.stream().map(StagedBatch::fileKey).toList()));
+    return accept(List.of(submission), List.of(files));
+  }
+
+  /**
+   * Accepts files that were staged for any inputs as one batch. Those of an input that the batch
+   * does not name are plain changes.
+   */
+  public Submitted accept(JointBatch batch, List<StagedBatch> files) {
+    Map<String, List<StagedBatch>> byInput =
+        files.stream().collect(Collectors.groupingBy(StagedBatch::input));
+    JointBatch whole = batch;
+    for (String input : byInput.keySet()) {
+      if (batch.shares().stream().noneMatch(share -> share.input().equals(input))) {
+        whole = whole.changing(input);
+      }
+    }
+    return accept(
+        whole.submissions(),
+        whole.shares().stream().map(it -> byInput.getOrDefault(it.input(), List.of())).toList());
+  }
+
+  private Submitted accept(List<Submission> shares, List<List<StagedBatch>> files) {
+    List<BatchKeys> keys = shares.stream().map(BatchKeys::new).toList();
+    for (int i = 0; i < keys.size(); i++) {
+      List<FileKey> ofFiles = files.get(i).stream().map(StagedBatch::fileKey).toList();
+      keys.get(i).noteFiles(() -> Optional.of(ofFiles));
+    }
     return store.attempt(
-        submission.id(),
-        keys,
+        shares.get(0).id(),
+        BatchKeys.joining(keys),
         attempt ->
             ingest(
-                submission,
+                shares,
                 attempt,
                 keys,
                 ingestion ->
-                    accept(
-                        ingestion, keys, files, checksOf(ingestion.job()), ErrorCode.BAD_INPUT)));
+                    accept(ingestion, keys, files, checksOf(job.get()), ErrorCode.BAD_INPUT)));
   }
 
   /**
    * Accepts the files of a batch that the original of this restored store has accepted. They are
-   * read in the schema version of that time, and must give the same records.
+   * read in the schema version of that time, and must give the same records. A batch over several
+   * inputs has a folder for each, under the input's name.
    */
   public void replay(Receipt original, String location) {
-    Repeat repeat = new Repeat(original);
-    boolean isSnapshot = repeat.isOfKind(true);
-    Submission submission = Submission.fresh().withId(original.id()).withInput(original.input());
-    List<String> locations = List.of(location);
-    try (BatchIngestion ingestion =
-        beginRepeat(job.get(), submission, original, repeat::orderedAsThen).orElseThrow()) {
+    List<Receipt> receipts = original.byInput();
+    List<String> locations =
+        receipts.stream()
+            .map(it -> receipts.size() == 1 ? location : location + "/" + it.input())
+            .toList();
+    try (JointIngestion ingestion = new JointIngestion()) {
+      for (Receipt share : receipts) {
+        Submission submission = Submission.fresh().withId(share.id()).withInput(share.input());
+        ingestion.add(
+            beginRepeat(job.get(), submission, share, new Repeat(share)::orderedAsThen)
+                .orElseThrow());
+      }
       InboxClaim inbox =
           new InboxClaim(store, ingestion.upload(), original.id(), locations, Asker.USER);
-      List<FileSource> files =
-          new FileSources(store.storage(), inbox, /* refusesTables= */ false).at(locations);
-      ParsedFile lines = ParsedFile.join(parse(ingestion, files, Optional.empty()));
-      if (!repeat.hasSame(lines, ingestion.input(), isSnapshot)) {
-        throw new DeltaForgeException(
-            ErrorCode.ID_REUSED,
-            "%s has other records than batch '%s' had, so the replay stopped before it. Correct the files, and repeat the command."
-                .formatted(location, original.id()));
-      }
-      ingestion.accept(
-          new Batch(
-              original.id(),
-              original.input(),
-              original.content(),
-              isSnapshot,
-              Instant.now(),
-              lines.parts()),
-          inbox::takeOver);
+      FileSources sources = new FileSources(store.storage(), inbox, /* refusesTables= */ false);
+      List<Batch> shares =
+          IntStream.range(0, receipts.size())
+              .mapToObj(i -> replayed(ingestion.shares().get(i), sources, locations.get(i)))
+              .toList();
+      ingestion.accept(Batch.joining(shares), inbox::takeOver);
     }
+  }
+
+  private Batch replayed(BatchIngestion ingestion, FileSources sources, String location) {
+    Receipt original = ingestion.earlier().orElseThrow();
+    Repeat repeat = new Repeat(original);
+    boolean isSnapshot = repeat.isOfKind(true);
+    ParsedFile lines =
+        ParsedFile.join(parse(ingestion, sources.at(List.of(location)), Optional.empty()));
+    if (!repeat.hasSame(lines, ingestion.input(), isSnapshot)) {
+      throw new DeltaForgeException(
+          ErrorCode.ID_REUSED,
+          "%s has other records than batch '%s' had, so the replay stopped before it. Correct the files, and repeat the command."
+              .formatted(location, original.id()));
+    }
+    return new Batch(
+        original.id(),
+        original.input(),
+        original.content(),
+        isSnapshot,
+        Instant.now(),
+        lines.parts());
   }
 
   @Override
@@ -383,16 +444,17 @@ public final class Ingest implements AutoCloseable {
 
   /** Works on a batch. No refusal leaves here without a word of the batch that has its id. */
   private <T> T ingest(
-      Submission submission, Attempt attempt, BatchKeys keys, Function<BatchIngestion, T> work) {
+      List<Submission> shares,
+      Attempt attempt,
+      List<BatchKeys> keys,
+      Function<JointIngestion, T> work) {
+    Submission submission = shares.get(0);
     Optional<Receipt> earlier = store.peekReceiptOf(submission.id());
-    // Its producer could leave the input out then, whichever inputs the job has now.
-    Submission named =
-        earlier
-            .filter(first -> submission.input().isEmpty() && new Repeat(first).hasLines())
-            .map(first -> submission.withInput(first.input()))
-            .orElse(submission);
-    try (BatchIngestion ingestion = begin(named, earlier, attempt)) {
-      keys.noteInput(ingestion.input().name());
+    try (JointIngestion ingestion = new JointIngestion()) {
+      for (int i = 0; i < shares.size(); i++) {
+        ingestion.add(beginShare(shares.get(i), earlier, attempt));
+        keys.get(i).noteInput(ingestion.shares().get(i).input().name());
+      }
       return work.apply(ingestion);
     } catch (DeltaForgeException e) {
       Optional<Receipt> first =
@@ -404,6 +466,22 @@ public final class Ingest implements AutoCloseable {
       }
       throw withWordOf(first.get(), e);
     }
+  }
+
+  /** Begins on one input of a batch, whose id may have an {@code earlier} receipt. */
+  private BatchIngestion beginShare(Submission share, Optional<Receipt> earlier, Attempt attempt) {
+    // Its producer could leave the input out then, whichever inputs the job has now.
+    Submission named =
+        earlier
+            .filter(first -> share.input().isEmpty() && new Repeat(first).hasLines())
+            .map(first -> share.withInput(first.input()))
+            .orElse(share);
+    Optional<Receipt> ofInput =
+        earlier.stream()
+            .flatMap(first -> first.byInput().stream())
+            .filter(first -> named.input().equals(Optional.of(first.input())))
+            .findAny();
+    return begin(named, ofInput.or(() -> earlier), attempt);
   }
 
   /** Adds to the refusal of a request that could not be read, if a batch has its id. */
@@ -587,35 +665,27 @@ public final class Ingest implements AutoCloseable {
   }
 
   private Submitted accept(
-      BatchIngestion ingestion,
-      BatchKeys keys,
-      List<StagedBatch> files,
+      JointIngestion ingestion,
+      List<BatchKeys> keys,
+      List<List<StagedBatch>> files,
       LateChecks checks,
       ErrorCode ifRefused) {
-    List<ParsedFile> parsed = files.stream().map(StagedBatch::lines).toList();
-    keys.noteLines(parsed);
+    noteLines(keys, files);
     Batch batch = ingestion.batch(files, orderKinds, file -> checks.run(file, ifRefused));
     Accepted accepted = ingestion.accept(batch, ingestion.upload()::accept);
     hasBatches = true;
-    return submitted(ingestion, accepted, parsed);
+    return ingestion.submitted(accepted, files);
+  }
+
+  private static void noteLines(List<BatchKeys> keys, List<List<StagedBatch>> files) {
+    for (int i = 0; i < keys.size(); i++) {
+      keys.get(i).noteLines(files.get(i).stream().map(StagedBatch::lines).toList());
+    }
   }
 
   private Parser parser(BatchIngestion ingestion, ParseConfig config) {
     ClassLoader loader = ingestion.job().graph().loader();
     return new Parser(ingestion.input(), loader, config, store.storage(), buffers, helperThreads);
-  }
-
-  private static Submitted submitted(
-      BatchIngestion ingestion, Accepted accepted, List<ParsedFile> files) {
-    ParsedFile all = ParsedFile.join(files);
-    return new Submitted(
-        accepted.inputVersion(),
-        accepted.duplicate(),
-        all.skipped(),
-        all.gaps().lost(),
-        ingestion.revisits().stale(),
-        ingestion.revisits().refetch(),
-        ingestion.lacksNewFields());
   }
 
   /**

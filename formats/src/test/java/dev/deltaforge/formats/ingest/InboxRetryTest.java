@@ -9,6 +9,7 @@ import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.run.Phases;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.stream.StreamCompression;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
@@ -263,7 +264,9 @@ class InboxRetryTest extends SiteTest {
 
     try (Store store = pausing(Set.of("openForWriting"), 1, swap);
         Ingest ingest = new Ingest(store, site.job, 1)) {
-      assertThatThrownBy(() -> ingest.takeOver(MONDAY, List.of(day.toString()), Optional.empty()))
+      assertThatThrownBy(
+              () ->
+                  ingest.takeOver(JointBatch.of(MONDAY, List.of(day.toString())), Optional.empty()))
           .hasMessageContaining("Cannot read inbox/day/a");
     }
   }

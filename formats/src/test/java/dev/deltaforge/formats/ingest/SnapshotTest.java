@@ -104,7 +104,7 @@ class SnapshotTest extends SiteTest {
             dump,
             Optional.empty(),
             Attempt.ONLY)) {
-      Batch checked = ingestion.batch(List.of(staged), new OrderKinds(site.store), any -> {});
+      Batch checked = ingestion.guard(List.of(staged), new OrderKinds(site.store), any -> {}).get();
       site.submit("others");
 
       if (arriving == 4) {

@@ -8,8 +8,8 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Format;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
-import dev.deltaforge.protocol.Submission.Kind;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -38,8 +38,7 @@ public sealed interface LeaderRequest {
   /** A full run, unless the latest version no longer names the damaged file. */
   record Repair(String file) implements LeaderRequest {}
 
-  record TakeOver(String id, String input, Kind kind, List<String> locations)
-      implements LeaderRequest {}
+  record TakeOver(JointBatch batch) implements LeaderRequest {}
 
   record Explain() implements LeaderRequest {}
 

@@ -13,6 +13,7 @@ import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadWait;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.protocol.Submitted;
@@ -26,6 +27,8 @@ import io.javalin.http.UnsupportedMediaTypeResponse;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -55,7 +58,8 @@ public final class BatchRoutes {
         new Route(GET, "/v1/inputs", READ, limiters.reads(), this::inputs),
         new Route(PUT, batch, WRITE, limiters.uploads(), this::submit),
         new Route(POST, "/v1/inputs/{input}/files", WRITE, limiters.uploads(), this::stage),
-        new Route(POST, batch, WRITE, limiters.uploads(), this::accept));
+        new Route(POST, batch, WRITE, limiters.uploads(), this::accept),
+        new Route(POST, "/v1/batches/{id}", WRITE, limiters.uploads(), this::acceptJoint));
   }
 
   private void inputs(Context request) throws IOException {
@@ -91,16 +95,24 @@ public final class BatchRoutes {
 
   private void accept(Context request) throws IOException {
     Submission submission = submission(request);
-    List<StagedBatch> files;
-    try {
-      files =
-          ingest.readWhole(
-              request.bodyInputStream(),
-              body -> receipts.redeemAll(body, json -> WIRE.read(json, StagedBatch.class)));
-    } catch (DeltaForgeException e) {
-      throw ingest.withWordOf(submission.id(), e);
-    }
+    List<StagedBatch> files = stagedFiles(request, submission.id());
     answer(request, () -> ingest.accept(submission, files));
+  }
+
+  private void acceptJoint(Context request) throws IOException {
+    JointBatch batch = jointBatch(request, Map.of());
+    List<StagedBatch> files = stagedFiles(request, batch.id());
+    answer(request, () -> ingest.accept(batch, files));
+  }
+
+  private List<StagedBatch> stagedFiles(Context request, String id) throws IOException {
+    try {
+      return ingest.readWhole(
+          request.bodyInputStream(),
+          body -> receipts.redeemAll(body, json -> WIRE.read(json, StagedBatch.class)));
+    } catch (DeltaForgeException e) {
+      throw ingest.withWordOf(id, e);
+    }
   }
 
   private void answer(Context request, Supplier<Submitted> upload) throws IOException {
@@ -147,6 +159,21 @@ public final class BatchRoutes {
         Submission.inputOf(request.pathParam("input")),
         given.flag("snapshot") ? snapshot : changes,
         given.flag("ignore_table_log"));
+  }
+
+  /** Returns the batch over the inputs that the query names, and over those that have locations. */
+  static JointBatch jointBatch(Context request, Map<String, List<String>> locations) {
+    var given = new RequestParameters(request);
+    Map<String, List<String>> plain = new HashMap<>(locations);
+    List<JointBatch.Share> shares = new ArrayList<>();
+    for (Kind kind : Kind.values()) {
+      for (String input : given.all(kind.parameter())) {
+        shares.add(new JointBatch.Share(input, kind, locations.getOrDefault(input, List.of())));
+        plain.remove(input);
+      }
+    }
+    plain.forEach((input, own) -> shares.add(new JointBatch.Share(input, Kind.CHANGES, own)));
+    return new JointBatch(given.pathId(), shares, given.flag("ignore_table_log"));
   }
 
   private static Optional<String> batchId(Context request) {

@@ -8,8 +8,8 @@ import static io.javalin.http.HandlerType.POST;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.protocol.Format;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
-import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.election.LeaderRequest;
 import dev.deltaforge.server.http.RequestLimiter;
@@ -52,6 +52,7 @@ public final class LeaderRoutes {
             WRITE,
             adminTasks,
             ask(this::takeOver)),
+        new Route(POST, "/v1/batches/{id}/takeover", WRITE, adminTasks, ask(this::takeOverJoint)),
         new Route(POST, "/v1/runs", WRITE, limiters.waits(), this::run),
         // Not behind the limiter of the verifications that it is to stop.
         new Route(
@@ -84,14 +85,22 @@ public final class LeaderRoutes {
 
   private LeaderRequest takeOver(Context request) {
     List<String> locations = new RequestParameters(request).all("from");
+    return takeOverOf(JointBatch.of(BatchRoutes.submission(request), locations));
+  }
+
+  private LeaderRequest takeOverJoint(Context request) {
+    List<String> from = new RequestParameters(request).all("from");
+    return takeOverOf(BatchRoutes.jointBatch(request, JointBatch.locationsByInput(from)));
+  }
+
+  private LeaderRequest takeOverOf(JointBatch batch) {
+    List<String> locations = batch.locations();
     if (locations.isEmpty() || !locations.stream().allMatch(this::isInInbox)) {
       throw new ForbiddenResponse(
           "A server takes only plainly named files and folders under %s. Move them there, or submit them to the store itself."
               .formatted(inbox));
     }
-    Submission batch = BatchRoutes.submission(request);
-    return new LeaderRequest.TakeOver(
-        batch.id(), batch.input().orElse(Submission.UNNAMED_INPUT), batch.kind(), locations);
+    return new LeaderRequest.TakeOver(batch);
   }
 
   private boolean isInInbox(String location) {

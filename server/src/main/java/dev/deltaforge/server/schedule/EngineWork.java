@@ -9,7 +9,6 @@ import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
-import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.server.election.Activity.Failure;
 import dev.deltaforge.server.election.LeaderRequest;
 import dev.deltaforge.server.metrics.Metrics;
@@ -125,9 +124,8 @@ public final class EngineWork implements LeaderWork {
       return recorded(() -> service.run(run.mode(), progress));
     } else if (request instanceof LeaderRequest.Repair repair) {
       return recorded(() -> service.repair(repair.file(), progress));
-    } else if (request instanceof LeaderRequest.TakeOver batch) {
-      var submission = new Submission(batch.id(), Submission.inputOf(batch.input()), batch.kind());
-      return service.takeOver(submission, batch.locations());
+    } else if (request instanceof LeaderRequest.TakeOver takeOver) {
+      return service.takeOver(takeOver.batch());
     } else if (request instanceof LeaderRequest.ListWorkers) {
       Runner runner = service.runner();
       return Map.of("workers", runner.workers(), "preferred_workers", runner.preferredWorkers());

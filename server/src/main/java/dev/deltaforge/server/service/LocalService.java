@@ -40,13 +40,13 @@ import dev.deltaforge.protocol.ConsumerStatus;
 import dev.deltaforge.protocol.Explanation;
 import dev.deltaforge.protocol.Export;
 import dev.deltaforge.protocol.Format;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.QuarantineList;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.protocol.RunReport;
-import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.protocol.Verification;
 import dev.deltaforge.store.Pin;
@@ -116,22 +116,21 @@ public class LocalService implements Service {
 
   /** Parses the files on the runner, which must be able to reach them. */
   @Override
-  public Submitted submit(Submission submission, List<String> locations) {
-    return submit(submission, locations, 1, Optional.of(runner()));
+  public Submitted submit(JointBatch batch) {
+    return submit(batch, 1, Optional.of(runner()));
   }
 
   /** As {@link #submit}, for a client, who may name only what really lies in the inbox. */
-  public Submitted takeOver(Submission submission, List<String> locations) {
+  public Submitted takeOver(JointBatch batch) {
     try (Ingest ingest = Jobs.ingest(store, job, 1)) {
-      return ingest.takeOver(submission, locations, Optional.of(runner()));
+      return ingest.takeOver(batch, Optional.of(runner()));
     }
   }
 
   /** Parses the files on {@code runner} if there is one, and otherwise on so many threads. */
-  protected final Submitted submit(
-      Submission submission, List<String> locations, int threads, Optional<Runner> runner) {
+  protected final Submitted submit(JointBatch batch, int threads, Optional<Runner> runner) {
     try (Ingest ingest = Jobs.ingest(store, job, threads)) {
-      return ingest.submit(submission, locations, runner);
+      return ingest.submit(batch, runner);
     }
   }
 

@@ -7,10 +7,14 @@ import dev.deltaforge.client.Client;
 import dev.deltaforge.client.Service;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.formats.ingest.OpenInboxFiles;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.protocol.Submitted.LostPages;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,12 +29,26 @@ public final class SubmitCommand extends WorkCommand {
 
   @Parameters(
       index = "1..*",
-      arity = "1..*",
+      arity = "0..*",
       paramLabel = "PATH",
       description =
           "JSON Lines (plain, .gz or .zst), WARC or Parquet, or folders of those, here or at "
               + "hdfs://... Those in the store's inbox are taken over, not copied.")
-  List<String> paths;
+  List<String> paths = List.of();
+
+  @Option(
+      names = "--into",
+      arity = "1..*",
+      paramLabel = "INPUT=PATH",
+      description =
+          "In place of PATH: files for several inputs, which are accepted and published together.")
+  List<String> into = List.of();
+
+  @Option(
+      names = "--snapshot-of",
+      paramLabel = "INPUT",
+      description = "As --snapshot, for only this input of --into.")
+  List<String> replaced = List.of();
 
   @Option(
       names = "--id",
@@ -64,14 +82,14 @@ public final class SubmitCommand extends WorkCommand {
 
   @Override
   protected int call(Service service) {
-    require(snapshot || !confirmed, "--confirm goes with --snapshot. Nothing was accepted.");
+    JointBatch batch = batch();
     Submitted accepted;
     try (ProgressLine progress = new ProgressLine(err())) {
       progress.show("Reading the batch");
       if (service instanceof Client) {
-        OpenInboxFiles.refuseAmong(paths);
+        OpenInboxFiles.refuseAmong(batch.locations());
       }
-      accepted = service.submit(submission(), paths);
+      accepted = service.submit(batch);
     }
     String text =
         accepted.duplicate()
@@ -122,17 +140,35 @@ public final class SubmitCommand extends WorkCommand {
     return text.toString();
   }
 
-  private Submission submission() {
-    Submission submission = Submission.fresh();
-    submission = id == null ? submission : submission.withId(id);
-    submission = input == null ? submission : submission.withInput(input);
-    submission = ignoresTableLog ? submission.ignoringTableLog() : submission;
-    if (!snapshot) {
-      return skipsRevisits
-          ? submission.withKind(Submission.Kind.CHANGES_SKIPPING_REVISITS)
-          : submission;
+  private JointBatch batch() {
+    require(
+        snapshot || !replaced.isEmpty() || !confirmed,
+        "--confirm goes with --snapshot. Nothing was accepted.");
+    require(
+        paths.isEmpty() != into.isEmpty(),
+        "Name the files either as PATH or with --into INPUT=PATH. Nothing was accepted.");
+    require(
+        input == null || into.isEmpty(),
+        "--into names the inputs, so leave out --input. Nothing was accepted.");
+    Map<String, List<String>> locations =
+        into.isEmpty()
+            ? Map.of(Objects.requireNonNullElse(input, Submission.UNNAMED_INPUT), paths)
+            : JointBatch.locationsByInput(into);
+    require(
+        locations.keySet().containsAll(replaced),
+        "--snapshot-of must name an input of --into. Nothing was accepted.");
+    return new JointBatch(
+        Objects.requireNonNullElse(id, Submission.fresh().id()),
+        locations.entrySet().stream()
+            .map(it -> new JointBatch.Share(it.getKey(), kindOf(it.getKey()), it.getValue()))
+            .toList(),
+        ignoresTableLog);
+  }
+
+  private Kind kindOf(String name) {
+    if (snapshot || replaced.contains(name)) {
+      return confirmed ? Kind.CONFIRMED_SNAPSHOT : Kind.SNAPSHOT;
     }
-    return submission.withKind(
-        confirmed ? Submission.Kind.CONFIRMED_SNAPSHOT : Submission.Kind.SNAPSHOT);
+    return skipsRevisits ? Kind.CHANGES_SKIPPING_REVISITS : Kind.CHANGES;
   }
 }

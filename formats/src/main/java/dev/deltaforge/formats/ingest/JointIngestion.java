@@ -1,0 +1,90 @@
+package dev.deltaforge.formats.ingest;
+
+import dev.deltaforge.engine.schema.BatchSchema.BatchContent;
+import dev.deltaforge.engine.schema.SchemaRetirement;
+import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
+import dev.deltaforge.formats.parse.ParsedFile;
+import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.store.Upload;
+import dev.deltaforge.store.Upload.Accepted;
+import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.model.Batch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * The ingestion of a batch, with a {@link BatchIngestion} for each of its inputs. They share one
+ * upload, so all their guards hold at the batch's one place in the log.
+ */
+final class JointIngestion implements AutoCloseable {
+  private final List<BatchIngestion> shares = new ArrayList<>();
+
+  /** Takes over an ingestion that has written nothing yet. */
+  void add(BatchIngestion share) {
+    shares.add(shares.isEmpty() ? share : share.movedTo(upload()));
+  }
+
+  List<BatchIngestion> shares() {
+    return shares;
+  }
+
+  Upload upload() {
+    return shares.get(0).upload();
+  }
+
+  /** Returns whether all but its lines is as in this accepted batch. */
+  boolean mayRepeat(Receipt first) {
+    List<Receipt> theirs = first.byInput();
+    return theirs.size() == shares.size()
+        && shares.stream().allMatch(share -> theirs.stream().anyMatch(share::mayRepeat));
+  }
+
+  /**
+   * Returns the batch of each share's files, if it passes the guards and is fit for the job.
+   *
+   * @param check a further check of each file that is in a usable schema
+   */
+  Batch batch(List<List<StagedBatch>> files, OrderKinds orderKinds, Consumer<StagedBatch> check) {
+    List<Supplier<Batch>> guarded =
+        IntStream.range(0, shares.size())
+            .mapToObj(i -> shares.get(i).guard(files.get(i), orderKinds, check))
+            .toList();
+    return Batch.joining(guarded.stream().map(Supplier::get).toList());
+  }
+
+  /** Appends the batch to the log with the given function. */
+  Accepted accept(Batch batch, Function<Batch, Accepted> append) {
+    Accepted accepted = append.apply(batch);
+    for (Batch share : Batch.byInput(List.of(batch))) {
+      SchemaRetirement.noteWritten(
+          shares.get(0).store(), share.input(), BatchContent.versionOf(share.content()));
+    }
+    return accepted;
+  }
+
+  /** Returns the answer to the batch's producer. */
+  Submitted submitted(Accepted accepted, List<List<StagedBatch>> files) {
+    ParsedFile all =
+        ParsedFile.join(files.stream().flatMap(List::stream).map(StagedBatch::lines).toList());
+    List<Submitted.Refetch> refetch = shares.stream().map(it -> it.revisits().refetch()).toList();
+    return new Submitted(
+        accepted.inputVersion(),
+        accepted.duplicate(),
+        all.skipped(),
+        all.gaps().lost(),
+        shares.stream().mapToLong(it -> it.revisits().stale()).sum(),
+        new Submitted.Refetch(
+            refetch.stream().mapToLong(Submitted.Refetch::count).sum(),
+            refetch.stream().flatMap(it -> it.urls().stream()).toList()),
+        shares.stream().anyMatch(BatchIngestion::lacksNewFields));
+  }
+
+  @Override
+  public void close() {
+    shares.stream().limit(1).forEach(BatchIngestion::close);
+  }
+}
