@@ -18,6 +18,7 @@
     <module>zset</module>
     <module>store</module>
     <module>store-hdfs</module>
+    <module>store-s3</module>
     <module>engine</module>
     <module>formats</module>
     <module>lifecycle</module>
@@ -36,6 +37,7 @@
     <module>dist</module>
 
     <!-- What tests and measures the product from outside. -->
+    <module>qa/s3-server</module>
     <module>qa/spark-tests</module>
     <module>qa/benchmarks</module>
     <module>qa/fault-tests</module>
@@ -49,6 +51,7 @@
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <spark.version>4.3.0</spark.version>
     <hadoop.version>3.5.0</hadoop.version>
+    <aws.version>2.59.7</aws.version>
     <!-- How many JVMs share a module's *Test classes, and its *IT classes. -->
     <test.forks>1C</test.forks>
     <it.forks>1</it.forks>
@@ -62,6 +65,13 @@
         <groupId>org.duckdb</groupId>
         <artifactId>duckdb_jdbc</artifactId>
         <version>1.5.5.0</version>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>bom</artifactId>
+        <version>${aws.version}</version>
+        <type>pom</type>
+        <scope>import</scope>
       </dependency>
       <!-- The formats and Spark both bring it, and they share a class path. -->
       <dependency>

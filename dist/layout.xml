@@ -26,6 +26,13 @@
     <publish folder="spark"/>
   </target>
 
+  <!-- The module dist/opt-NAME becomes lib/opt-NAME. The start script says which URLs need it. -->
+  <target name="optional" depends="stage">
+    <basename property="name" file="${project.build.directory}/.."/>
+    <delete><fileset dir="${staged}"><present targetdir="${lib}/core"/></fileset></delete>
+    <publish folder="${name}"/>
+  </target>
+
   <target name="shaded">
     <delete dir="${staged}"/>
     <copy file="${project.build.directory}/${project.artifactId}-${project.version}.jar" tofile="${staged}/deltaforge-shaded.jar"/>

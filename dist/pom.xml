@@ -17,6 +17,7 @@
   <modules>
     <module>core</module>
     <module>jobs</module>
+    <module>opt-s3</module>
     <module>spark</module>
     <module>shaded</module>
     <module>hdfs</module>

@@ -69,6 +69,11 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-store-s3</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 
   <build>
@@ -146,6 +151,9 @@
                 <relocation><pattern>org.HdrHistogram.</pattern><shadedPattern>${shade}.org.HdrHistogram.</shadedPattern></relocation>
                 <relocation><pattern>org.locationtech.</pattern><shadedPattern>${shade}.org.locationtech.</shadedPattern></relocation>
                 <relocation><pattern>org.objectweb.</pattern><shadedPattern>${shade}.org.objectweb.</shadedPattern></relocation>
+                <relocation><pattern>org.apache.hc.</pattern><shadedPattern>${shade}.org.apache.hc.</shadedPattern></relocation>
+                <relocation><pattern>org.reactivestreams.</pattern><shadedPattern>${shade}.org.reactivestreams.</shadedPattern></relocation>
+                <relocation><pattern>software.amazon.</pattern><shadedPattern>${shade}.software.amazon.</shadedPattern></relocation>
               </relocations>
             </configuration>
           </execution>

@@ -33,6 +33,7 @@ class ArchitectureTest {
           entry("zset", List.of("api", "errors")),
           entry("store", List.of("api", "errors", "zset", "protocol")),
           entry("store-hdfs", List.of("errors", "zset", "store")),
+          entry("store-s3", List.of("errors", "protocol", "zset", "store")),
           entry("protocol", List.of("errors")),
           entry("engine", List.of("api", "errors", "guard", "zset", "store", "protocol")),
           entry(

@@ -6,6 +6,7 @@ import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.store.io.FolderStorage;
+import dev.deltaforge.store.io.ParallelCalls;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
@@ -46,7 +47,7 @@ final class HdfsStorage implements FolderStorage {
 
   private final boolean mayBeReadOnly;
   private final ExecutorService threads = Executors.newCachedThreadPool(Daemon::new);
-  private final ParallelCalls calls = new ParallelCalls(threads);
+  private final ParallelCalls calls = new ParallelCalls(threads, 16);
   private final HedgedReads reads;
   private final HedgedWrites hedged;
   private final DataNodeProbe dataNodes;

@@ -2,8 +2,7 @@ package dev.deltaforge.dist;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.nio.file.Files;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,20 +17,24 @@ class LayoutIT {
 
   /** They share a class path. A second version there once kept Spark's master from starting. */
   @Test
-  void noLibraryIsInBothCoreAndSpark() throws Exception {
-    new Product(folder);
+  void noLibraryHasTwoVersionsInCoreSparkAndTheOptionalFolders() throws Exception {
+    File lib = new Product(folder).lib("").toFile();
 
-    assertThat(libraries("spark"))
-        .filteredOn(libraries("core")::contains)
+    assertThat(
+            Stream.of(lib.listFiles((parent, name) -> name.matches("core|spark|opt-.*")))
+                .flatMap(part -> Stream.of(part.list()))
+                .distinct()
+                .map(LayoutIT::libraryOf)
+                .filter(library -> !List.of(HARMLESS).contains(library)))
         .as("Give these one version in the root pom.xml")
-        .isSubsetOf(HARMLESS);
-    assertThat(libraries("core")).doesNotContain("jsoup", "spark-core_2.13", "hadoop-client-api");
+        .doesNotHaveDuplicates()
+        .contains("s3");
+    assertThat(Stream.of(new File(lib, "core").list()).map(LayoutIT::libraryOf))
+        .doesNotContain("jsoup", "spark-core_2.13", "hadoop-client-api", "s3");
   }
 
-  private List<String> libraries(String part) throws IOException {
-    try (Stream<Path> jars = Files.list(folder.resolve("deltaforge/lib").resolve(part))) {
-      // A classifier, as in x-4.2.Final-linux.jar, names another library.
-      return jars.map(jar -> jar.getFileName().toString().replaceFirst("-\\d[\\w.]*", "")).toList();
-    }
+  /** A classifier, as in x-4.2.Final-linux.jar, names another library. */
+  private static String libraryOf(String jar) {
+    return jar.replaceFirst("-\\d[\\w.]*", "");
   }
 }

@@ -16,6 +16,8 @@ final class ForcedStop {
     "dev.deltaforge.lifecycle.",
     "dev.deltaforge.protocol.",
     "dev.deltaforge.store.",
+    "dev.deltaforge.hdfs.",
+    "dev.deltaforge.s3.",
     "dev.deltaforge.zset.",
     "dev.deltaforge.errors.",
     "dev.deltaforge.spark."

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A JVM to be started for a daemon: the daemon itself, or a tool that prepares it. */
@@ -63,8 +64,13 @@ public final class JavaCommand {
         .options(List.of("-Ddeltaforge.home=" + home()));
   }
 
+  /** Returns the class path of servers and executors, which has every optional folder. */
   public static String sparkLibraries() {
-    return home().resolve("lib/core/*") + File.pathSeparator + home().resolve("lib/spark/*");
+    Path lib = home().resolve("lib");
+    String[] optional = lib.toFile().list((folder, name) -> name.startsWith("opt-"));
+    return Stream.concat(Stream.of("core", "spark"), Stream.of(optional).sorted())
+        .map(folder -> lib.resolve(folder + "/*").toString())
+        .collect(Collectors.joining(File.pathSeparator));
   }
 
   /** Has the log tell what the classes in one package do, and not only their warnings. */

@@ -5,6 +5,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -41,9 +42,10 @@ public interface Storage extends ObjectStore {
       }
     }
     throw unusable(
-        scheme.equals("hdfs")
-            ? "Cannot open %s without deltaforge-store-hdfs on the class path.".formatted(location)
-            : "Cannot open %s. Name a folder or hdfs://… here.".formatted(location));
+        List.of("hdfs", "s3").contains(scheme)
+            ? "Cannot open %s without deltaforge-store-%s on the class path."
+                .formatted(location, scheme)
+            : "Cannot open %s. Name a folder, hdfs://… or s3://… here.".formatted(location));
   }
 
   private static DeltaForgeException unusable(String message) {
@@ -176,4 +178,10 @@ public interface Storage extends ObjectStore {
 
   /** Frees the room of folders whose {@link #delete} was cut short. It needs none itself. */
   default void finishDeletes() {}
+
+  /**
+   * Frees the room of unfinished files that no listing shows, if they were begun before this time.
+   * Their writers then fail. This never fails.
+   */
+  default void abandonUnfinished(Instant begunBefore) {}
 }

@@ -1,4 +1,4 @@
-package dev.deltaforge.hdfs;
+package dev.deltaforge.store.io;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,12 +10,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Makes many calls to the NameNode, several at a time, so that they share journal writes. */
-record ParallelCalls(Executor threads) {
-  private static final int AT_ONCE = 16;
+/** Makes many calls to a storage's server, {@code atOnce} at a time. */
+public record ParallelCalls(Executor threads, int atOnce) {
 
   /** Returns each item's result, in order. If it throws, no call is under way any more. */
-  <T, R> List<R> each(List<T> items, Function<T, R> call) {
+  public <T, R> List<R> each(List<T> items, Function<T, R> call) {
     List<R> results = new ArrayList<>(Collections.nCopies(items.size(), null));
     AtomicInteger next = new AtomicInteger();
     Runnable caller =
@@ -27,7 +26,7 @@ record ParallelCalls(Executor threads) {
     try {
       CompletableFuture.allOf(
               Stream.generate(() -> CompletableFuture.runAsync(caller, threads))
-                  .limit(Math.min(AT_ONCE, items.size()))
+                  .limit(Math.min(atOnce, items.size()))
                   .toArray(CompletableFuture[]::new))
           .join();
     } catch (CompletionException e) {

@@ -1,0 +1,2 @@
+/** S3 servers on the loopback address, for tests, fault campaigns and benchmarks. */
+package dev.deltaforge.s3server;

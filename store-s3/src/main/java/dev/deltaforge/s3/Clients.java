@@ -1,0 +1,90 @@
+package dev.deltaforge.s3;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import java.time.Duration;
+import javax.xml.stream.XMLStreamException;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
+import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+
+/** Sets the SDK up. Only the SDK ever sees the credentials. */
+final class Clients {
+  /** S3 answers 503 while it adapts to a burst, which outlasts the SDK's usual three tries. */
+  static final int TRIES = 10;
+
+  static final BackoffStrategy BACKOFF =
+      BackoffStrategy.exponentialDelay(Duration.ofMillis(25), Duration.ofSeconds(2));
+  private static final BackoffStrategy BACKOFF_IF_THROTTLED =
+      BackoffStrategy.exponentialDelay(Duration.ofMillis(100), Duration.ofSeconds(10));
+
+  private static S3Client shared;
+
+  private Clients() {}
+
+  /** Returns the process's one client, since a storage is opened for as little as one file. */
+  static synchronized S3Client shared() {
+    if (shared == null) {
+      shared = fromEnvironment();
+    }
+    return shared;
+  }
+
+  /** Returns a builder that lacks only the server's address and the credentials. */
+  static S3ClientBuilder builder() {
+    return S3Client.builder()
+        .httpClientBuilder(
+            Apache5HttpClient.builder()
+                .maxConnections(256)
+                .connectionAcquisitionTimeout(Duration.ofMinutes(1))
+                .socketTimeout(Duration.ofSeconds(10))
+                .expectContinueEnabled(false))
+        // To ask before sending a body would cost each put another round trip.
+        .serviceConfiguration(s3 -> s3.expectContinueEnabled(false))
+        .overrideConfiguration(
+            settings ->
+                settings.retryStrategy(
+                    AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                        .maxAttempts(TRIES)
+                        .backoffStrategy(BACKOFF)
+                        .throttlingBackoffStrategy(BACKOFF_IF_THROTTLED)
+                        .circuitBreakerEnabled(false)
+                        // A listing that was cut off.
+                        .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
+                        .build()));
+  }
+
+  private static S3Client fromEnvironment() {
+    boolean isAmazon;
+    try (S3Client probe = builder().region(Region.US_EAST_1).build()) {
+      isAmazon = probe.serviceClientConfiguration().endpointOverride().isEmpty();
+    }
+    // Other servers seldom have a host name for each bucket.
+    return builder().region(region(isAmazon)).forcePathStyle(!isAmazon).build();
+  }
+
+  private static Region region(boolean isAmazon) {
+    try {
+      return isAmazon
+          ? new DefaultAwsRegionProviderChain().getRegion()
+          : new AwsRegionProviderChain(
+                  new SystemSettingsRegionProvider(), new AwsProfileRegionProvider())
+              .getRegion();
+    } catch (SdkClientException none) {
+      if (isAmazon) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            "Cannot tell where S3 is. Set AWS_REGION to the bucket's region, or AWS_ENDPOINT_URL to your server.");
+      }
+      return Region.US_EAST_1;
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package dev.deltaforge.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.io.FileStatus;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.zset.io.NewFile;
+import dev.deltaforge.zset.io.OpenFile;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
+
+/** A prefix of an S3 bucket. */
+final class S3Storage implements Storage {
+  private static final Logger LOG = LoggerFactory.getLogger(S3Storage.class);
+
+  private final Bucket bucket;
+  private volatile boolean isServerChecked;
+
+  S3Storage(Bucket bucket) {
+    this.bucket = bucket;
+  }
+
+  @Override
+  public String location() {
+    return bucket.location();
+  }
+
+  @Override
+  public NewFile create(String path) {
+    return new S3Writer(bucket, Folders.checkInside(path));
+  }
+
+  @Override
+  public OpenFile open(String path) {
+    return new S3Reader(bucket, Folders.checkInside(path));
+  }
+
+  @Override
+  public boolean putIfAbsent(String path, byte[] content) {
+    if (!isServerChecked && path.startsWith(Folders.LOGS)) {
+      checkServer(path.split("/")[0] + "/.probe");
+      isServerChecked = true;
+    }
+    return new NewObject(bucket, path).put(RequestBody.fromBytes(content));
+  }
+
+  @Override
+  public OptionalLong size(String path) {
+    return bucket.head(path).stream().mapToLong(HeadObjectResponse::contentLength).findAny();
+  }
+
+  @Override
+  public Optional<FileStatus> status(String path) {
+    return bucket.head(path).map(S3Storage::statusOfObject).or(() -> statusOfPrefix(path));
+  }
+
+  @Override
+  public List<String> list(String prefix) {
+    int start = bucket.keysUnder(prefix).length();
+    Set<String> names = new LinkedHashSet<>();
+    forEachPage(
+        prefix,
+        page -> {
+          page.contents().forEach(object -> names.add(object.key().substring(start)));
+          page.commonPrefixes()
+              .forEach(it -> names.add(it.prefix().substring(start, it.prefix().length() - 1)));
+        });
+    // Consoles and Hadoop mark a folder by an object whose key ends with a slash.
+    names.remove("");
+    return List.copyOf(names);
+  }
+
+  @Override
+  public void delete(Collection<String> paths) {
+    new Deleter(bucket).delete(paths);
+  }
+
+  @Override
+  public <T, R> List<R> each(List<T> items, Function<T, R> work) {
+    return Bucket.each(items, work);
+  }
+
+  /** A store may share its prefix with others' files, so only its own folders are searched. */
+  @Override
+  public void abandonUnfinished(Instant begunBefore) {
+    S3Client client = bucket.client();
+    try {
+      for (String top :
+          List.of(Folders.UPLOADS, Folders.INPUT, Folders.STATE, Folders.IDS, Folders.JOBS)) {
+        for (MultipartUpload upload :
+            client
+                .listMultipartUploadsPaginator(
+                    list -> list.bucket(bucket.name()).prefix(bucket.keysUnder(top)))
+                .uploads()) {
+          if (upload.initiated().isBefore(begunBefore)) {
+            client.abortMultipartUpload(
+                abort -> abort.bucket(bucket.name()).key(upload.key()).uploadId(upload.uploadId()));
+          }
+        }
+      }
+    } catch (SdkException e) {
+      LOG.warn(bucket.failure("abort the unfinished uploads in", "", e).getMessage());
+    }
+  }
+
+  @Override
+  public void close() {}
+
+  /**
+   * Some servers ignore the condition, and there two writers would both win a log's slot. Each
+   * process checks before its first commit, since a store can be copied to another server.
+   */
+  private void checkServer(String probe) {
+    if (new NewObject(bucket, probe).put(RequestBody.empty())
+        && new NewObject(bucket, probe).put(RequestBody.empty())) {
+      delete(List.of(probe));
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          Cannot write to the store at %s: its server ignores If-None-Match, so it could lose \
+          accepted batches. Nothing was committed. Use a server with conditional puts, such as \
+          Amazon S3 or MinIO. `backup` can copy a store there."""
+              .formatted(location()));
+    }
+  }
+
+  private static FileStatus statusOfObject(HeadObjectResponse object) {
+    long modified = nanos(object.lastModified());
+    UUID id = UUID.nameUUIDFromBytes((object.eTag() + modified).getBytes(UTF_8));
+    return new FileStatus(
+        FileStatus.Kind.FILE, object.contentLength(), id.getLeastSignificantBits(), modified);
+  }
+
+  private Optional<FileStatus> statusOfPrefix(String prefix) {
+    LongStream.Builder times = LongStream.builder();
+    forEachPage(
+        prefix,
+        page -> {
+          page.contents().forEach(object -> times.add(nanos(object.lastModified())));
+          page.commonPrefixes().forEach(deeper -> times.add(0));
+        });
+    return times.build().max().stream()
+        .mapToObj(newest -> new FileStatus(FileStatus.Kind.FOLDER, 0, 0, newest))
+        .findAny();
+  }
+
+  private void forEachPage(String prefix, Consumer<ListObjectsV2Response> reader) {
+    try {
+      bucket
+          .client()
+          .listObjectsV2Paginator(
+              list -> list.bucket(bucket.name()).prefix(bucket.keysUnder(prefix)).delimiter("/"))
+          .forEach(reader);
+    } catch (SdkException e) {
+      throw bucket.failure("list", prefix, e);
+    }
+  }
+
+  private static long nanos(Instant time) {
+    return TimeUnit.MILLISECONDS.toNanos(time.toEpochMilli());
+  }
+}

@@ -1,0 +1,76 @@
+package dev.deltaforge.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.s3server.S3Server;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.zset.io.OpenFile;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class S3StorageTest extends S3Contract {
+  S3StorageTest() {
+    super(S3Server.shared());
+  }
+
+  @Test
+  void aUrlOpensThroughTheSdksSettings() {
+    String location = S3Server.shared().newLocation();
+    Storage.at(location + "/").putIfAbsent("a/file", new byte[1]);
+
+    assertThat(Storage.at(location + "//").location()).isEqualTo(location);
+    assertThat(Storage.at(location + "/a").list("")).containsExactly("file");
+    assertThat(Storage.at("s3://" + S3Server.BUCKET).list("")).contains(Folders.nameOf(location));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"s3://", "s3://key:hidden@b/p", "s3://host:9000/b", "s3://b//p", "s3://b/../p"})
+  void aBadUrlIsRefusedAndNotRepeated(String location) {
+    assertThatThrownBy(() -> Storage.at(location))
+        .hasMessageContaining("s3://BUCKET/PREFIX")
+        .hasMessageNotContaining("hidden");
+  }
+
+  @Test
+  void aReaderDoesNotMixTwoObjectsOfOneName() {
+    Storage storage = connect();
+    storage.putIfAbsent("file", new byte[200_000]);
+    try (OpenFile file = storage.open("file")) {
+      file.read(0, new byte[1], 0, 1);
+      storage.delete(List.of("file"));
+      storage.putIfAbsent("file", new byte[200_001]);
+
+      assertThatThrownBy(() -> file.read(150_000, new byte[1], 0, 1))
+          .hasMessageContaining("replaced");
+    }
+  }
+
+  @Test
+  void onlyTheStoresOwnOldMultipartUploadsAreAborted() {
+    Bucket bucket = Bucket.at(S3Server.shared().newLocation(), Clients::shared);
+    new NewObject(bucket, "state/draft/file").begin();
+    new NewObject(bucket, "theirs").begin();
+    Supplier<Stream<String>> unfinished =
+        () ->
+            bucket
+                .client()
+                .listMultipartUploads(it -> it.bucket(bucket.name()).prefix(bucket.root()))
+                .uploads()
+                .stream()
+                .map(upload -> Folders.nameOf(upload.key()));
+
+    new S3Storage(bucket).abandonUnfinished(Instant.now().minus(Duration.ofDays(1)));
+    assertThat(unfinished.get()).containsExactlyInAnyOrder("file", "theirs");
+    new S3Storage(bucket).abandonUnfinished(Instant.now().plus(Duration.ofDays(1)));
+    assertThat(unfinished.get()).containsExactly("theirs");
+  }
+}
