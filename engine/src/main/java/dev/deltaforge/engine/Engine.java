@@ -24,12 +24,12 @@ import dev.deltaforge.protocol.Verification;
 import dev.deltaforge.store.OpenDrafts;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
-import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +44,9 @@ public final class Engine {
 
   /** A run on fewer bytes of batches leaves little behind if it is killed. */
   private static final long LARGE_RUN_BYTES = 16 << 20;
+
+  /** A run that has failed on some of the pending batches goes on to so many times as many. */
+  private static final long WIDENING = 4;
 
   private final Store store;
   private final Runner runner;
@@ -78,44 +81,83 @@ public final class Engine {
     return run(() -> job, mode, Progress.IGNORED);
   }
 
-  /** Returns once a version that reflects every batch accepted before the call is published. */
+  /**
+   * Returns once a version that reflects every batch accepted before the call is published. If they
+   * do not fit in one run, that takes several versions, and only the first is a full run on
+   * request.
+   */
   public RunReport run(JobSource job, Mode mode, Progress progress) {
-    return run(job, mode, progress, this::pendingAfter);
+    return drain(job, mode, progress, store::accepted);
   }
 
   /** Publishes the pending batches up to an input version, and leaves the later ones pending. */
   public RunReport runUpTo(JobCode job, long inputVersion) {
-    return run(
-        () -> job,
-        Mode.AUTO,
-        Progress.IGNORED,
-        head -> store.batches(head.inputVersion(), inputVersion));
-  }
-
-  private synchronized RunReport run(
-      JobSource job, Mode mode, Progress progress, Function<Version, List<Batch>> batchesAfter) {
-    long start = System.nanoTime();
-    return store.atHead(
-        head -> {
-          JobCode code = job.get();
-          List<Batch> batches = batchesAfter.apply(head);
-          Run run = runAfter(head, code, progress);
-          ModeChoice choice = ModeChoice.before(head, batches, run.job(), mode);
-          return advance(head, batches, job, run, choice, start);
-        });
+    return drain(() -> job, Mode.AUTO, Progress.IGNORED, () -> inputVersion);
   }
 
   /** Makes a full run if the latest version still names a file that a reader found damaged. */
-  public synchronized RunReport repair(JobSource job, String file, Progress progress) {
+  public RunReport repair(JobSource job, String file, Progress progress) {
+    return publishOne(
+        job,
+        progress,
+        store::accepted,
+        (head, batches, code) -> ModeChoice.afterDamage(file, store.state(head.number())));
+  }
+
+  private RunReport drain(JobSource job, Mode mode, Progress progress, LongSupplier accepted) {
+    // The first look at the batch log sets the goal, so that a steady stream cannot move it.
+    AtomicLong goal = new AtomicLong(-1);
+    LongSupplier upTo =
+        () -> {
+          long now = accepted.getAsLong();
+          goal.compareAndSet(-1, now);
+          return now;
+        };
+    RunReport report = publishOne(job, progress, upTo, asked(mode));
+    while (report.inputVersion() < goal.get()) {
+      Mode later = mode == Mode.FULL ? Mode.AUTO : mode;
+      report = report.followedBy(publishOne(job, progress, upTo, asked(later)));
+    }
+    return report;
+  }
+
+  private interface ModeChooser {
+    ModeChoice choose(Version head, List<Batch> batches, JobCode job);
+  }
+
+  private static ModeChooser asked(Mode mode) {
+    return (head, batches, job) -> ModeChoice.before(head, batches, job, mode);
+  }
+
+  /** Publishes as many batches as fit. If that fails, it takes more, since one may correct them. */
+  private synchronized RunReport publishOne(
+      JobSource job, Progress progress, LongSupplier accepted, ModeChooser modes) {
     long start = System.nanoTime();
-    return store.atHead(
-        head -> {
-          JobCode code = job.get();
-          List<Batch> batches = pendingAfter(head);
-          Run run = runAfter(head, code, progress);
-          ModeChoice choice = ModeChoice.afterDamage(file, store.state(head.number()));
-          return advance(head, batches, job, run, choice, start);
-        });
+    RunReport report =
+        store.atHead(
+            head -> {
+              JobCode code = job.get();
+              long after = head.inputVersion();
+              long upTo = accepted.getAsLong();
+              List<Batch> batches =
+                  store.backlog().firstRun(after, upTo, new RunSize(store, runner)::fits);
+              while (true) {
+                try {
+                  ModeChoice choice = modes.choose(head, batches, code);
+                  return advance(head, batches, job, runAfter(head, code, progress), choice, start);
+                } catch (DeltaForgeException e) {
+                  if (!e.code().isLasting() || after + batches.size() >= upTo) {
+                    throw e;
+                  }
+                  LOG.warn("The run takes in later batches too. {}", e.getMessage());
+                  batches = store.batches(after, Math.min(upTo, after + WIDENING * batches.size()));
+                }
+              }
+            });
+    if (report.mode() != Mode.NONE) {
+      progress.published(report);
+    }
+    return report;
   }
 
   /**
@@ -260,9 +302,7 @@ public final class Engine {
   }
 
   private static boolean isLarge(List<Batch> batches, ModeChoice choice) {
-    return choice.isFull()
-        || batches.stream().flatMap(it -> it.parts().stream()).mapToLong(Part::rawBytes).sum()
-            >= LARGE_RUN_BYTES;
+    return choice.isFull() || batches.stream().mapToLong(Batch::rawBytes).sum() >= LARGE_RUN_BYTES;
   }
 
   private void freeSpace(Consumer<OpenDrafts> abandon) {

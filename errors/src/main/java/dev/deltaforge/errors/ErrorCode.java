@@ -44,6 +44,11 @@ public enum ErrorCode {
     this.blame = blame;
   }
 
+  /** Returns whether the same work would fail again, so that only other work can succeed. */
+  public boolean isLasting() {
+    return blame != Blame.CIRCUMSTANCE && blame != Blame.OPERATOR;
+  }
+
   public Blame blame() {
     return blame;
   }

@@ -10,4 +10,7 @@ public interface Progress {
   Progress IGNORED = status -> {};
 
   void update(RunStatus status);
+
+  /** Hears of each version that a run publishes. A large backlog takes several. */
+  default void published(RunReport report) {}
 }

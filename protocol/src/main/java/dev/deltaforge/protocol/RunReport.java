@@ -90,6 +90,33 @@ public record RunReport(
         machines);
   }
 
+  /** Returns the report of this run and of one that followed it, as of the later one's version. */
+  public RunReport followedBy(RunReport later) {
+    if (mode == Mode.NONE) {
+      return later;
+    }
+    RunReport last = later.mode == Mode.NONE ? this : later;
+    RunReport telling = mode == Mode.FULL ? this : last;
+    return new RunReport(
+        later.version,
+        later.versionId,
+        later.inputVersion,
+        telling.mode,
+        telling.reason,
+        changedRecords + later.changedRecords,
+        last.records,
+        last.quarantinedRecords,
+        seconds(Math.round((wallS + later.wallS) * 1e9)),
+        seconds(Math.round((cpuS + later.cpuS) * 1e9)),
+        tasks.plus(later.tasks),
+        bytesRead + later.bytesRead,
+        bytesWritten + later.bytesWritten,
+        files + later.files,
+        last.segments,
+        last.stages,
+        last.machines);
+  }
+
   /** One stage, whose tasks' times are by the wall clock. */
   @JsonNaming(SnakeCaseStrategy.class)
   public record StageReport(

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Describes accepted batches, from the log while it has them and from their receipts after. */
@@ -30,7 +31,7 @@ record BatchHistory(Store store, StoreLogs logs) {
     long skipped = Math.max(after, last - limit);
     Map<String, Batch> logged = new HashMap<>();
     logs.batches().stillLogged(skipped, last).forEach(batch -> logged.put(batch.id(), batch));
-    Map<String, Long> versions = versionsByBatch(head, skipped);
+    NavigableMap<Long, Long> versions = versionsByFirstBatch(head, skipped);
     List<BatchSummary> batches = new ArrayList<>();
     for (Receipt receipt : receipts(skipped, last).descendingMap().values()) {
       Optional<Batch> batch = Optional.ofNullable(logged.get(receipt.id()));
@@ -42,7 +43,7 @@ record BatchHistory(Store store, StoreLogs logs) {
               receipt.inputNames().isEmpty() ? null : receipt.inputNames(),
               RollbackTarget.of(receipt).map(RollbackTarget::version).orElse(null),
               receipt.number() > head.inputVersion(),
-              versions.get(receipt.id()),
+              versions.floorEntry(receipt.number()).getValue(),
               batch.map(Batch::received).orElse(null),
               batch.map(it -> it.parts().stream().mapToLong(Part::lines).sum()).orElse(null)));
     }
@@ -68,15 +69,20 @@ record BatchHistory(Store store, StoreLogs logs) {
         .orElse(Batch.Kind.CHANGES);
   }
 
-  private Map<String, Long> versionsByBatch(Version head, long after) {
-    Map<String, Long> versions = new HashMap<>();
+  /** Has null for the batches of expired versions, and for pending ones. */
+  private NavigableMap<Long, Long> versionsByFirstBatch(Version head, long after) {
+    NavigableMap<Long, Long> versions = new TreeMap<>();
+    versions.put(0L, null);
+    versions.put(head.inputVersion() + 1, null);
     long oldest = store.kept().oldest();
     for (long number = head.number(); number >= oldest; number = logs.versions().before(number)) {
       Version version = logs.versions().version(number).orElse(null);
       if (version == null || version.inputVersion() <= after) {
         break;
       }
-      version.batchIds().forEach(id -> versions.put(id, version.number()));
+      if (version.inputVersionBefore() < version.inputVersion()) {
+        versions.put(version.inputVersionBefore() + 1, number);
+      }
     }
     return versions;
   }
@@ -89,16 +95,33 @@ record BatchHistory(Store store, StoreLogs logs) {
     }
     long lastArchived = Math.min(upTo, receipts.isEmpty() ? upTo : receipts.firstKey() - 1);
     if (after < lastArchived) {
-      archived(after, lastArchived).forEach(receipt -> receipts.put(receipt.number(), receipt));
+      archived(ids -> ids.between(after, lastArchived, store.storage()))
+          .forEach(receipt -> receipts.put(receipt.number(), receipt));
     }
     return receipts.subMap(after, false, upTo, true);
   }
 
-  private List<Receipt> archived(long after, long upTo) {
+  /** As {@link #receipts}, for the ids of a range that a version names. */
+  List<String> ids(long after, long upTo) {
+    NavigableMap<Long, BatchEntry> entries = logs.batches().entries();
+    long lastArchived = Math.min(upTo, entries.firstEntry().getValue().acceptedBefore());
+    List<String> found = new ArrayList<>();
+    if (after < lastArchived) {
+      found.addAll(archived(ids -> ids.idsBetween(after, lastArchived, store.storage())));
+    }
+    entries.values().stream()
+        .filter(entry -> after < entry.accepted() && entry.acceptedBefore() < upTo)
+        .flatMap(entry -> entry.receipts().stream())
+        .filter(receipt -> after < receipt.number() && receipt.number() <= upTo)
+        .forEachOrdered(receipt -> found.add(receipt.id()));
+    return found;
+  }
+
+  private <T> T archived(Function<ArchivedIds, T> read) {
     while (true) {
       ArchivedIds ids = logs.retentionState().get().ids();
       try {
-        return ids.between(after, upTo, store.storage());
+        return read.apply(ids);
       } catch (DamagedFileException e) {
         // A cleaner that archives more ids deletes the files that it has compacted.
         if (ids.equals(logs.retentionState().get().ids())) {

@@ -51,6 +51,7 @@ public final class Branch implements AutoCloseable {
   private final StoreLogs logs;
   private final LeaseReleaser releaser;
   private final Clock clock;
+  private final Limits limits;
   private final DraftFolders folders;
   private final String name = Folders.randomPartOf(Folders.uniqueName(0));
   private final Version base;
@@ -59,7 +60,8 @@ public final class Branch implements AutoCloseable {
   private volatile boolean closed;
 
   /** Starts from the newest version. */
-  Branch(Storage storage, StoreLogs logs, OpenDrafts drafts, Clock clock) {
+  Branch(Storage storage, StoreLogs logs, OpenDrafts drafts, Clock clock, Limits limits) {
+    this.limits = limits;
     this.logs = logs;
     this.clock = clock;
     releaser = new LeaseReleaser(storage);
@@ -105,7 +107,7 @@ public final class Branch implements AutoCloseable {
    */
   public Draft draft(Version head) {
     folders.allowAbandoning();
-    return new Draft(folders, logs.versions(), head, this);
+    return new Draft(folders, logs.versions(), limits, head, this);
   }
 
   /** Throws {@code EXPIRED} if the lease is lost, which explains any file that is missing. */

@@ -24,13 +24,15 @@ public final class Draft implements AutoCloseable {
   private final VersionLog versions;
   private final DraftFolders folders;
   private final Version base;
+  private final Limits limits;
 
   /** The branch that this draft continues, or null. */
   private final Branch branch;
 
   private boolean offered;
 
-  Draft(DraftFolders folders, VersionLog versions, Version base, Branch branch) {
+  Draft(DraftFolders folders, VersionLog versions, Limits limits, Version base, Branch branch) {
+    this.limits = limits;
     this.versions = versions;
     this.folders = folders;
     this.base = base;
@@ -108,7 +110,9 @@ public final class Draft implements AutoCloseable {
       throw versions.has(version.number()) ? lostRace() : abandoned();
     }
     folders.mayBeNamed(true);
-    CommitLog.Outcome outcome = versions.append(version, recorded);
+    boolean listsIds = version.inputVersion() - base.inputVersion() <= limits.listedBatches();
+    CommitLog.Outcome outcome =
+        versions.append(listsIds ? version : version.namingRange(), recorded);
     folders.mayBeNamed(outcome != CommitLog.Outcome.LOST);
     if (outcome != CommitLog.Outcome.WON) {
       throw lostRace();

@@ -45,12 +45,18 @@ public final class Store implements AutoCloseable {
 
   private final Storage storage;
   private final Clock clock;
+  private final Limits limits;
   private final StoreLogs logs;
   private final KeptVersions kept;
   private final OpenDrafts drafts;
   private final UploadHold hold;
 
   Store(Storage storage, StoreLogs logs, Clock clock) {
+    this(storage, logs, clock, Limits.ofThisProcess());
+  }
+
+  private Store(Storage storage, StoreLogs logs, Clock clock, Limits limits) {
+    this.limits = limits;
     this.storage = storage;
     this.clock = clock;
     this.logs = logs;
@@ -81,6 +87,19 @@ public final class Store implements AutoCloseable {
    */
   public static Store open(Storage storage, Clock clock) {
     return new Store(storage, StoreLogs.open(storage), clock);
+  }
+
+  /** Opens a store with other limits than {@linkplain Limits#ofThisProcess this process's}. */
+  public static Store open(Storage storage, Limits limits) {
+    return new Store(storage, StoreLogs.open(storage), Clock.systemUTC(), limits);
+  }
+
+  public Limits limits() {
+    return limits;
+  }
+
+  public Backlog backlog() {
+    return new Backlog(logs, limits);
   }
 
   public Storage storage() {
@@ -206,7 +225,7 @@ public final class Store implements AutoCloseable {
 
   /** Starts a batch. */
   public Upload upload(Attempt attempt) {
-    return new Upload(storage, logs.batches(), hold, uploadNumber(), attempt);
+    return new Upload(storage, logs.batches(), hold, backlog(), uploadNumber(), attempt);
   }
 
   /** Returns what each batch with lines passes, just before it is accepted. */
@@ -240,6 +259,13 @@ public final class Store implements AutoCloseable {
   /** Describes at most {@code limit} batches numbered below {@code before}, newest first. */
   public BatchList listBatches(long before, int limit) {
     return new BatchHistory(this, logs).list(0, before - 1, limit);
+  }
+
+  /** Returns the ids of the batches that a version added, in order. */
+  public List<String> batchIdsOf(Version version) {
+    return version.batchIds() != null
+        ? version.batchIds()
+        : new BatchHistory(this, logs).ids(version.inputVersionBefore(), version.inputVersion());
   }
 
   /** Returns the way to compare this store's batches with another's, and to copy them. */
@@ -376,7 +402,7 @@ public final class Store implements AutoCloseable {
   public Draft draft(Version base) {
     logs.versions().prepareToPublish(clock.instant());
     String name = Folders.uniqueName(numberAfter(base.number()));
-    return new Draft(new DraftFolders(storage, drafts, name), logs.versions(), base, null);
+    return new Draft(new DraftFolders(storage, drafts, name), logs.versions(), limits, base, null);
   }
 
   /** Returns the way to free the drafts of runs that were killed. */
@@ -387,7 +413,7 @@ public final class Store implements AutoCloseable {
   /** Starts a state that grows from the newest version, while later ones are published. */
   public Branch branch() {
     logs.versions().prepareToPublish(clock.instant());
-    return new Branch(storage, logs, drafts, clock);
+    return new Branch(storage, logs, drafts, clock, limits);
   }
 
   /**

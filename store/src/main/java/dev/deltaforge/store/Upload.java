@@ -23,6 +23,7 @@ public final class Upload implements AutoCloseable {
   private final Storage storage;
   private final BatchLog batches;
   private final UploadHold hold;
+  private final Backlog backlog;
   private final Workspace workspace;
   private final String folder;
   private final Attempt attempt;
@@ -30,11 +31,18 @@ public final class Upload implements AutoCloseable {
   private boolean hasTaken;
   private Precondition precondition = Precondition.NONE;
 
-  Upload(Storage storage, BatchLog batches, UploadHold hold, long number, Attempt attempt) {
+  Upload(
+      Storage storage,
+      BatchLog batches,
+      UploadHold hold,
+      Backlog backlog,
+      long number,
+      Attempt attempt) {
     this.attempt = attempt;
     this.storage = storage;
     this.batches = batches;
     this.hold = hold;
+    this.backlog = backlog;
     this.workspace = new Workspace(storage);
     this.folder = Folders.UPLOADS + "/" + Folders.uniqueName(number);
   }
@@ -135,6 +143,7 @@ public final class Upload implements AutoCloseable {
       throw new IllegalStateException("This upload belongs to another batch.");
     }
     if (batch.operation() == null) {
+      backlog.admit(batch.id());
       hold.pass();
     }
     offeredId = batch.id();

@@ -87,21 +87,21 @@ class EarlierFormatsTest {
   @Test
   void aFieldOfALaterReleaseIsRefused() throws IOException {
     advance(Store.create(new LocalStorage(folder), 1), "b", 1);
-    rewriteVersionOne(summary -> summary.put("first_batch", 1), new byte[0]);
+    rewriteVersionOne(summary -> summary.put("colour", 1), new byte[0]);
 
     assertThatThrownBy(() -> open().head())
         .isInstanceOf(DeltaForgeException.class)
-        .hasMessageContaining("field 'first_batch'");
+        .hasMessageContaining("field 'colour'");
   }
 
   @Test
   void cleanUpStopsAtASectionOfALaterRelease() throws IOException {
     advance(Store.create(new LocalStorage(folder), 1), "b", 1);
     RowWriter section = new RowWriter();
-    section.writeString("manifests");
+    section.writeString("indexes");
     rewriteVersionOne(summary -> {}, section.toArray());
 
-    assertThatThrownBy(() -> open().clean(1)).hasMessageContaining("section 'manifests'");
+    assertThatThrownBy(() -> open().clean(1)).hasMessageContaining("section 'indexes'");
   }
 
   @ParameterizedTest(name = "{1} versions in format {0}")

@@ -37,7 +37,7 @@ public record VersionReport(
         Math.max(0, store.numberBefore(version.number())),
         version.inputVersion(),
         version.published().toString(),
-        version.batchIds(),
+        store.batchIdsOf(version),
         version.job(),
         version.tables().stream().map(TableReport::of).toList(),
         version.report());

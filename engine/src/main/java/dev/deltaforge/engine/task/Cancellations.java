@@ -192,6 +192,11 @@ public final class Cancellations {
     }
 
     @Override
+    public int cores() {
+      return runner.cores();
+    }
+
+    @Override
     public int[] readers(List<FilePosition> positions, int shards) {
       return runner.readers(positions, shards);
     }

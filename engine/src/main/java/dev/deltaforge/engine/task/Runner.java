@@ -43,6 +43,11 @@ public interface Runner extends AutoCloseable {
     return Integer.MAX_VALUE;
   }
 
+  /** Returns about how many cores a large run gets. It may wait for the first of them. */
+  default int cores() {
+    return slots() < Integer.MAX_VALUE ? slots() : Math.max(1, workers().size());
+  }
+
   /**
    * Returns the shard that should read the piece of a file at each position. The pieces are spread
    * evenly.

@@ -140,7 +140,7 @@ final class ShadowBuild implements AutoCloseable {
         version.number(),
         version.inputVersion(),
         version.published(),
-        version.batchIds(),
+        List.of(),
         job.identity(),
         outcome.tables(job.graph()),
         version.report());

@@ -5,6 +5,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.BackupCheck;
 import dev.deltaforge.lifecycle.deploy.DeploymentCatchUp;
 import dev.deltaforge.lifecycle.deploy.Jobs;
+import dev.deltaforge.store.Limits;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
@@ -93,7 +94,9 @@ public record Restore(Store backup, String location) {
     if (resumed.isEmpty()) {
       copy(backup);
     }
-    try (Store restored = Store.open(Storage.at(location))) {
+    // These batches were acknowledged, so none may be turned away.
+    Limits limits = Limits.ofThisProcess().withBacklog(Long.MAX_VALUE);
+    try (Store restored = Store.open(Storage.at(location), limits)) {
       new Replay(backup, old, restored, options.filesOf()).run(steps);
     }
     return Method.REPLAY;

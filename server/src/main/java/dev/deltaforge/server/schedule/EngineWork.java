@@ -9,6 +9,7 @@ import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
+import dev.deltaforge.protocol.RunStatus;
 import dev.deltaforge.server.election.Activity.Failure;
 import dev.deltaforge.server.election.LeaderRequest;
 import dev.deltaforge.server.metrics.Metrics;
@@ -22,7 +23,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** A leader's work, done by a service that it holds for the whole term, and then closes. */
 public final class EngineWork implements LeaderWork {
@@ -121,9 +122,9 @@ public final class EngineWork implements LeaderWork {
 
   private Object resultOf(LeaderRequest request, Progress progress) {
     if (request instanceof LeaderRequest.Run run) {
-      return recorded(() -> service.run(run.mode(), progress));
+      return recorded(progress, each -> service.run(run.mode(), each));
     } else if (request instanceof LeaderRequest.Repair repair) {
-      return recorded(() -> service.repair(repair.file(), progress));
+      return recorded(progress, each -> service.repair(repair.file(), each));
     } else if (request instanceof LeaderRequest.TakeOver takeOver) {
       return service.takeOver(takeOver.batch());
     } else if (request instanceof LeaderRequest.ListWorkers) {
@@ -143,17 +144,37 @@ public final class EngineWork implements LeaderWork {
     return service.explain();
   }
 
-  private RunReport recorded(Supplier<RunReport> run) {
-    Instant started = Instant.now();
-    RunReport report;
+  private RunReport recorded(Progress progress, Function<Progress, RunReport> run) {
+    Announcer announcer = new Announcer(progress);
     try {
-      report = run.get();
+      RunReport report = run.apply(announcer);
+      published.accumulateAndGet(report.inputVersion(), Math::max);
+      return report;
     } catch (RuntimeException e) {
-      recorder.failed(started);
+      recorder.failed(announcer.started);
       throw e;
     }
-    announce(report, started);
-    return report;
+  }
+
+  /** Announces each of a run's versions as soon as it is published. */
+  private final class Announcer implements Progress {
+    private final Progress progress;
+    private Instant started = Instant.now();
+
+    Announcer(Progress progress) {
+      this.progress = progress;
+    }
+
+    @Override
+    public void update(RunStatus status) {
+      progress.update(status);
+    }
+
+    @Override
+    public void published(RunReport report) {
+      announce(report, started);
+      started = Instant.now();
+    }
   }
 
   private void announce(RunReport report, Instant started) {

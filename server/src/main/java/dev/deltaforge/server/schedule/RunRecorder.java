@@ -48,9 +48,9 @@ final class RunRecorder {
     metrics.count("tasks.retried", report.tasks().retried());
     metrics.count("tasks.speculated", report.tasks().speculated());
     try {
-      List<String> added = store.version(report.version()).batchIds();
+      long before = store.version(report.version()).inputVersionBefore();
       List<Duration> waits =
-          store.batches(report.inputVersion() - added.size(), report.inputVersion()).stream()
+          store.batches(before, report.inputVersion()).stream()
               .map(batch -> Duration.between(batch.received(), now))
               .toList();
       waits.forEach(metrics::published);

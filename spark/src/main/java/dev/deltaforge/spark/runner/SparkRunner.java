@@ -72,6 +72,11 @@ final class SparkRunner implements Runner {
   }
 
   @Override
+  public int cores() {
+    return Math.max(1, application().registry().capacity().coresKnown());
+  }
+
+  @Override
   public int roamingShards(long inputBytes, int partitions) {
     return application().registry().capacity().roamingShards(inputBytes, partitions);
   }
@@ -202,6 +207,11 @@ final class SparkRunner implements Runner {
     @Override
     public int shards(long inputBytes, int partitions) {
       return limited(SparkRunner.this.shards(inputBytes, partitions), partitions);
+    }
+
+    @Override
+    public int cores() {
+      return SparkRunner.this.cores();
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
@@ -26,6 +27,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -35,15 +37,19 @@ import java.util.stream.Stream;
  *
  * @param segments those of the receipts
  * @param refusals those of the refusals
+ * @param numbered those of a third Z-set, of each batch's number and id. It lacks the batches that
+ *     were archived before format 6
  */
-public record ArchivedIds(long slot, List<Segment> segments, List<Segment> refusals) {
-  static final ArchivedIds NONE = new ArchivedIds(0, List.of(), List.of());
+public record ArchivedIds(
+    long slot, List<Segment> segments, List<Segment> refusals, List<Segment> numbered) {
+  static final ArchivedIds NONE = new ArchivedIds(0, List.of(), List.of(), List.of());
 
   private static final int GROWTH = 8;
 
   public ArchivedIds {
     // Formats before 6 archived none.
     refusals = Objects.requireNonNullElse(refusals, List.of());
+    numbered = Objects.requireNonNullElse(numbered, List.of());
   }
 
   /** Writes the archive that also has {@code entries}, which are those before {@code nextSlot}. */
@@ -58,31 +64,45 @@ public record ArchivedIds(long slot, List<Segment> segments, List<Segment> refus
             .flatMap(entry -> entry.refused().stream())
             .map(ArchivedIds::rowOf)
             .toList();
+    List<byte[]> byNumber =
+        entries.stream()
+            .flatMap(entry -> entry.receipts().stream())
+            .map(ArchivedIds::numberedRowOf)
+            .toList();
+    // These two are compacted in step, so they can share their files.
+    List<List<Segment>> both =
+        accepted.isEmpty()
+            ? List.of(segments, numbered)
+            : inNewFile(
+                files,
+                nextSlot,
+                file ->
+                    List.of(
+                        plus(segments, accepted, file, files),
+                        plus(numbered, byNumber, file, files)));
     return new ArchivedIds(
         nextSlot,
-        plus(segments, accepted, nextSlot, files),
-        plus(refusals, refused, nextSlot, files));
+        both.get(0),
+        refused.isEmpty()
+            ? refusals
+            : inNewFile(files, nextSlot, file -> plus(refusals, refused, file, files)),
+        both.get(1));
   }
 
-  /** Returns the segments of both Z-sets. */
+  /** Returns the segments of all its Z-sets. */
   public List<Segment> allSegments() {
-    return Stream.concat(segments.stream(), refusals.stream()).toList();
+    return Stream.of(segments, refusals, numbered).flatMap(List::stream).toList();
   }
 
   private static List<Segment> plus(
-      List<Segment> segments, List<byte[]> rows, long nextSlot, Storage files) {
-    if (rows.isEmpty()) {
-      return segments;
-    }
+      List<Segment> segments, List<byte[]> rows, SegmentFile file, FileIO files) {
     int spared = segments.size();
     for (long size = rows.size();
         spared > 0 && segments.get(spared - 1).entries() < GROWTH * size; ) {
       size += segments.get(--spared).entries();
     }
     List<Segment> next = new ArrayList<>(segments.subList(0, spared));
-    String path = Folders.IDS + "/" + Folders.uniqueName(nextSlot);
-    try (SegmentReader reader = new SegmentReader(files);
-        SegmentFile file = new SegmentFile(files, path)) {
+    try (SegmentReader reader = new SegmentReader(files)) {
       List<Cursor> sources = new ArrayList<>(List.of(new Rows(rows)));
       segments.subList(spared, segments.size()).forEach(old -> sources.add(reader.cursor(old)));
       SegmentWriter writer = file.segment(Layout.PROBED);
@@ -90,13 +110,21 @@ public record ArchivedIds(long slot, List<Segment> segments, List<Segment> refus
         writer.add(merge);
       }
       writer.finish().ifPresent(next::add);
+    }
+    return next;
+  }
+
+  private static <T> T inNewFile(Storage files, long nextSlot, Function<SegmentFile, T> write) {
+    String path = Folders.IDS + "/" + Folders.uniqueName(nextSlot);
+    try (SegmentFile file = new SegmentFile(files, path)) {
+      T written = write.apply(file);
       file.finish();
+      return written;
     } catch (DiskFullException e) {
       // Nothing names it yet, and it holds all the room that was left.
       files.delete(List.of(path));
       throw e;
     }
-    return next;
   }
 
   Lookup lookup(SegmentReader reader) {
@@ -146,6 +174,29 @@ public record ArchivedIds(long slot, List<Segment> segments, List<Segment> refus
     return found;
   }
 
+  /** As {@link #between}, for the ids alone and in order. It reads little but the range. */
+  public List<String> idsBetween(long after, long upTo, FileIO files) {
+    List<String> ids = new ArrayList<>();
+    RowReader in = new RowReader();
+    try (SegmentReader reader = new SegmentReader(files)) {
+      ZSetCursor all = reader.set(numbered);
+      // A key without its last byte selects 256 numbers.
+      for (long next = after + 1; next <= upTo; next = (next | 0xff) + 1) {
+        RowWriter key = keyOf(next);
+        for (Cursor rows = all.select(key.bytes(), key.length() - 1); rows.next(); ) {
+          long number = in.reset(rows.row(), Partitions.PREFIX).readFixed(Long.BYTES);
+          if (after < number && number <= upTo) {
+            ids.add(in.readString());
+          }
+        }
+      }
+    }
+    if (ids.size() != upTo - after) {
+      throw new DamagedFileException(Folders.IDS, "it lacks a batch after number " + after);
+    }
+    return ids;
+  }
+
   /** Returns the refusals of all ids. */
   public List<Refusal> allRefusals(FileIO files) {
     List<Refusal> found = new ArrayList<>();
@@ -187,6 +238,19 @@ public record ArchivedIds(long slot, List<Segment> segments, List<Segment> refus
     key.writeFixed(0, Partitions.PREFIX);
     key.writeString(id);
     return key;
+  }
+
+  private static RowWriter keyOf(long number) {
+    RowWriter key = new RowWriter();
+    key.writeFixed(0, Partitions.PREFIX);
+    key.writeFixed(number, Long.BYTES);
+    return key;
+  }
+
+  private static byte[] numberedRowOf(Receipt receipt) {
+    RowWriter row = keyOf(receipt.number());
+    row.writeString(receipt.id());
+    return row.toArray();
   }
 
   private static byte[] rowOf(Receipt receipt) {

@@ -63,6 +63,11 @@ public final class BatchLog implements AutoCloseable {
     return log.firstSpared(slot);
   }
 
+  /** Returns how many batches this process knows to be accepted. */
+  public long knownAccepted() {
+    return tail.advanceTo(log.knownHead()).getValue().accepted();
+  }
+
   /** Returns the upload fence as this process last saw it. */
   public long knownUploadFence() {
     return tail.advanceTo(log.knownHead()).getValue().uploadFence();

@@ -11,6 +11,7 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -35,6 +36,7 @@ public final class VersionLog {
   private final Witness witness;
   private final LongSupplier oldestKept;
   private final AtomicReference<Checked> checked;
+  private final AtomicLong knownInputVersion = new AtomicLong();
   private volatile boolean isReadyToPublish;
 
   /** Numbers that the entry in {@code slot} has shown to be right up to there. */
@@ -83,7 +85,13 @@ public final class VersionLog {
     do {
       head = version(numberIn(slot.getAsLong()));
     } while (head.isEmpty());
+    knownInputVersion.accumulateAndGet(head.get().inputVersion(), Math::max);
     return head.get();
+  }
+
+  /** Returns the input version of the newest head that this process has asked for. */
+  public long knownInputVersion() {
+    return knownInputVersion.get();
   }
 
   /**

@@ -113,6 +113,11 @@ public record Batch(
     return Part.basesOf(parts).stream().findFirst().orElse(Long.MAX_VALUE);
   }
 
+  /** Returns the size of its records before compression. */
+  public long rawBytes() {
+    return parts.stream().mapToLong(Part::rawBytes).sum();
+  }
+
   public Kind kind() {
     if (operation != null) {
       return operation.kind();

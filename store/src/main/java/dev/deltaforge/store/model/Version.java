@@ -1,5 +1,6 @@
 package dev.deltaforge.store.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -16,7 +17,9 @@ import java.util.UUID;
  * @param id 16 random hexadecimal digits, which tell it from a version with the same number in
  *     another history. Copies of a store keep it. Version 0 is the same everywhere, and has zeros
  * @param inputVersion it reflects exactly the batches from 1 to this one
- * @param batchIds the batches that it added, in order
+ * @param batchIds the batches that it added, in order; or null if it names their range. Read them
+ *     with {@code Store.batchIdsOf}
+ * @param firstBatch the number at which that range starts, or null
  * @param job the identity of the code that computed it
  * @param report the engine's report of the run, which the store does not read
  */
@@ -25,7 +28,8 @@ public record Version(
     String id,
     long inputVersion,
     Instant published,
-    List<String> batchIds,
+    @JsonInclude(JsonInclude.Include.NON_NULL) List<String> batchIds,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Long firstBatch,
     String job,
     List<Table> tables,
     JsonNode report) {
@@ -45,6 +49,7 @@ public record Version(
         inputVersion,
         published,
         batchIds,
+        null,
         job,
         tables,
         report);
@@ -53,12 +58,24 @@ public record Version(
   /** Returns version 0 of a store that was made at this time. */
   public static Version empty(Instant made) {
     return new Version(
-        0, idOf(0), 0, made, List.of(), "", List.of(), JsonNodeFactory.instance.objectNode());
+        0, idOf(0), 0, made, List.of(), null, "", List.of(), JsonNodeFactory.instance.objectNode());
   }
 
   /** Returns the same version with an id made of these bits. */
   public Version withId(long bits) {
-    return new Version(number, idOf(bits), inputVersion, published, batchIds, job, tables, report);
+    return new Version(
+        number, idOf(bits), inputVersion, published, batchIds, firstBatch, job, tables, report);
+  }
+
+  /** Returns the same version, with the range of its batches in place of their ids. */
+  public Version namingRange() {
+    return new Version(
+        number, id, inputVersion, published, null, inputVersionBefore() + 1, job, tables, report);
+  }
+
+  /** Returns the input version of the version before it. */
+  public long inputVersionBefore() {
+    return firstBatch != null ? firstBatch - 1 : inputVersion - batchIds.size();
   }
 
   private static String idOf(long bits) {

@@ -7,6 +7,7 @@ import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.protocol.Explanation;
+import dev.deltaforge.store.Limits;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.blob.BlobPointer;
 import dev.deltaforge.store.io.LocalStorage;
@@ -54,6 +55,11 @@ final class Drivers {
 
   static Store newStore(Path folder, int partitions) {
     return Store.create(new LocalStorage(folder.resolve("store")), partitions);
+  }
+
+  static Store newStore(Path folder, int partitions, Limits limits) {
+    newStore(folder, partitions).close();
+    return Store.open(new LocalStorage(folder.resolve("store")), limits);
   }
 
   /** Starts a job with a drawn number of partitions, shards and bytes of memory. */

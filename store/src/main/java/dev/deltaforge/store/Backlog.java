@@ -1,0 +1,87 @@
+package dev.deltaforge.store;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.metadata.BatchEntry;
+import dev.deltaforge.store.metadata.StoreLogs;
+import dev.deltaforge.store.model.Batch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.LongPredicate;
+
+/** The pending batches: whether one more may join them, and which of them a run takes. */
+public final class Backlog {
+  private static final int BATCHES_A_READ = 16_384;
+
+  private final StoreLogs logs;
+  private final Limits limits;
+
+  Backlog(StoreLogs logs, Limits limits) {
+    this.logs = logs;
+    this.limits = limits;
+  }
+
+  /**
+   * Throws {@code OVERLOADED} if too many batches are pending, unless the id has been accepted.
+   * Batches that pass at the same time may exceed the limit. Well below it, this reads nothing.
+   */
+  public void admit(String id) {
+    if (logs.batches().knownAccepted() - logs.versions().knownInputVersion() < limits.backlog()
+        || logs.batches().receipt(id).isPresent()) {
+      return;
+    }
+    long pending = logs.batches().knownAccepted() - logs.versions().head().inputVersion();
+    if (pending >= limits.backlog()) {
+      throw new DeltaForgeException(
+          ErrorCode.OVERLOADED,
+          String.format(
+              Locale.ROOT,
+              """
+              Cannot accept batch '%s' now: %,d batches are pending, and the limit is %,d. Send it \
+              again under the same id, once a run has published some. `status` says if runs fail.""",
+              id,
+              pending,
+              limits.backlog()));
+    }
+  }
+
+  /**
+   * Returns the first of the batches after one input version, up to another: as many as fit in a
+   * run, and at least one. They reach the last rollback, so that no version shows what it undoes.
+   *
+   * @param fits says whether a run can take so many bytes of records
+   */
+  public List<Batch> firstRun(long after, long upTo, LongPredicate fits) {
+    long most = Math.min(upTo - after, limits.runBatches());
+    List<Batch> taken = new ArrayList<>();
+    long bytes = 0;
+    while (taken.size() < most) {
+      long from = after + taken.size();
+      for (Batch batch :
+          logs.batches().between(from, Math.min(after + most, from + BATCHES_A_READ))) {
+        bytes += batch.rawBytes();
+        if (!taken.isEmpty() && batch.rawBytes() > 0 && !fits.test(bytes)) {
+          most = taken.size();
+          break;
+        }
+        taken.add(batch);
+      }
+    }
+    long end = after + taken.size();
+    if (end < upTo) {
+      taken.addAll(logs.batches().between(end, lastRollbackOr(end, upTo)));
+    }
+    return taken;
+  }
+
+  private long lastRollbackOr(long least, long upTo) {
+    return logs.batches().entries().values().stream()
+        .filter(entry -> entry.accepted() > least)
+        .flatMap(entry -> entry.receipts().stream())
+        .filter(receipt -> receipt.number() <= upTo && receipt.input().isEmpty())
+        .filter(receipt -> History.kindOf(receipt) == Batch.Kind.ROLLBACK)
+        .mapToLong(BatchEntry.Receipt::number)
+        .reduce(least, Math::max);
+  }
+}

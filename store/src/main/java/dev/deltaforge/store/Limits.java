@@ -1,0 +1,58 @@
+package dev.deltaforge.store;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+
+/**
+ * How much this process lets wait, and takes on at once. The processes of one store may differ in
+ * all of these.
+ *
+ * @param backlog with so many batches pending, no further batch with lines is accepted
+ * @param runBatches the most batches that a version adds, unless a later one must correct them
+ * @param runBytesPerCore the most bytes of records that one core gets in a run, or in a slice of
+ *     one
+ * @param listedBatches a version that adds more batches names their range, and not their ids
+ * @param manifestItems the most segments, blob files and notes in one manifest
+ */
+public record Limits(
+    long backlog, long runBatches, long runBytesPerCore, long listedBatches, long manifestItems) {
+  /** A run that fails goes on to all pending batches, and then needs about 1.7 KB for each. */
+  private static final int HEAP_PER_BATCH = 2500;
+
+  private static final long HEAP_AT_REST = 64 << 20;
+  private static final long LEAST_BACKLOG = 1000;
+
+  /** By default, a folder on HDFS holds little more than so many uploads. */
+  private static final long MOST_BACKLOG = 1_000_000;
+
+  /** Returns the limits that suit the heap, but for those that system properties set. */
+  public static Limits ofThisProcess() {
+    long fitting = (Runtime.getRuntime().maxMemory() - HEAP_AT_REST) / HEAP_PER_BATCH;
+    long backlog = setting("backlog", Math.max(LEAST_BACKLOG, Math.min(MOST_BACKLOG, fitting)));
+    return new Limits(
+        backlog,
+        setting("run-batches", backlog - backlog / 2),
+        setting("run-bytes-per-core", 16L << 30),
+        setting("listed-batches", 1000),
+        setting("manifest-items", 4096));
+  }
+
+  public Limits withBacklog(long batches) {
+    return new Limits(batches, runBatches, runBytesPerCore, listedBatches, manifestItems);
+  }
+
+  /** Returns the most bytes of records in a run on so many cores. */
+  public long runBytes(int cores) {
+    return (long) ((double) runBytesPerCore * cores);
+  }
+
+  private static long setting(String name, long otherwise) {
+    String text = System.getProperty("deltaforge." + name, Long.toString(otherwise));
+    if (!text.matches("[1-9][0-9]{0,17}")) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "-Ddeltaforge.%s must be a whole number above 0, not '%s'.".formatted(name, text));
+    }
+    return Long.parseLong(text);
+  }
+}

@@ -1,0 +1,76 @@
+package dev.deltaforge.store;
+
+import static dev.deltaforge.store.Fixtures.assertFails;
+import static dev.deltaforge.store.Fixtures.run;
+import static dev.deltaforge.store.Fixtures.submit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.faults.Disk;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Operation;
+import dev.deltaforge.store.model.Version;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class BacklogTest extends OnAnyDisk {
+  private final Disk disk = newDisk(0);
+
+  @BeforeEach
+  void create() {
+    Store.create(disk.connect(), 1).close();
+  }
+
+  @Test
+  void aFullBacklogKeepsOutOnlyNewLines() {
+    Store store = Store.open(disk.connect(), Limits.ofThisProcess().withBacklog(2));
+    Fixtures.advance(store, "first", 1);
+    submit(store, "a");
+    submit(store, "b");
+
+    assertFails(ErrorCode.OVERLOADED, () -> submit(store, "c"));
+    assertThat(submit(store, "b").duplicate()).isTrue();
+    store.rollBack("back", 1, true);
+    try (Upload upload = store.upload()) {
+      var quarantine = new Operation.Quarantine(List.of(), "");
+      upload.accept(Batch.of("aside", Fixtures.INPUT, "quarantine-", Instant.EPOCH, quarantine));
+    }
+
+    assertThat(run(Store.open(disk.connect())).batchIds())
+        .containsExactly("a", "b", "back", "aside");
+    assertThat(submit(store, "c").duplicate()).isFalse();
+  }
+
+  @Test
+  void aVersionThatNamesARangeKeepsItsIdsAfterCleanUpAndInABackup() {
+    Store store = Store.open(disk.connect(), new Limits(1000, 1000, 1 << 30, 2, 4096));
+    List<List<String>> added = new ArrayList<>();
+    for (int count : new int[] {255, 1, 0, 3, 300, 40}) {
+      List<String> ids = IntStream.range(0, count).mapToObj(i -> count + "-" + -i).toList();
+      ids.forEach(id -> submit(store, id));
+      run(store);
+      added.add(ids);
+      store.clean(10);
+    }
+    submit(store, "pending");
+    Disk other = newDisk(1);
+    store.copyTo(other.connect());
+
+    Store copy = Store.open(other.connect());
+    for (int number = 1; number <= added.size(); number++) {
+      Version version = copy.version(number);
+      assertThat(copy.batchIdsOf(version)).isEqualTo(added.get(number - 1));
+      assertThat(version.batchIds() == null).isEqualTo(added.get(number - 1).size() > 2);
+    }
+    assertThat(copy.listBatches(258, 3).batches())
+        .extracting(batch -> batch.version())
+        .containsExactly(4L, 2L, 1L);
+    assertThat(copy.listBatches(Long.MAX_VALUE, 2).batches())
+        .extracting(batch -> batch.version())
+        .containsExactly(null, 6L);
+  }
+}
