@@ -226,6 +226,18 @@ class BatchesTest extends ServerCase {
   }
 
   @Test
+  void aReceiptDoesNotShowThatItsLineIsInTheStore() throws IOException {
+    Client client = Rig.client(rig.start());
+    String padding = " word".repeat(100);
+    Path right = Files.write(folder.resolve("a.jsonl"), document("1", "pin1" + padding));
+    Path wrong = Files.write(folder.resolve("b.jsonl"), document("1", "pin2" + padding));
+    client.submit(BATCH, List.of(right));
+    client.run("auto");
+
+    assertThat(client.stage("documents", right)).hasSameSizeAs(client.stage("documents", wrong));
+  }
+
+  @Test
   void aReceiptThatIsCutOrChangedAnywhereIsRefused() throws IOException {
     Client client = Rig.client(rig.start());
     String receipt = client.stage("documents", file("1", "a"));

@@ -2,6 +2,7 @@ package dev.deltaforge.store;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.store.clean.TakenFiles;
 import dev.deltaforge.store.clean.TakenFiles.Taken;
 import dev.deltaforge.store.clean.TakenList;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** A folder for the files of one batch, until it is accepted. Thread-safe. */
 public final class Upload implements AutoCloseable {
@@ -30,6 +32,7 @@ public final class Upload implements AutoCloseable {
   private String offeredId;
   private boolean hasTaken;
   private Precondition precondition = Precondition.NONE;
+  private UnaryOperator<Batch> rebase = UnaryOperator.identity();
 
   Upload(
       Storage storage,
@@ -127,6 +130,11 @@ public final class Upload implements AutoCloseable {
     precondition = precondition.and(condition);
   }
 
+  /** Takes what moves a batch's markers to a later version, if clean-up passes their basis. */
+  public synchronized void rebaseWith(UnaryOperator<Batch> function) {
+    rebase = function;
+  }
+
   /** Throws if its request is known to have been refused, as {@link #accept} would. */
   public void checkNotRefused() {
     attempt.checkNotRefused(batches);
@@ -148,7 +156,7 @@ public final class Upload implements AutoCloseable {
     }
     offeredId = batch.id();
     workspace.mayBeNamed(true);
-    Receipt receipt = batches.accept(folder, batch, precondition, attempt);
+    Receipt receipt = offer(batch);
     boolean own = receipt.upload().equals(folder);
     workspace.mayBeNamed(own);
     if (!receipt.content().equals(batch.content()) || !receipt.input().equals(batch.input())) {
@@ -163,6 +171,20 @@ public final class Upload implements AutoCloseable {
               .formatted(batch.id(), receipt.number()));
     }
     return new Accepted(receipt.number(), !own);
+  }
+
+  private Receipt offer(Batch batch) {
+    for (Batch offered = rebase.apply(batch); ; ) {
+      try {
+        return batches.accept(folder, offered, precondition, attempt);
+      } catch (DeltaForgeException e) {
+        Batch moved = e instanceof SendAgainException ? rebase.apply(offered) : offered;
+        if (moved.equals(offered)) {
+          throw e;
+        }
+        offered = moved;
+      }
+    }
   }
 
   /** Deletes the files, unless the batch was accepted with them, or may yet be. */

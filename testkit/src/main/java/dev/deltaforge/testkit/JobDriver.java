@@ -269,6 +269,7 @@ public final class JobDriver implements AutoCloseable {
     runner = newRunner;
     engine = Lifecycle.engine(store, runner);
     ingest = new Ingest(store, job, 1);
+    ingest.markings().markFrom(0);
   }
 
   private void submit(String name, List<Change> changes, Submission.Kind kind) {

@@ -14,6 +14,9 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.FileKeys.FileKey;
 import dev.deltaforge.formats.ingest.FileKeys.KeyedStream;
 import dev.deltaforge.formats.ingest.InboxClaim.Asker;
+import dev.deltaforge.formats.marker.Marking;
+import dev.deltaforge.formats.marker.Markings;
+import dev.deltaforge.formats.marker.Rebasing;
 import dev.deltaforge.formats.parse.HelperThreads;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.parse.Parser;
@@ -34,6 +37,7 @@ import dev.deltaforge.store.Upload.Accepted;
 import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentWriter.Layout;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -81,6 +85,7 @@ public final class Ingest implements AutoCloseable {
   private final BufferPool buffers;
   private final UploadAdmission admission;
   private final OrderKinds orderKinds;
+  private final Markings markings;
   private volatile boolean hasBatches;
 
   /** The last job that was found to have no outgoing job. It can never get one later. */
@@ -110,9 +115,15 @@ public final class Ingest implements AutoCloseable {
     this.outgoingJob = outgoingJob;
     this.formerInputs = formerInputs;
     orderKinds = new OrderKinds(store);
+    markings = new Markings(store, input -> job.get().input(Optional.of(input)).keyShape());
     helperThreads = new HelperThreads(threads);
     buffers = new BufferPool(Math.min(heap / 8, threads * BYTES_FOR_EACH_THREAD), WAIT_FOR_MEMORY);
     admission = new UploadAdmission(heap / 5, WAIT_FOR_TURN);
+  }
+
+  /** Returns what finds the records that need not be written. */
+  public Markings markings() {
+    return markings;
   }
 
   /** Accepts local files, and the files under folders, as one batch. */
@@ -153,6 +164,7 @@ public final class Ingest implements AutoCloseable {
           attempt -> submit(batch, runner, asker, attempt, keys));
     } finally {
       keys.forEach(BatchKeys::close);
+      markings.end(batch.id());
     }
   }
 
@@ -265,24 +277,30 @@ public final class Ingest implements AutoCloseable {
     Optional<byte[]> deployment = store.knownDeployment();
     KeyedStream bytes = new KeyedStream(name, compression, sent);
     BatchKeys keys = new BatchKeys(submission, bytes);
-    return store.attempt(
-        submission.id(),
-        keys,
-        attempt ->
-            ingest(
-                List.of(submission),
-                attempt,
-                List.of(keys),
-                ingestion -> {
-                  StagedBatch file = receive(ingestion.shares().get(0), bytes, uploadWait);
-                  // Another try names the line, or skips it if it is a web archive's.
-                  return accept(
-                      ingestion,
-                      List.of(keys),
-                      List.of(List.of(file)),
-                      checksSince(deployment),
-                      ErrorCode.UNAVAILABLE);
-                }));
+    try {
+      return store.attempt(
+          submission.id(),
+          keys,
+          attempt ->
+              ingest(
+                  List.of(submission),
+                  attempt,
+                  List.of(keys),
+                  ingestion -> {
+                    StagedBatch file =
+                        receive(
+                            ingestion.shares().get(0), bytes, uploadWait, /* isStaged= */ false);
+                    // Another try names the line, or skips it if it is a web archive's.
+                    return accept(
+                        ingestion,
+                        List.of(keys),
+                        List.of(List.of(file)),
+                        checksSince(deployment),
+                        ErrorCode.UNAVAILABLE);
+                  }));
+    } finally {
+      markings.end(submission.id());
+    }
   }
 
   /** Checks and keeps one file of a batch that any process may {@link #accept} within a day. */
@@ -312,7 +330,7 @@ public final class Ingest implements AutoCloseable {
   }
 
   private StagedBatch stage(BatchIngestion ingestion, KeyedStream bytes, UploadWait uploadWait) {
-    StagedBatch staged = receive(ingestion, bytes, uploadWait);
+    StagedBatch staged = receive(ingestion, bytes, uploadWait, /* isStaged= */ true);
     if (!ingestion.isRepeat()) {
       ingestion.upload().checkNotRefused();
       ingestion.upload().keep();
@@ -375,16 +393,23 @@ public final class Ingest implements AutoCloseable {
       List<FileKey> ofFiles = files.get(i).stream().map(StagedBatch::fileKey).toList();
       keys.get(i).noteFiles(() -> Optional.of(ofFiles));
     }
-    return store.attempt(
-        shares.get(0).id(),
-        BatchKeys.joining(keys),
-        attempt ->
-            ingest(
-                shares,
-                attempt,
-                keys,
-                ingestion ->
-                    accept(ingestion, keys, files, checksOf(job.get()), ErrorCode.BAD_INPUT)));
+    Submitted submitted =
+        store.attempt(
+            shares.get(0).id(),
+            BatchKeys.joining(keys),
+            attempt ->
+                ingest(
+                    shares,
+                    attempt,
+                    keys,
+                    ingestion ->
+                        accept(ingestion, keys, files, checksOf(job.get()), ErrorCode.BAD_INPUT)));
+    if (files.stream()
+        .flatMap(List::stream)
+        .anyMatch(it -> !Part.basesOf(it.lines().parts()).isEmpty())) {
+      store.bases().release(shares.get(0).id());
+    }
+    return submitted;
   }
 
   /**
@@ -455,6 +480,7 @@ public final class Ingest implements AutoCloseable {
         ingestion.add(beginShare(shares.get(i), earlier, attempt));
         keys.get(i).noteInput(ingestion.shares().get(i).input().name());
       }
+      ingestion.upload().rebaseWith(new Rebasing(store)::of);
       return work.apply(ingestion);
     } catch (DeltaForgeException e) {
       Optional<Receipt> first =
@@ -621,10 +647,11 @@ public final class Ingest implements AutoCloseable {
             && !files.isEmpty()
             && ingestion.input().type() != FormerInput.Unknown.class
         ? ParseTask.runAll(runner.get(), ingestion.job(), ingestion.input().name(), config, files)
-        : parser(ingestion, config).parse(files);
+        : parser(ingestion, config, /* isBrief= */ false).parse(files);
   }
 
-  private StagedBatch receive(BatchIngestion ingestion, KeyedStream sent, UploadWait uploadWait) {
+  private StagedBatch receive(
+      BatchIngestion ingestion, KeyedStream sent, UploadWait uploadWait, boolean isStaged) {
     String name = sent.name();
     return admission.receive(
         sent,
@@ -635,7 +662,10 @@ public final class Ingest implements AutoCloseable {
               new UploadSource(
                   name, sent.compression(), bytes, config.bodies() != Layout.PASSING, sent::plain);
           try {
-            ParsedFile lines = parser(ingestion, config).parse(List.of(source)).get(0);
+            ParsedFile lines =
+                parser(ingestion, config, !isStaged && bytes.isComplete())
+                    .parse(List.of(source))
+                    .get(0);
             return ingestion.staged(
                 lines, BatchFiles.isPartialExport(name) ? name : null, sent.key());
           } catch (DeltaForgeException e) {
@@ -683,9 +713,15 @@ public final class Ingest implements AutoCloseable {
     }
   }
 
-  private Parser parser(BatchIngestion ingestion, ParseConfig config) {
+  private Parser parser(BatchIngestion ingestion, ParseConfig config, boolean isBrief) {
+    Marking marking =
+        ingestion.isRepeat()
+            ? Marking.NONE
+            : markings.begin(
+                ingestion.submission().id(), ingestion.input(), store::peekHead, isBrief);
     ClassLoader loader = ingestion.job().graph().loader();
-    return new Parser(ingestion.input(), loader, config, store.storage(), buffers, helperThreads);
+    return new Parser(ingestion.input(), loader, config, store.storage(), buffers, helperThreads)
+        .marking(marking);
   }
 
   /**

@@ -11,6 +11,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.json.InputChecks;
+import dev.deltaforge.formats.marker.Rebasing;
 import dev.deltaforge.formats.parse.CheckThreads;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Part;
@@ -99,7 +100,11 @@ record LateChecks(Store store, List<JobCode> jobs) {
       timer.onGivingUp(() -> giveUp.accept(Optional.of(checks.noteStop())));
       for (Part part : file.lines().parts()) {
         Optional<String> problem =
-            checks.problemWith(part, reader, schemas, Bases.of(store, input.name(), List.of(part)));
+            checks.problemWith(
+                part,
+                reader,
+                schemas,
+                Bases.of(store, input.name(), List.of(new Rebasing(store).of(input.name(), part))));
         if (problem.isPresent()) {
           return problem;
         }

@@ -51,10 +51,10 @@ public record ParsedFile(
     private static final long FIRST_BASE = 0x1E3779B97F4A7C15L;
     private static final long SECOND_BASE = 0x0C2B2AE3D27D4EB5L;
 
-    /** Returns the hash of these lines and one more, which has this fingerprint. */
-    ContentHash then(byte[] fingerprint) {
-      ByteBuffer halves = ByteBuffer.wrap(fingerprint);
-      return then(halves.getLong(0), halves.getLong(Long.BYTES));
+    /** Returns the hash of these lines and one more, whose fingerprint starts at {@code from}. */
+    ContentHash then(byte[] row, int from) {
+      ByteBuffer halves = ByteBuffer.wrap(row);
+      return then(halves.getLong(from), halves.getLong(from + Long.BYTES));
     }
 
     ContentHash then(long firstHalf, long secondHalf) {

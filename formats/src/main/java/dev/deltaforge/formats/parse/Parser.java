@@ -15,6 +15,7 @@ import dev.deltaforge.formats.json.BadLineException;
 import dev.deltaforge.formats.json.InputChecks;
 import dev.deltaforge.formats.json.RecordMemory;
 import dev.deltaforge.formats.json.RecordReader;
+import dev.deltaforge.formats.marker.Marking;
 import dev.deltaforge.formats.source.Source;
 import dev.deltaforge.formats.source.Source.SourceFormat;
 import dev.deltaforge.formats.stream.BufferPool;
@@ -59,6 +60,7 @@ public final class Parser {
   private final ClassLoader jobLoader;
   private final Optional<Graph> outgoing;
   private final FileIO files;
+  private Marking marking = Marking.NONE;
   private final AtomicLong bytesRead = new AtomicLong();
   private final AtomicInteger firstFailed = new AtomicInteger(Integer.MAX_VALUE);
 
@@ -76,6 +78,12 @@ public final class Parser {
     this.buffers = buffers;
     this.threads = threads;
     outgoing = Optional.ofNullable(config.outgoing()).map(job -> job.findOrLoad(files));
+  }
+
+  /** Has it write markers in place of the bodies that the store has. */
+  public Parser marking(Marking lines) {
+    marking = lines;
+    return this;
   }
 
   /** Returns the checks of each job that will read the batch, for one thread. */
@@ -188,7 +196,7 @@ public final class Parser {
     private final int number;
     private final SegmentFile file;
     private final SourceFormat format;
-    private final Optional<Part.Original> original;
+    private final Optional<Supplier<Part.Original>> keeper;
     private final Optional<PartWriter> onlyPart;
     private SkippedRecords skippedRecords = SkippedRecords.NONE;
 
@@ -207,11 +215,11 @@ public final class Parser {
       this.number = number;
       this.file = file;
       format = SourceFormat.of(source);
-      original = format == SourceFormat.JSON_LINES ? source.keep(file) : Optional.empty();
+      keeper = format == SourceFormat.JSON_LINES ? source.keeper(file) : Optional.empty();
       onlyPart =
-          original
+          keeper
               .filter(kept -> source.compression() != StreamCompression.UNSTATED)
-              .map(kept -> newPart());
+              .map(kept -> new PartWriter(file, config, kept, marking));
     }
 
     ParsedFile parse() {
@@ -293,7 +301,7 @@ public final class Parser {
           } else if (format != SourceFormat.WARC) {
             throw new BadLineException(problem.get());
           } else {
-            part.skip(lines);
+            part.skip(lines, chunk);
             // The URL of an image or a redirect is no lost page.
             if (!lines.isDelete()) {
               add(
@@ -303,6 +311,7 @@ public final class Parser {
             }
           }
         }
+        part.flush(chunk);
         Optional<ParsedFile> parsed =
             onlyPart.isEmpty() ? Optional.of(part.finish()) : Optional.empty();
         good = true;
@@ -328,8 +337,10 @@ public final class Parser {
       return KeyText.of(config.schema().key(), new RowReader().reset(key.bytes(), 0));
     }
 
+    /** A plain file that is kept needs no markers: a run reads only its changed lines. */
     private PartWriter newPart() {
-      return new PartWriter(file, config, original.orElse(null));
+      return new PartWriter(
+          file, config, keeper.orElse(null), keeper.isPresent() ? Marking.NONE : marking);
     }
 
     private ParsedFile join(List<ChunkResult> chunks) {

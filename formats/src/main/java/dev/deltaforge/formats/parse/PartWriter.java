@@ -13,6 +13,8 @@ import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.formats.json.BadLineException;
 import dev.deltaforge.formats.json.LineReader;
 import dev.deltaforge.formats.json.RecordReader;
+import dev.deltaforge.formats.marker.FingerprintLookup.Probe;
+import dev.deltaforge.formats.marker.Marking;
 import dev.deltaforge.formats.parse.ParsedFile.ContentHash;
 import dev.deltaforge.formats.parse.Parser.ParseConfig;
 import dev.deltaforge.formats.stream.Chunker.Chunk;
@@ -22,151 +24,259 @@ import dev.deltaforge.zset.SegmentFile;
 import dev.deltaforge.zset.SegmentWriter;
 import dev.deltaforge.zset.SegmentWriter.Layout;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
-/** Writes one part, as {@link PartLayout} lays it out. For one thread. */
+/**
+ * Writes one part, as {@link PartLayout} lays it out. For one thread.
+ *
+ * <p>A line waits until it is known whether it becomes a marker. That is at once, unless the answer
+ * comes from another process, or decides whether the source is kept as it came.
+ */
 final class PartWriter {
-  /** A later time would keep every true line of its key out until it came. */
   private static final Hasher64 HASH = Hashing.xxh3_64();
+  private static final int MOST_WAITING_BYTES = 4 << 20;
+  private static final int MOST_WAITING_LINES = 2048;
 
   private final SegmentFile file;
+
+  /** A later time would keep every true line of its key out until it came. */
   private final Instant latest;
+
   private final SegmentWriter index;
-  private final SegmentWriter bodies;
+  private final Layout layout;
+  private final Marking marking;
   private final Fingerprints fingerprints;
-  private final Part.Original original;
+
   private final int schemaVersion;
   private final RowWriter stamped = new RowWriter();
   private final Set<Stamp.Kind> orderKinds = EnumSet.noneOf(Stamp.Kind.class);
-  private RowWriter row = new RowWriter();
+
+  /** The first so many are {@link #waiting}, and the others are spare. */
+  private final List<Line> buffered = new ArrayList<>();
+
+  private final List<Probe> probes = new ArrayList<>();
+  private int waiting;
+  private long waitingBytes;
+
+  /** Null once it is decided whether the part has an original. */
+  private Supplier<Part.Original> keeper;
+
+  private Part.Original original;
+  private SegmentWriter bodies;
+
+  /** Is -1 until a line needs it. */
+  private long basis = -1;
+
+  private int markers;
   private ContentHash content = ContentHash.EMPTY;
   private ContentHash offered = ContentHash.EMPTY;
   private ContentHash stamps = ContentHash.EMPTY;
   private int lines;
   private long rawBytes;
 
-  /** Copies no bodies if they have an {@code original}, which may be null. */
-  PartWriter(SegmentFile file, ParseConfig config, Part.Original original) {
+  /** A line that has been read and checked. */
+  private static final class Line {
+    RowWriter row = new RowWriter();
+    int keyEnd;
+    Kind kind;
+    Stamp stamp;
+
+    /** Its position among the probes, or -1. */
+    int probe;
+
+    // Where it lies in its chunk, and how it was read, if the part may have an original.
+    int start;
+    int length;
+    int rules;
+  }
+
+  /**
+   * {@code keeper}, which may be null, keeps the source as it came, so that no body need be copied.
+   * It is not called if the first lines are mostly markers.
+   */
+  PartWriter(
+      SegmentFile file, ParseConfig config, Supplier<Part.Original> keeper, Marking marking) {
     this.file = file;
     latest = config.isRepeat() ? Instant.MAX : Instant.now().plus(Stamp.MOST_AHEAD);
-    this.original = original;
+    this.keeper = keeper;
+    this.marking = marking;
     schemaVersion = config.schema().number();
     index = file.segment(Layout.PASSING);
-    bodies = file.segment(original == null ? config.bodies() : Layout.PROBED);
+    layout = config.bodies();
     fingerprints = new Fingerprints(config.secret());
   }
 
-  /** Adds the line that {@code line} has just read from {@code chunk}. */
-  void add(RecordReader line, Chunk chunk) {
-    int keyEnd = writeKey(line);
-    lines++;
-    if (line.isTouch()) {
-      rawBytes += keyEnd - HEADER;
-      addToIndex(line, Kind.TOUCH, keyEnd);
-      bodies.add(row.bytes(), HEADER, 1);
-      return;
+  /** Adds the line that {@code reader} has just read from {@code chunk}, or throws if it is bad. */
+  void add(RecordReader reader, Chunk chunk) {
+    Line line = read(reader);
+    line.stamp = reader.stamp();
+    if (line.stamp.isTime() && line.stamp.time().isAfter(latest)) {
+      throw new BadLineException(
+          "has the time %s, which is over a day ahead, and would keep out its key's later changes"
+              .formatted(line.stamp));
     }
-    byte[] fingerprint = fingerprintOf(line, keyEnd);
-    offered = offered.then(fingerprint);
-    content = content.then(fingerprint);
-    rawBytes += row.length() - HEADER;
-    if (line.isDelete()) {
-      addToIndex(line, Kind.DELETE, keyEnd);
-      bodies.add(row.bytes(), HEADER, 1);
-    } else {
-      addUpsert(line, chunk, keyEnd, fingerprint);
+    // Only JSON Lines are kept in their original files.
+    if (reader instanceof LineReader text) {
+      line.start = text.start();
+      line.length = text.length();
+      line.rules = text.rules();
+    }
+    int bytes = line.row.length() - HEADER;
+    if (bytes > FieldChunker.LARGE_RECORD) {
+      reader.forget();
+    }
+    line.probe = line.kind == Kind.UPSERT && mayMark(bytes) ? probes.size() : -1;
+    if (line.probe >= 0) {
+      probes.add(marking.probeOf(line.row.bytes(), line.keyEnd, bytes));
+    }
+    lines++;
+    waiting++;
+    waitingBytes += bytes;
+    boolean gains =
+        (keeper != null && !marking.equals(Marking.NONE))
+            || (!probes.isEmpty() && marking.isRemote());
+    if (!gains || waitingBytes >= MOST_WAITING_BYTES || waiting == MOST_WAITING_LINES) {
+      flush(chunk);
     }
   }
 
   /** Leaves that line out of the part, and counts it only as {@link ParsedFile#offered}. */
-  void skip(RecordReader line) {
-    if (!line.isTouch()) {
-      offered = offered.then(fingerprintOf(line, writeKey(line)));
+  void skip(RecordReader reader, Chunk chunk) {
+    flush(chunk);
+    Line line = read(reader);
+    if (line.kind != Kind.TOUCH) {
+      offered = offered.then(line.row.bytes(), line.keyEnd);
     }
   }
 
+  /** Writes the lines that wait. It must come before their chunk is closed. */
+  void flush(Chunk chunk) {
+    if (waiting == 0) {
+      return;
+    }
+    BitSet found = probes.isEmpty() ? null : marking.find(basis, probes);
+    if (bodies == null) {
+      long markedBytes =
+          found == null ? 0 : found.stream().mapToLong(i -> probes.get(i).bytes()).sum();
+      original = keeper != null && 2 * markedBytes <= waitingBytes ? keeper.get() : null;
+      bodies = file.segment(original == null ? layout : Layout.PROBED);
+      keeper = null;
+    }
+    for (int i = 0; i < waiting; i++) {
+      Line line = buffered.get(i);
+      write(line, original == null && line.probe >= 0 && found.get(line.probe), chunk);
+      if (line.row.bytes().length > FieldChunker.LARGE_RECORD) {
+        // The one part of an archive outlives the turn of a long line.
+        line.row = new RowWriter();
+      }
+    }
+    buffered.subList(1, buffered.size()).clear();
+    probes.clear();
+    waiting = 0;
+    waitingBytes = 0;
+  }
+
   ParsedFile finish() {
+    Part.Markers marked = markers == 0 ? null : new Part.Markers(basis, markers);
     List<Part> parts =
         index.finish().stream()
             .map(
                 keys ->
-                    new Part(keys, bodies.finish().orElseThrow(), rawBytes, original, null, null))
+                    new Part(keys, bodies.finish().orElseThrow(), rawBytes, original, null, marked))
             .toList();
     return new ParsedFile(parts, content, stamps, orderKinds, 0, SkippedRecords.NONE, offered);
   }
 
-  private int writeKey(RecordReader line) {
+  private boolean mayMark(int recordBytes) {
+    if (original != null || !marking.isWorthAsking(recordBytes)) {
+      return false;
+    } else if (basis < 0) {
+      basis = marking.chooseBasis();
+    }
+    return basis > 0;
+  }
+
+  /** Fills the next spare line. Even a delete's row gets a fingerprint, for the content's hash. */
+  private Line read(RecordReader reader) {
+    if (waiting == buffered.size()) {
+      buffered.add(new Line());
+    }
+    Line line = buffered.get(waiting);
+    RowWriter row = line.row;
     PartLayout.start(row, lines);
-    line.writeKey(row);
-    return row.length();
-  }
-
-  /** Completes the row of a line after its key, and returns the line's fingerprint. */
-  private byte[] fingerprintOf(RecordReader line, int keyEnd) {
-    byte[] fingerprint;
-    if (line.isDelete()) {
+    reader.writeKey(row);
+    line.keyEnd = row.length();
+    line.kind = reader.isTouch() ? Kind.TOUCH : reader.isDelete() ? Kind.DELETE : Kind.UPSERT;
+    if (line.kind == Kind.DELETE) {
       // The other half of the hash, since a record may be nothing but its key.
-      fingerprint = fingerprints.add(row.bytes(), HEADER, keyEnd).finish();
-      System.arraycopy(fingerprint, FINGERPRINT, fingerprint, 0, FINGERPRINT);
-    } else {
+      byte[] hash = fingerprints.add(row.bytes(), HEADER, line.keyEnd).finish();
+      row.writeBytes(hash, FINGERPRINT, 2 * FINGERPRINT);
+    } else if (line.kind == Kind.UPSERT) {
       row.writeFixed(0, FINGERPRINT);
-      line.writeRest(row);
-      fingerprint =
+      reader.writeRest(row);
+      byte[] hash =
           fingerprints
-              .add(row.bytes(), HEADER, keyEnd)
-              .addCondensed(row.bytes(), keyEnd + FINGERPRINT, row.length())
+              .add(row.bytes(), HEADER, line.keyEnd)
+              .addCondensed(row.bytes(), line.keyEnd + FINGERPRINT, row.length())
               .finish();
+      System.arraycopy(hash, 0, row.bytes(), line.keyEnd, FINGERPRINT);
     }
-    return fingerprint;
+    return line;
   }
 
-  private void addUpsert(RecordReader line, Chunk chunk, int keyEnd, byte[] fingerprint) {
-    System.arraycopy(fingerprint, 0, row.bytes(), keyEnd, FINGERPRINT);
-    addToIndex(line, Kind.UPSERT, keyEnd + FINGERPRINT);
-    if (original != null) {
-      row.truncate(keyEnd + FINGERPRINT);
-      // Only JSON Lines are kept in their original files.
-      writePlace((LineReader) line, (Chunk.Lines) chunk);
+  private void write(Line line, boolean isMarker, Chunk chunk) {
+    RowWriter row = line.row;
+    if (line.kind != Kind.TOUCH) {
+      offered = offered.then(row.bytes(), line.keyEnd);
+      content = content.then(row.bytes(), line.keyEnd);
     }
-    if (row.length() > FieldChunker.LARGE_RECORD) {
-      line.forget();
+    if (line.kind != Kind.UPSERT) {
+      rawBytes += line.keyEnd - HEADER;
+      addToIndex(line, line.keyEnd, 1);
+      row.truncate(HEADER);
+    } else if (isMarker) {
+      if (markers++ == 0) {
+        marking.keep(basis);
+      }
+      addToIndex(line, line.keyEnd + FINGERPRINT, PartLayout.weightOfMarker(line.keyEnd));
+      row.truncate(HEADER);
+    } else {
+      rawBytes += row.length() - HEADER;
+      addToIndex(line, line.keyEnd + FINGERPRINT, 1);
+      if (original != null) {
+        replaceBodyByPlace(line, (Chunk.Lines) chunk);
+      }
     }
     bodies.add(row.bytes(), row.length(), 1);
-    if (row.bytes().length > FieldChunker.LARGE_RECORD) {
-      // The one part of an archive outlives the turn of a long line.
-      row = new RowWriter();
-    }
   }
 
   /** Adds the start of the line's row, up to {@code end}, and then any stamp. */
-  private void addToIndex(RecordReader line, Kind kind, int end) {
-    Stamp stamp = line.stamp();
-    if (stamp.isEmpty() && kind != Kind.TOUCH) {
-      index.add(row.bytes(), end, 1);
+  private void addToIndex(Line line, int end, long weight) {
+    if (line.stamp.isEmpty() && line.kind != Kind.TOUCH) {
+      index.add(line.row.bytes(), end, weight);
       return;
     }
-    if (stamp.isTime() && stamp.time().isAfter(latest)) {
-      throw new BadLineException(
-          "has the time %s, which is over a day ahead, and would keep out its key's later changes"
-              .formatted(stamp));
+    if (line.stamp.hasValue()) {
+      orderKinds.add(line.stamp.kind());
     }
-    if (stamp.hasValue()) {
-      orderKinds.add(stamp.kind());
-    }
-    stamped.truncate(0).writeBytes(row.bytes(), 0, end);
-    PartLayout.endWith(stamp, kind, stamped);
-    index.add(stamped.bytes(), stamped.length(), 1);
+    stamped.truncate(0).writeBytes(line.row.bytes(), 0, end);
+    PartLayout.endWith(line.stamp, line.kind, stamped);
+    index.add(stamped.bytes(), stamped.length(), weight);
     long hash = HASH.hashBytesToLong(stamped.bytes(), HEADER, stamped.length() - HEADER);
     stamps = stamps.then(hash, hash);
   }
 
-  private void writePlace(LineReader line, Chunk.Lines chunk) {
-    row.writeLong(chunk.start() + line.start());
-    row.writeLong(line.length());
-    row.writeLong(PartLayout.checksum(chunk.bytes(), line.start(), line.length()));
-    row.writeByte(line.rules());
+  private void replaceBodyByPlace(Line line, Chunk.Lines chunk) {
+    RowWriter row = line.row.truncate(line.keyEnd + FINGERPRINT);
+    row.writeLong(chunk.start() + line.start);
+    row.writeLong(line.length);
+    row.writeLong(PartLayout.checksum(chunk.bytes(), line.start, line.length));
+    row.writeByte(line.rules);
     if (schemaVersion > 0) {
       row.writeLong(schemaVersion);
     }

@@ -4,6 +4,7 @@ import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentFile;
 import java.io.Serializable;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** A source that can be read again, and by another process. */
 public interface FileSource extends Source, Serializable {
@@ -16,7 +17,7 @@ public interface FileSource extends Source, Serializable {
   }
 
   @Override
-  default Optional<Part.Original> keep(SegmentFile file) {
-    return keptAs().map(path -> new Part.Original(path, 0, size()));
+  default Optional<Supplier<Part.Original>> keeper(SegmentFile file) {
+    return keptAs().map(path -> () -> new Part.Original(path, 0, size()));
   }
 }

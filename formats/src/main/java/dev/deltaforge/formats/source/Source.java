@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** One file of a batch, or one upload. */
@@ -58,8 +59,11 @@ public interface Source {
     }
   }
 
-  /** Returns where runs will find its original bytes, if they are kept. May add to a file. */
-  default Optional<Part.Original> keep(SegmentFile file) {
+  /**
+   * If its bytes can be kept as they are, returns what does that, and may add them to a file. This
+   * must come before any byte is read.
+   */
+  default Optional<Supplier<Part.Original>> keeper(SegmentFile file) {
     return Optional.empty();
   }
 

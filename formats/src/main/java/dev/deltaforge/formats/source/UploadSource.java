@@ -9,6 +9,7 @@ import dev.deltaforge.zset.SegmentFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * What a client is sending.
@@ -43,16 +44,21 @@ public record UploadSource(
    * task must do that, so it is only for archives short enough to have arrived whole.
    */
   @Override
-  public Optional<Part.Original> keep(SegmentFile file) {
+  public Optional<Supplier<Part.Original>> keeper(SegmentFile file) {
     if (!compressesBodies
         || !bytes.isComplete()
         || bytes.gathered() > UploadAdmission.SHORT_UPLOAD_BYTES
         || !startsWithMagicByte()) {
       return Optional.empty();
     }
+    bytes.retain();
+    return Optional.of(() -> appendTo(file));
+  }
+
+  private Part.Original appendTo(SegmentFile file) {
     long start = file.append(new byte[0], 0);
     bytes.peek().forEach(piece -> file.append(piece, piece.length));
-    return Optional.of(new Part.Original(file.path(), start, file.size() - start));
+    return new Part.Original(file.path(), start, file.size() - start);
   }
 
   /** A run has only the first byte to tell the compression by. */

@@ -7,7 +7,9 @@ import dev.deltaforge.errors.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -25,6 +27,10 @@ public final class UploadReadAhead extends BulkStream {
   private final InputStream client;
   private final Supplier<Spool> spools;
   private final Queue<Waiting> waiting = new ArrayDeque<>();
+
+  /** The pieces that have been read, or null if those are dropped. */
+  private List<Waiting> retained;
+
   private Spool filling;
   private int spooled;
   private long gathered;
@@ -64,9 +70,14 @@ public final class UploadReadAhead extends BulkStream {
     return gathered;
   }
 
-  /** Returns what has been gathered, piece by piece, before any of it is read. */
+  /** Keeps the bytes that are read from now on for {@link #peek}, until this is closed. */
+  public void retain() {
+    retained = new ArrayList<>();
+  }
+
+  /** Returns, piece by piece, what has been gathered and is unread or retained. */
   public Stream<byte[]> peek() {
-    return waiting.stream()
+    return Stream.concat(Stream.ofNullable(retained).flatMap(List::stream), waiting.stream())
         .map(
             piece -> {
               byte[] bytes = new byte[piece.block().size()];
@@ -95,12 +106,22 @@ public final class UploadReadAhead extends BulkStream {
 
   @Override
   public void close() {
+    if (retained != null) {
+      retained.addAll(waiting);
+      waiting.clear();
+      waiting.addAll(retained);
+      retained = null;
+    }
     while (!waiting.isEmpty()) {
       dropFirst();
     }
   }
 
   private void dropFirst() {
+    if (retained != null) {
+      retained.add(waiting.remove());
+      return;
+    }
     Spool spool = waiting.remove().spool();
     if (waiting.isEmpty()) {
       filling = null;

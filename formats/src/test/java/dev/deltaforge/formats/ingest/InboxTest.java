@@ -29,6 +29,9 @@ class InboxTest extends SiteTest {
     site.file("before", pages(0, 4000, HTML));
     site.submit("before");
     Map<String, String> expected = site.publish();
+    site.file("other", pages(0, 4000, "other"));
+    site.submit("other");
+    site.publish();
     String lines =
         pages(0, 2000, HTML) + "\r\n" + delete(7) + page(8, "new") + pages(9, 3999, HTML);
     Path file = site.file("store/inbox/crawl/" + name, lines + page(3999, "last").strip());
@@ -46,6 +49,24 @@ class InboxTest extends SiteTest {
     expected.putAll(Map.of("8", "new", "3999", "last"));
     assertThat(site.publish()).isEqualTo(expected);
     assertThat(site.uploads()).isEmpty();
+  }
+
+  @Test
+  void ofAnArchiveThatIsMostlyUnchangedARunReadsOnlyCopiesOfTheChanges() throws IOException {
+    site.file("before", pages(0, 4000, HTML));
+    site.submit("before");
+    Map<String, String> expected = site.publish();
+    site.file("store/inbox/crawl/a.jsonl.gz", pages(0, 4000, HTML) + page(8, "new"));
+
+    site.submit("store/inbox/crawl");
+
+    Part part = site.lastBatch().parts().get(0);
+    assertThat(part.original()).isNull();
+    assertThat(part.wholeLines()).isEqualTo(1);
+    expected.put("8", "new");
+    assertThat(site.publish()).isEqualTo(expected);
+    assertThat(site.uploads()).isEmpty();
+    assertThat(site.folder.resolve("store/inbox")).isEmptyDirectory();
   }
 
   @Test

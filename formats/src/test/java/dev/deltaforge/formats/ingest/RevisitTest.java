@@ -384,6 +384,24 @@ class RevisitTest {
         "HTTP/1.1 304 Same\r\n" + headers + "\r\n");
   }
 
+  @Test
+  void aPageThatIsFetchedAgainBecomesAMarkerThatKeepsItsDate() throws IOException {
+    String html = "same ".repeat(100);
+    try (Site other = new Site(folder.resolve("other"))) {
+      other.file("1.warc", response(URL, "A", html, 1));
+      other.file("2.warc", response(URL, "B", "between", 2));
+      other.file("3.warc", response(URL, "A", html, 3));
+      other.submit("1.warc");
+      other.publish();
+      other.submit("2.warc");
+      other.submit("3.warc");
+      assertThat(other.lastBatch().parts().get(0).markers().count()).isEqualTo(1);
+      other.submit("2.warc");
+
+      assertThat(other.publish()).containsEntry(URL, html);
+    }
+  }
+
   private static String many(IntFunction<String> record) {
     return IntStream.range(0, 10_000).mapToObj(record).collect(Collectors.joining());
   }

@@ -45,6 +45,13 @@ final class Receipts {
   private static final int NONCE_BYTES = 12;
   private static final int TAG_BITS = 128;
   private static final Pattern NUMBER = Pattern.compile("(?<=:)-?[0-9]+");
+
+  /** Whether a part has these tells whether its lines are in the store already. */
+  private static final Pattern OPTIONAL =
+      Pattern.compile(",\"(original|markers)\":(null|\\{[^}]*})");
+
+  private static final String OF_EACH_PART = "\"raw_bytes\"";
+  private static final String ROOM_FOR_OPTIONAL = " ".repeat(256);
   private static final String LONGEST_NUMBER = Long.toString(Long.MIN_VALUE);
 
   /** Redeeming a receipt takes about eight bytes for each of its characters. */
@@ -137,9 +144,17 @@ final class Receipts {
         None of the batch was accepted. Send its files again.""");
   }
 
-  /** Appends spaces, so that the length does not tell how many digits a hash has. */
+  /**
+   * Appends spaces, so that the length does not tell how many digits a hash has, or that a line is
+   * a marker.
+   */
   private static byte[] padded(byte[] json) {
-    String widest = NUMBER.matcher(new String(json, UTF_8)).replaceAll(LONGEST_NUMBER);
+    String alike =
+        OPTIONAL
+            .matcher(new String(json, UTF_8))
+            .replaceAll("")
+            .replace(OF_EACH_PART, ROOM_FOR_OPTIONAL);
+    String widest = NUMBER.matcher(alike).replaceAll(LONGEST_NUMBER);
     byte[] padded = Arrays.copyOf(json, Math.max(json.length, widest.getBytes(UTF_8).length));
     Arrays.fill(padded, json.length, padded.length, (byte) ' ');
     return padded;

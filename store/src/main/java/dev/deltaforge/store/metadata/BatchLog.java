@@ -3,6 +3,7 @@ package dev.deltaforge.store.metadata;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.CommitLog;
@@ -93,7 +94,12 @@ public final class BatchLog implements AutoCloseable {
         return receipt(batch.id()).orElseThrow(() -> BatchProposal.refusal(batch));
       }
       Optional<Receipt> receipt = offer(new BatchProposal(batch, upload, adopted, place, attempt));
-      if (receipt.isPresent() || !place.wasRefused) {
+      if (receipt.isEmpty() && batch.oldestBasis() < knownBasisFence()) {
+        throw new SendAgainException(
+            ErrorCode.UNAVAILABLE,
+            "Clean-up has overtaken batch '%s'. None of it was accepted. Send it again."
+                .formatted(batch.id()));
+      } else if (receipt.isPresent() || !place.wasRefused) {
         return receipt.orElseThrow(() -> BatchProposal.refusal(batch));
       }
       try {

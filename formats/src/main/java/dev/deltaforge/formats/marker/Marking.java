@@ -1,0 +1,89 @@
+package dev.deltaforge.formats.marker;
+
+import dev.deltaforge.engine.batch.PartLayout;
+import dev.deltaforge.formats.marker.FingerprintLookup.Probe;
+import dev.deltaforge.zset.Partitions;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
+/** Decides which lines of one upload become markers, and keeps their basis. Thread-safe. */
+public final class Marking {
+  /** Makes no markers. */
+  public static final Marking NONE =
+      new Marking(null, "", 1, Integer.MAX_VALUE, () -> 0, basis -> {});
+
+  /** A long upload follows the newest version, since only that one keeps its fingerprints. */
+  private static final long BASIS_NANOS = 1_000_000_000;
+
+  private final FingerprintLookup lookup;
+  private final String input;
+  private final int partitions;
+  private final int leastBytes;
+  private final LongSupplier head;
+  private final LongConsumer lease;
+  private long basis = -1;
+  private long chosenNanos;
+
+  /**
+   * Starts on an upload.
+   *
+   * @param head returns the number of a published version, best the newest
+   * @param lease is told of each basis that a part has begun to use
+   */
+  public Marking(
+      FingerprintLookup lookup,
+      String input,
+      int partitions,
+      int leastBytes,
+      LongSupplier head,
+      LongConsumer lease) {
+    this.lookup = lookup;
+    this.input = input;
+    this.partitions = partitions;
+    this.leastBytes = leastBytes;
+    this.head = head;
+    this.lease = lease;
+  }
+
+  /** Returns whether a record of this size may become a marker. */
+  public boolean isWorthAsking(int recordBytes) {
+    return recordBytes >= leastBytes;
+  }
+
+  /** Returns the basis for a new part, or 0 if it can have no markers. */
+  public synchronized long chooseBasis() {
+    if (basis < 0 || System.nanoTime() - chosenNanos > BASIS_NANOS) {
+      basis = head.getAsLong();
+      chosenNanos = System.nanoTime();
+    }
+    return basis;
+  }
+
+  /** As {@link FingerprintLookup#isRemote}. */
+  public boolean isRemote() {
+    return lookup != null && lookup.isRemote();
+  }
+
+  /** Returns the probe for a record of so many bytes, given its row of a part's index. */
+  public Probe probeOf(byte[] row, int keyEnd, int recordBytes) {
+    byte[] routed = Arrays.copyOfRange(row, PartLayout.HEADER - Partitions.PREFIX, keyEnd);
+    Partitions.route(routed, routed.length, partitions);
+    ByteBuffer fingerprint = ByteBuffer.wrap(row, keyEnd, PartLayout.FINGERPRINT);
+    return new Probe(
+        Partitions.of(routed), fingerprint.getLong(), fingerprint.getLong(), recordBytes);
+  }
+
+  /** Returns the positions of the probes whose lines may be markers with this basis. */
+  public BitSet find(long version, List<Probe> probes) {
+    return lookup.find(version, input, probes);
+  }
+
+  /** Notes that a part has got its first marker. */
+  public void keep(long version) {
+    lease.accept(version);
+  }
+}

@@ -1,0 +1,77 @@
+package dev.deltaforge.formats.marker;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.store.Store;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+
+/** What all the uploads of one process share to make markers. Thread-safe. */
+public final class Markings {
+  /** A smaller record costs less to write than to look up. */
+  private static final int LEAST_BYTES = 256;
+
+  private final Store store;
+  private final FingerprintCache cache;
+  private final Map<String, Shape> keys = new ConcurrentHashMap<>();
+
+  /** By batch id, the leases that this process has taken. */
+  private final Cache<String, Set<String>> leases =
+      Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build();
+
+  private volatile FingerprintLookup lookup;
+  private volatile int leastBytes = LEAST_BYTES;
+
+  /** {@code keyOf} returns the layout of an input's keys. */
+  public Markings(Store store, Function<String, Shape> keyOf) {
+    this.store = store;
+    cache =
+        new FingerprintCache(
+            store,
+            input -> keys.computeIfAbsent(input, keyOf),
+            Runtime.getRuntime().maxMemory() / 8);
+    lookup = cache;
+  }
+
+  /** Replaces this process's own cache by a lookup that may use it. */
+  public void lookUpThrough(UnaryOperator<FingerprintLookup> around) {
+    lookup = around.apply(cache);
+  }
+
+  /**
+   * Sets the size from which records are looked up, so that tests reach markers with small ones.
+   */
+  public void markFrom(int recordBytes) {
+    leastBytes = recordBytes;
+  }
+
+  /**
+   * Starts on an upload.
+   *
+   * @param head returns the number of the newest version
+   * @param isBrief whether the batch will be accepted within moments, and so needs no lease
+   */
+  public Marking begin(String batchId, Input<?> input, LongSupplier head, boolean isBrief) {
+    keys.put(input.name(), input.keyShape());
+    LongConsumer lease = isBrief ? basis -> {} : basis -> lease(batchId, basis);
+    return new Marking(lookup, input.name(), store.partitions(), leastBytes, head, lease);
+  }
+
+  /** Ends a batch's leases, if this process has taken any. */
+  public void end(String batchId) {
+    if (leases.asMap().remove(batchId) != null) {
+      store.bases().release(batchId);
+    }
+  }
+
+  private void lease(String batchId, long basis) {
+    store.bases().lease(batchId, basis, leases.get(batchId, id -> ConcurrentHashMap.newKeySet()));
+  }
+}

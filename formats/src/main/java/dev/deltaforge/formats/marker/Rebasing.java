@@ -1,0 +1,80 @@
+package dev.deltaforge.formats.marker;
+
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.batch.PartLayout;
+import dev.deltaforge.engine.shuffle.ExternalSort;
+import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.SendAgainException;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.zset.Cursor;
+import dev.deltaforge.zset.SegmentReader;
+import dev.deltaforge.zset.ZSetCursor;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Moves markers to the newest version, if clean-up has passed their basis before their batch was
+ * accepted. That fails only if another batch has also changed one of their keys.
+ */
+public record Rebasing(Store store) {
+  /** Returns a batch with the same lines, all of whose bases are usable. */
+  public Batch of(Batch batch) {
+    List<Part> parts =
+        batch.parts().stream()
+            .map(part -> of(Objects.requireNonNullElse(part.input(), batch.input()), part))
+            .toList();
+    return new Batch(
+        batch.id(),
+        batch.input(),
+        batch.content(),
+        batch.snapshot(),
+        batch.received(),
+        parts,
+        batch.operation());
+  }
+
+  /** As the other {@code of}, for one part. */
+  public Part of(String input, Part part) {
+    if (part.markers() == null || store.bases().isUsable(part.markers().basis())) {
+      return part;
+    }
+    try {
+      return store.atHead(head -> onto(head.number(), input, part));
+    } catch (DamagedFileException gone) {
+      throw lost();
+    }
+  }
+
+  private Part onto(long version, String input, Part part) {
+    try (SegmentReader reader = new SegmentReader(store.storage());
+        ExternalSort sort = new ExternalSort(store.partitions(), 4 << 20)) {
+      RowWriter routed = new RowWriter();
+      for (Cursor line = reader.cursor(part.index()); line.next(); ) {
+        if (PartLayout.isMarker(line)) {
+          PartLayout.routeMarker(line, store.partitions(), routed);
+          sort.add(routed.bytes(), routed.length());
+        }
+      }
+      ZSetCursor records = reader.set(store.state(version).segments(SetNames.records(input)));
+      for (Cursor marker = sort.finish(); marker.next(); ) {
+        if (!records.select(marker.row(), marker.length()).next()) {
+          throw lost();
+        }
+      }
+      return part.withBasis(version);
+    }
+  }
+
+  private static DeltaForgeException lost() {
+    return new SendAgainException(
+        ErrorCode.UNAVAILABLE,
+        """
+        The batch repeats records that another batch has replaced since its files were read, and \
+        clean-up has expired them. None of the batch was accepted. Send its files again.""");
+  }
+}

@@ -1,0 +1,329 @@
+package dev.deltaforge.lifecycle.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.errors.SendAgainException;
+import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.formats.stream.StreamCompression;
+import dev.deltaforge.formats.stream.UploadWait;
+import dev.deltaforge.lifecycle.restore.Restore;
+import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.QuarantineRequest;
+import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.model.Part;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Lines whose bodies were not written, when their keys change before they are published. */
+class MarkersTest {
+  private static final String ROW = "record Row(long id, String v) {}";
+
+  @TempDir Path folder;
+  private ChangingStore site;
+
+  @BeforeEach
+  void publishThreeRecords() {
+    site = new ChangingStore(folder);
+    site.deploy(ROW);
+    site.submit(line(1, "a"), line(2, "a"), line(3, "a"));
+    site.run();
+  }
+
+  @AfterEach
+  void close() {
+    site.close();
+  }
+
+  @Test
+  void onlyTheChangedBodyIsWritten() {
+    site.submit(line(1, "a").replace("{", "{'fetched':7,"), line(2, "b"), line(3, "a"));
+
+    assertThat(lastPart().markers()).isEqualTo(new Part.Markers(1, 2));
+    assertThat(lastPart().bodies().bytes()).isBetween(2000L, 2200L);
+    assertThat(site.run().changedRecords()).isEqualTo(1);
+    assertThat(site.table()).containsExactly(line(1, "a"), line(2, "b"), line(3, "a"));
+  }
+
+  @Test
+  void aRepeatIsADuplicateWhicheverLinesWereMarkers() {
+    Submission batch = Submission.fresh();
+    site.submit(batch, line(1, "a"), line(2, "b"));
+    site.run();
+
+    assertThat(site.submit(batch, line(1, "a"), line(2, "b")).duplicate()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"INCREMENTAL", "FULL"})
+  void aMarkerUndoesARivalsEditAndASnapshotsDelete(Mode mode) {
+    site.submit(snapshot(), line(1, "b"), line(3, "a"));
+    site.submit(line(1, "a"), line(2, "a"));
+
+    assertThat(lastPart().markers().count()).isEqualTo(2);
+    site.run(Jobs.current(site.store), mode);
+    assertThat(site.table()).containsExactly(line(1, "a"), line(2, "a"), line(3, "a"));
+  }
+
+  @Test
+  void anArchiveIsKeptAsItCameOnlyIfMuchOfItIsNew() {
+    site.submit(snapshot(), line(1, "b"), line(2, "b"), line(3, "a"));
+    assertThat(lastPart().original()).isNotNull();
+    site.submit(snapshot(), line(1, "a"), line(2, "c"), line(3, "a"));
+    assertThat(lastPart().original()).isNull();
+
+    assertThat(published()).containsExactly(line(1, "a"), line(2, "c"), line(3, "a"));
+  }
+
+  @Test
+  void aStagedFileAndThenItsBatchKeepTheBasisFromCleanUp() {
+    Submission slow = Submission.fresh();
+    var staged = stage(slow, line(1, "a"));
+    publishAndClean(line(1, "b"));
+    site.ingest.accept(slow, List.of(staged));
+    site.store.clean(1);
+
+    assertThat(site.store.kept().oldest()).isEqualTo(1);
+    assertThat(published()).contains(line(1, "a"));
+    site.store.clean(1);
+    assertThat(site.store.kept().oldest()).isEqualTo(3);
+  }
+
+  @Test
+  void afterItsLeaseAFileIsSentAgainOnlyIfOneOfItsRecordsIsGone() {
+    Submission intact = Submission.fresh();
+    Submission overtaken = Submission.fresh();
+    var first = stage(intact, line(2, "a"));
+    var second = stage(overtaken, line(1, "a"));
+    publishAndClean(line(1, "b"));
+    Clock later = Clock.offset(Clock.systemUTC(), Duration.ofHours(2));
+    try (Store cleaner = Store.open(new LocalStorage(folder.resolve("store")), later)) {
+      cleaner.clean(1);
+    }
+    assertThat(site.store.kept().oldest()).isEqualTo(2);
+
+    site.submit(line(2, "b"));
+    site.ingest.accept(intact, List.of(first));
+    assertThatThrownBy(() -> site.ingest.accept(overtaken, List.of(second)))
+        .isInstanceOf(SendAgainException.class);
+    site.submit(overtaken, line(1, "a"));
+    assertThat(published()).containsExactly(line(1, "a"), line(2, "a"), line(3, "a"));
+  }
+
+  @Test
+  void aMarkersRecordCanBeQuarantinedAndReleased() {
+    Submission slow = Submission.fresh();
+    var staged = stage(slow, line(1, "a"));
+    publishAndClean(line(1, "b"));
+    site.ingest.accept(slow, List.of(staged));
+    site.quarantines().quarantine(QuarantineRequest.of("rows", List.of("1")));
+    publishAndClean(line(2, "b"));
+    site.submit(line(1, "a"));
+
+    assertThat(lastPart().markers()).isNull();
+    assertThat(published()).hasSize(2);
+    site.quarantines().release(QuarantineRequest.of("rows", List.of("1")));
+    assertThat(published()).contains(line(1, "a"));
+  }
+
+  @Test
+  void aJobThatWasDeployedMeanwhileChecksAMarkersRecord() {
+    Submission slow = Submission.fresh();
+    var staged = stage(slow, line(1, "a"));
+    site.deploy(ROW, "aaa");
+
+    assertThatThrownBy(() -> site.ingest.accept(slow, List.of(staged)))
+        .hasMessageContaining("forbidden");
+  }
+
+  @Test
+  void aBuildWithAWiderSchemaTakesMarkersAndNewFields() {
+    JobCode old = Jobs.current(site.store);
+    JobCode wider = site.deploy("record Row(long id, String v, Optional<Long> n) {}");
+    site.build(
+        () -> {
+          site.submit(line(1, "b"));
+          site.submit(line(1, "a"), line(2, "a").replace("}", ",'n':5}"));
+          assertThat(lastPart().markers().count()).isEqualTo(1);
+          site.run(old, Mode.AUTO);
+          site.submit(line(3, "b"));
+          site.submit(line(3, "a"));
+        });
+
+    assertThat(published())
+        .containsExactly(
+            line(1, "a").replace("}", ",'n':null}"),
+            line(2, "a").replace("}", ",'n':5}"),
+            line(3, "a").replace("}", ",'n':null}"));
+    assertThat(site.verify(wider)).isTrue();
+  }
+
+  @Test
+  void aMarkerFromBeforeAnOrderHasTheValueOfItsRecord() {
+    String row = "record Row(long id, String v, Optional<Long> at) {}";
+    String kept = line(1, "a").replace("}", ",'at':5}");
+    site.deploy(row);
+    publishAndClean(kept);
+    site.submit(line(1, "b"));
+    site.submit(kept);
+    assertThat(lastPart().markers()).isNotNull();
+    site.deployOrdered(row, "at");
+    site.submit("{'id':1,'v':'old','at':4}");
+
+    assertThat(published()).contains(kept);
+  }
+
+  @Test
+  void aBackupHasTheBasisOfItsPendingMarkers() throws IOException {
+    Submission slow = Submission.fresh();
+    var staged = stage(slow, line(1, "a"));
+    publishAndClean(line(1, "b"));
+    site.ingest.accept(slow, List.of(staged));
+    site = site.moveToBackup();
+    site.store.clean(1);
+
+    assertThat(published()).contains(line(1, "a"));
+  }
+
+  @Test
+  void aReplayTakesAMarkersBodyFromTheOldStoreOrElseFromTheBackup() throws IOException {
+    site.store.copyTo(new LocalStorage(folder.resolve("backup")));
+    site.submit(line(1, "b"));
+    site.run();
+    Set<String> ofTheBasis = site.store.state(2).files();
+    Submission slow = Submission.fresh();
+    var staged = stage(slow, line(1, "b"), line(2, "a"));
+    site.submit(line(1, "c"), line(2, "c"));
+    site.run();
+    site.ingest.accept(slow, List.of(staged));
+    Set<String> lost = site.store.state(3).files();
+    lost.removeAll(ofTheBasis);
+    site.store.storage().delete(List.copyOf(lost));
+    assertThat(replayedTo("first")).containsExactly(line(1, "b"), line(2, "a"), line(3, "a"));
+
+    site.store.storage().delete(List.copyOf(ofTheBasis));
+    assertThatThrownBy(() -> replayedTo("second"))
+        .hasMessageContainingAll(slow.id(), "needs its files");
+  }
+
+  @Test
+  void aReplayNeedsNoneOfTheOldInputIfTheBackupHasTheRecords() throws IOException {
+    site.store.copyTo(new LocalStorage(folder.resolve("backup")));
+    site.submit(line(1, "b"));
+    site.run();
+    site.submit(line(2, "b"));
+    site.submit(line(2, "a"));
+    site.store.storage().delete(List.copyOf(site.store.state(2).files()));
+
+    assertThat(replayedTo("restored")).containsExactly(line(1, "b"), line(2, "a"), line(3, "a"));
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void slowUploadsAmongAllKindsOfBatchesGiveWhatWholeLinesWould(long seed) {
+    Random random = new Random(~seed * 31);
+    Map<Integer, String> model =
+        new TreeMap<>(Map.of(1, line(1, "a"), 2, line(2, "a"), 3, line(3, "a")));
+    Map<Long, Map<Integer, String>> byVersion = new HashMap<>(Map.of(1L, Map.copyOf(model)));
+    List<Runnable> underWay = new ArrayList<>();
+    for (int step = 0; step < 120; step++) {
+      int choice = random.nextInt(10);
+      if (choice < 3 || (choice < 7 && underWay.isEmpty())) {
+        Map<Integer, String> lines = new TreeMap<>();
+        random
+            .ints(4, 1, 6)
+            .forEach(id -> lines.put(id, line(id, random.nextInt(3) == 0 ? "b" : "a")));
+        Submission batch = random.nextInt(5) == 0 ? snapshot() : Submission.fresh();
+        var staged = stage(batch, lines.values().toArray(String[]::new));
+        underWay.add(
+            () -> {
+              site.ingest.accept(batch, List.of(staged));
+              model.keySet().removeIf(id -> batch.kind().isSnapshot());
+              model.putAll(lines);
+            });
+      } else if (choice < 7) {
+        underWay.remove(random.nextInt(underWay.size())).run();
+      } else if (choice == 7) {
+        long version =
+            random.nextLong(
+                Math.max(1, site.store.kept().oldest()), site.store.head().number() + 1);
+        site.store.rollBack("undo" + step, version, true);
+        model.clear();
+        model.putAll(byVersion.get(version));
+      } else {
+        site.store.clean(1);
+        assertThat(published()).containsExactlyElementsOf(model.values());
+        byVersion.put(site.store.head().number(), Map.copyOf(model));
+      }
+    }
+    assertThat(site.verify(Jobs.current(site.store))).isTrue();
+  }
+
+  private List<String> replayedTo(String name) {
+    Path restored = folder.resolve(name);
+    try (Store backup = Store.open(new LocalStorage(folder.resolve("backup")))) {
+      var options = new Restore.Options(id -> Optional.empty(), Set.of());
+      assertThat(new Restore(backup, restored.toString()).catchUpFrom(site.store, options))
+          .isEqualTo(Restore.Method.REPLAY);
+    }
+    try (ChangingStore copy = new ChangingStore(folder, Store.open(new LocalStorage(restored)))) {
+      copy.run();
+      return copy.table();
+    }
+  }
+
+  private Ingest.StagedBatch stage(Submission batch, String... lines) {
+    var bytes = new ByteArrayInputStream(ChangingStore.bytesOf(lines));
+    return site.ingest.stage(batch, "body", StreamCompression.UNSTATED, bytes, UploadWait.ALONE);
+  }
+
+  private void publishAndClean(String line) {
+    site.submit(line);
+    site.run();
+    site.store.clean(1);
+  }
+
+  private List<String> published() {
+    site.run();
+    return site.table();
+  }
+
+  private Part lastPart() {
+    long last = site.store.accepted();
+    return site.store.batches(last - 1, last).get(0).parts().get(0);
+  }
+
+  private static Submission snapshot() {
+    return Submission.fresh().withKind(Submission.Kind.CONFIRMED_SNAPSHOT);
+  }
+
+  private static String line(int id, String letter) {
+    return "{'id':%d,'v':'%s'}".formatted(id, letter.repeat(2000));
+  }
+}
