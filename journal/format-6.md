@@ -29,7 +29,8 @@ None of these is written or read yet. The rule for each is that its absence mean
 | feature | place | design |
 | --- | --- | --- |
 | Sources' positions | batch: `source {name, from, to}`; batch summary: `positions` | Each entry carries every source's last `to` forward, as it does the upload fence. So positions survive archiving and backups, and the committer checks `from` against the entry before its slot. A position is opaque text. A large one, such as a set of files, names a Z-set under `ids/`. A rollback sets `paused` there. |
-| Batches over several inputs | part: `input`; batch: `snapshots`; receipt: `inputs` | A part without `input` belongs to the batch's. `snapshots` lists the inputs that the batch replaces. Such a batch has an empty `input`, and an archived receipt with that counts for every input. |
+| Batches over several inputs (built) | part: `input`; batch and receipt: `content` | Such a batch has an empty `input`. Its content lists each input's own, which made the planned `snapshots` and `inputs` needless. [Why](several-inputs.md). |
+| Checks (built) | deployment log: `holds`; note `lasting/checks`; report: `last_batches` | Without them nothing is held, and only the newest version's sizes count. |
 | Packed uploads | batch summary: `packs` | A segment is already a file and an offset, and an original a file and a range, so parts do not change. Unlike `claimed` uploads, a pack may be named by many entries. It goes once it is behind the upload fence and all those entries are published. |
 | Markers for unchanged bodies | part: `basis`; batch summary: `oldest_basis`, `basis_fence` | The marker is a new kind of line in the part's index, which no reader reaches without knowing `basis`. A cleaner commits the fence, and then keeps the oldest basis of all pending entries. |
 | Split manifests | version's body: section `manifests` | For each range of partitions, the path, size and checksum of an immutable file in the layout of a body. The state is those files plus the inline sets, less the segments that the section lists as removed. Manifests of kept input lie under `input/`, the others under `state/`. |

@@ -11,6 +11,18 @@ groups:
         expr: max by (job) (deltaforge_failed_runs_in_a_row) >= 3
         annotations:
           summary: Three runs have failed in a row. Batches stay pending. `deltaforge status` says why.
+      - alert: DeltaForgeCheckHoldsAVersion
+        expr: max by (job) (deltaforge_holds) > 0
+        annotations:
+          summary: A result has failed a check of the job. `deltaforge status` shows why, and how to approve it.
+      - alert: DeltaForgeTableHasShrunk
+        expr: max by (job, table) (deltaforge_table_rows) < 0.8 * max by (job, table) (max_over_time(deltaforge_table_rows[1d]))
+        annotations:
+          summary: This table has lost over a fifth of its rows within a day.
+      - alert: DeltaForgeInputIsSilent
+        expr: min by (job, input) (deltaforge_last_batch_age_seconds) > 2 * 3600
+        annotations:
+          summary: This input has had no batch for two hours. Look at its producer.
       - alert: DeltaForgeHasQuarantinedRecords
         expr: max by (job) (delta(deltaforge_quarantined_records[1h])) > 0
         annotations:

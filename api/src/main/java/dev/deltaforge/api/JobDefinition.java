@@ -1,5 +1,6 @@
 package dev.deltaforge.api;
 
+import dev.deltaforge.api.graph.Check;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.ModuleHost;
@@ -19,6 +20,7 @@ import java.util.Set;
 final class JobDefinition {
   private final List<Input<?>> inputs = new ArrayList<>();
   private final List<Graph.Table<?>> tables = new ArrayList<>();
+  private final List<Check> checks = new ArrayList<>();
   private final Set<String> names = new HashSet<>();
   private final Map<String, String> parameters;
   private final Modules modules = new Modules();
@@ -49,9 +51,20 @@ final class JobDefinition {
     if (tables.isEmpty()) {
       throw new IllegalArgumentException("The job declares no output table.");
     }
+    for (Check check : checks) {
+      if (tables.stream().noneMatch(table -> table.name().equals(check.table()))) {
+        throw new IllegalArgumentException(
+            "The job has a check of the table '%s', but no such table.".formatted(check.table()));
+      }
+    }
     ModuleHost context = modules.isDivided() ? host.forModule(Modules.CONTEXT) : host;
     return new Graph(
-        List.copyOf(inputs), List.copyOf(tables), modules, context.loader(), List.of());
+        List.copyOf(inputs),
+        List.copyOf(tables),
+        List.copyOf(checks),
+        modules,
+        context.loader(),
+        List.of());
   }
 
   private static JobModule<?> instantiate(String name, ClassLoader loader) {
@@ -102,6 +115,14 @@ final class JobDefinition {
     void add(Graph.Table<?> table) {
       tables.add(table);
       ends.add(table);
+    }
+
+    void add(Check check) {
+      if (!claim("check of " + check.table())) {
+        throw new IllegalArgumentException(
+            "The table '%s' has two checks.".formatted(check.table()));
+      }
+      checks.add(check);
     }
 
     Object include(String module) {

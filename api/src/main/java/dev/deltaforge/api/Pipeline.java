@@ -145,6 +145,14 @@ public final class Pipeline {
     scope.add(table);
   }
 
+  /**
+   * Starts a check that a table must pass before a version is published, as in {@code
+   * pipeline.expect("docs").shrinksAtMost(0.1)}. A table may have one check.
+   */
+  public Expectation expect(String table) {
+    return new Expectation(scope, table);
+  }
+
   /** Planning and running both recurse for each step, so this must not. */
   private static void checkLength(Graph.Table<?> table) {
     Set<Node<?>> level = Collections.newSetFromMap(new IdentityHashMap<>());

@@ -13,6 +13,7 @@ import dev.deltaforge.cli.command.operate.InitCommand;
 import dev.deltaforge.cli.command.operate.PinCommand;
 import dev.deltaforge.cli.command.operate.RestoreCommand;
 import dev.deltaforge.cli.command.operate.ServeCommand;
+import dev.deltaforge.cli.command.publish.ApproveCommand;
 import dev.deltaforge.cli.command.publish.RollbackCommand;
 import dev.deltaforge.cli.command.publish.RunCommand;
 import dev.deltaforge.cli.command.publish.SubmitCommand;
@@ -64,6 +65,7 @@ public final class Main {
           HistoryCommand.class,
           BatchesCommand.class,
           RollbackCommand.class,
+          ApproveCommand.class,
           GetCommand.class,
           ChangesCommand.class,
           ExportCommand.class,

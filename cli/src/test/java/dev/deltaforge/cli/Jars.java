@@ -86,6 +86,11 @@ final class Jars {
     compile("Labels", jar, text -> text.replace("@DEFINE@", define).replace("@STEP@", step));
   }
 
+  /** Compiles {@code com.example.Library}, with more fields in a grant, and ids that it hides. */
+  static void library(Path jar, String fields, String hidden) throws IOException {
+    compile("Library", jar, text -> text.replace("@FIELDS@", fields).replace("@HIDDEN@", hidden));
+  }
+
   /** As {@link #tally}, with notes that are keyed by their URL. */
   static void tallyByUrl(Path jar) throws IOException {
     compile("Tally", jar, source -> source.replaceAll("\\bid\\b", "url"));

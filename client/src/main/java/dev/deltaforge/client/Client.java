@@ -16,6 +16,7 @@ import dev.deltaforge.protocol.Explanation;
 import dev.deltaforge.protocol.Export;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.Headers;
+import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
@@ -251,6 +252,11 @@ public final class Client implements Service {
   public RolledBack rollBack(String id, long toVersion, boolean confirmed) {
     var request = new Request("PUT", "/v1/rollbacks/%s", id);
     return servers.ask(request.with("to", toVersion).with("confirm", confirmed), RolledBack.class);
+  }
+
+  @Override
+  public Hold approve(String hold) {
+    return servers.ask(new Request("PUT", "/v1/approvals/%s", hold), Hold.class);
   }
 
   /** Lists the job's inputs under {@code inputs}, with how many records a version keeps of each. */

@@ -10,6 +10,7 @@ import dev.deltaforge.protocol.ConsumerStatus;
 import dev.deltaforge.protocol.Explanation;
 import dev.deltaforge.protocol.Export;
 import dev.deltaforge.protocol.Format;
+import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
@@ -104,6 +105,13 @@ public interface Service extends AutoCloseable {
    *     than half of an input
    */
   RolledBack rollBack(String id, long toVersion, boolean confirmed);
+
+  /**
+   * Lets the next run publish what a failed check holds, and no more. It is safe to repeat.
+   *
+   * @param hold the id of one of {@link Status#holds}
+   */
+  Hold approve(String hold);
 
   /** Recomputes a version from its input, and compares. */
   Verification verify(long version, Progress progress);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.protocol.ConnectorStatus;
 import dev.deltaforge.protocol.ConsumerStatus;
+import dev.deltaforge.protocol.Hold;
 import java.util.List;
 
 /**
@@ -13,6 +14,7 @@ import java.util.List;
  * @param lastFailure why the last run failed; null if it did not
  * @param deployment the newest deployment while it is building, or if it failed; otherwise null
  * @param sample how long the sampled check takes to reach every record; null until it has begun
+ * @param holds the run and the cutover that the job's checks hold, if any
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Status(
@@ -24,11 +26,13 @@ public record Status(
     JsonNode deployment,
     JsonNode sample,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ConnectorStatus> connectors,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ConsumerStatus> consumers) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ConsumerStatus> consumers,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Hold> holds) {
 
   public Status {
     connectors = connectors == null ? List.of() : connectors;
     consumers = consumers == null ? List.of() : consumers;
+    holds = holds == null ? List.of() : holds;
   }
 
   public Status withFailure(JsonNode failure) {
@@ -41,6 +45,7 @@ public record Status(
         deployment,
         sample,
         connectors,
-        consumers);
+        consumers,
+        holds);
   }
 }

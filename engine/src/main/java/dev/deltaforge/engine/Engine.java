@@ -139,8 +139,7 @@ public final class Engine {
               JobCode code = job.get();
               long after = head.inputVersion();
               long upTo = accepted.getAsLong();
-              List<Batch> batches =
-                  store.backlog().firstRun(after, upTo, new RunSize(store, runner)::fits);
+              List<Batch> batches = firstRun(head, code, upTo);
               while (true) {
                 try {
                   ModeChoice choice = modes.choose(head, batches, code);
@@ -158,6 +157,16 @@ public final class Engine {
       progress.published(report);
     }
     return report;
+  }
+
+  /** Approved batches make a version of their own, so that later ones cannot hold them again. */
+  private List<Batch> firstRun(Version head, JobCode job, long upTo) {
+    long after = head.inputVersion();
+    return phases
+        .approvedInput(store, head, job)
+        .filter(approved -> after < approved && approved <= upTo)
+        .map(approved -> store.batches(after, approved))
+        .orElseGet(() -> store.backlog().firstRun(after, upTo, new RunSize(store, runner)::fits));
   }
 
   /**

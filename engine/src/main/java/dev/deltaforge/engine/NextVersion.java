@@ -6,6 +6,7 @@ import dev.deltaforge.engine.compaction.Compactor;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.SampleReport;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.report.Arrivals;
 import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.RunPhase;
@@ -160,6 +161,7 @@ public final class NextVersion implements AutoCloseable {
     ObjectNode saved = JSON.valueToTree(report);
     SampleReport.after(base, result.state(), now)
         .ifPresent(sample -> saved.set(SampleReport.FIELD, Json.WIRE.tree(sample)));
+    Arrivals.addTo(saved, base, batches, job.graph());
     Version version =
         new Version(
             number,

@@ -16,6 +16,8 @@ public enum ErrorCode {
   USER_CODE(Blame.JOB),
   /** The job's code gave two answers to one question. */
   NON_DETERMINISTIC(Blame.JOB),
+  /** A run's result failed one of the job's checks, so it was not published. */
+  CHECK_FAILED(Blame.JOB),
   /** A file is missing, cut short or fails its checksum. */
   DAMAGED_FILE(Blame.DATA),
   /** A run's digests did not add up, so it was not published. */

@@ -14,16 +14,21 @@ import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.lifecycle.backfill.Backfill;
 import dev.deltaforge.lifecycle.backfill.BackfillPlan;
+import dev.deltaforge.lifecycle.check.Checks;
+import dev.deltaforge.lifecycle.check.Holds;
 import dev.deltaforge.lifecycle.costly.SavedAnswers;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.lifecycle.deploy.UndeclaredInputs;
 import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import dev.deltaforge.lifecycle.rollback.RollbackPhase;
+import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -51,6 +56,7 @@ public final class Lifecycle implements Phases {
   @Override
   public RunPhase aroundAttempts() {
     return RunPhase.NONE
+        .then(start -> !start.job().graph().checks().isEmpty(), Checks::around)
         .then(
             start -> quarantinesAutomatically || start.has(Batch.Kind.QUARANTINE),
             (start, rest) -> new AutoQuarantine(start, poison, rest).run())
@@ -68,6 +74,13 @@ public final class Lifecycle implements Phases {
             start -> start.choice().jobChanged(), (start, rest) -> new Backfill(start, rest).run())
         // Only the run itself finds out whether it is a full one.
         .then(Lifecycle::saveSignaturesIfFull);
+  }
+
+  @Override
+  public Optional<Long> approvedInput(Store store, Version head, JobCode job) {
+    return job.graph().checks().isEmpty()
+        ? Optional.empty()
+        : new Holds(store).approval(head, null, job.identity()::equals).map(Hold::inputVersion);
   }
 
   @Override

@@ -97,6 +97,25 @@ class ConsoleIT extends ServerCase {
   }
 
   @Test
+  void aHoldIsShownWithItsRowsAndCanBeApproved() throws Exception {
+    rig.moreSteps = pipeline -> pipeline.expect("words").isEmpty();
+    Server server = rig.start();
+    Client client = Rig.client(server);
+    submit(client, "1", INJECTION);
+    assertRefused(ErrorCode.CHECK_FAILED, () -> client.run("auto"));
+    try (var browser = new Browser()) {
+      browser.open(server.url());
+      awaitText(browser, "#state", "Held by a check");
+      awaitText(browser, "#holds", INJECTION);
+      browser.click("#holds button");
+      awaitText(browser, "#holds", "Approved");
+      client.run("auto");
+      awaitText(browser, "#state", "Healthy");
+      assertThat(browser.errors()).isEmpty();
+    }
+  }
+
+  @Test
   void aRunOfMillisecondsIsNotSaidToHaveSavedNothing() throws Exception {
     Server server = rig.start();
     Client client = Rig.client(server);

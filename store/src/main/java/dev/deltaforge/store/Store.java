@@ -213,6 +213,19 @@ public final class Store implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns the description of the results that failed the job's checks, which the store does not
+   * read. It is as new as this process's last look at the {@link #deployment}.
+   */
+  public Optional<byte[]> knownHolds() {
+    return logs.deployment().known().holdBytes();
+  }
+
+  /** Commits a change to the confirmed holds, anew after each lost race. */
+  public void updateHolds(Function<Optional<byte[]>, byte[]> change) {
+    logs.deployment().update(it -> it.withHolds(change.apply(it.holdBytes())));
+  }
+
   /** Works on a request under this id, so that no other try is accepted after its refusal. */
   public <T> T attempt(String id, RequestKeys keys, Function<Attempt, T> work) {
     return Attempt.make(logs.batches(), id, keys, work);

@@ -49,7 +49,7 @@ record Histories(JobUnderTest job, List<RandomInput> inputs)
         run.stream()
             .collect(groupingBy(Line::input, TreeMap::new, mapping(Line::change, toList())))
             .forEach(driver::submit);
-        driver.run();
+        driver.runApproving();
         driver.checkAgainstRerun();
       }
       return Optional.empty();

@@ -13,6 +13,8 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.lifecycle.Lifecycle;
+import dev.deltaforge.lifecycle.check.Holds;
+import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.RunReport;
@@ -172,6 +174,22 @@ public final class JobDriver implements AutoCloseable {
     RunReport report = engine.run(job, mode);
     remember(report.version());
     return report;
+  }
+
+  /** Returns why the last run threw {@code CHECK_FAILED}, for as long as its batches are held. */
+  public Optional<Hold> hold() {
+    return new Holds(store).current(store.head(), null).stream().findAny();
+  }
+
+  /** Lets the next run publish the batches that a check holds. */
+  public void approve() {
+    Hold hold = hold().orElseThrow(() -> new IllegalStateException("No check holds any batch."));
+    new Holds(store).approve(hold.id(), null);
+  }
+
+  /** Publishes what is pending, whatever the job's checks say. */
+  void runApproving() {
+    new Holds(store).approving(this::run);
   }
 
   /** Returns the latest version's rows of a table, in order. */

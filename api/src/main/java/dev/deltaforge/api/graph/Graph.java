@@ -17,18 +17,19 @@ import java.util.stream.Stream;
 public record Graph(
     List<Input<?>> inputs,
     List<Table<?>> tables,
+    List<Check> checks,
     Modules modules,
     ClassLoader loader,
     List<InputLayout> borrowed) {
 
   /** Makes a graph that no job has defined, and that so has no modules. */
   public Graph(List<Input<?>> inputs, List<Table<?>> tables, ClassLoader loader) {
-    this(inputs, tables, new Modules(), loader, List.of());
+    this(inputs, tables, List.of(), new Modules(), loader, List.of());
   }
 
   /** Returns the same pipeline with these as its borrowed inputs. */
   public Graph borrowing(List<InputLayout> others) {
-    return new Graph(inputs, tables, modules, loader, List.copyOf(others));
+    return new Graph(inputs, tables, checks, modules, loader, List.copyOf(others));
   }
 
   /** Returns the inputs whose records a run stores: the declared ones, then the borrowed. */

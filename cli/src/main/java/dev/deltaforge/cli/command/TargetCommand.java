@@ -6,9 +6,11 @@ import dev.deltaforge.client.Service;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
+import dev.deltaforge.protocol.Hold;
 import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Parameters;
 
@@ -32,9 +34,13 @@ public abstract class TargetCommand extends Subcommand {
 
   /** Completes the command that a failure suggests, so that it can be pasted. */
   protected final String withTarget(String text) {
-    String command = PoisonRecordException.COMMAND;
-    return text.replace(
-        command, command.replace("TARGET", PoisonRecordException.quoted(targetName)));
+    String completed = text;
+    for (String command : List.of(PoisonRecordException.COMMAND, Hold.COMMAND)) {
+      completed =
+          completed.replace(
+              command, command.replace("TARGET", PoisonRecordException.quoted(targetName)));
+    }
+    return completed;
   }
 
   protected abstract int call(Service service) throws IOException;

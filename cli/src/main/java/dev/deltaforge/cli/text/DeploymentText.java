@@ -32,7 +32,9 @@ public final class DeploymentText {
   /** Returns whole lines about a deployment that is not live, or nothing. */
   public static String of(Status status) {
     JsonNode deployment = status.deployment();
-    if (deployment == null || deployment.isNull()) {
+    if (deployment == null
+        || deployment.isNull()
+        || status.holds().stream().anyMatch(it -> it.deployment() != null)) {
       return "";
     }
     boolean building = deployment.path("state").asText().equals("building");

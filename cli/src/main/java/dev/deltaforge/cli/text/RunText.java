@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.cli.terminal.TextTable;
 import dev.deltaforge.cli.terminal.Words;
 import dev.deltaforge.client.Status;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.TaskCounts;
@@ -60,8 +62,11 @@ public final class RunText {
             + (pending == 0
                 ? "No batch is pending."
                 : count(pending, "batch") + (pending == 1 ? " is" : " are") + " pending.");
+    for (Hold hold : status.holds()) {
+      text += "\n" + of(hold);
+    }
     JsonNode failure = status.lastFailure();
-    if (failure == null || failure.isNull()) {
+    if (failure == null || failure.isNull() || isHold(failure)) {
       return text;
     }
     String message =
@@ -72,6 +77,15 @@ public final class RunText {
             .map(line -> "  " + Words.sanitize(line))
             .collect(Collectors.joining("\n"));
     return "%s\nThe last run failed %s:\n%s".formatted(text, ago(failure.path("at")), message);
+  }
+
+  public static String of(Hold hold) {
+    return hold.text().lines().map(Words::sanitize).collect(Collectors.joining("\n"));
+  }
+
+  /** A status describes such a failure among its holds, for as long as it lasts. */
+  private static boolean isHold(JsonNode failure) {
+    return failure.path("code").asText().equals(ErrorCode.CHECK_FAILED.name());
   }
 
   public static String history(JsonNode versions) {

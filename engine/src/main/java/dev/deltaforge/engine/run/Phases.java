@@ -1,8 +1,12 @@
 package dev.deltaforge.engine.run;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
+import java.util.Optional;
 
 /**
  * The engine's extension point: the {@link RunPhase}s around each run, and what they can report
@@ -16,7 +20,21 @@ public interface Phases {
 
   /** Returns the phases that are entered once for a version. */
   default RunPhase aroundAttempts() {
-    return RunPhase.NONE;
+    return (start, rest) -> {
+      if (!start.job().graph().checks().isEmpty()) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            "Nothing was published: the job has checks, and this engine has no phase for that.");
+      }
+      return rest.apply(start);
+    };
+  }
+
+  /**
+   * Returns the input version at which the next run is to end, since an operator has approved it.
+   */
+  default Optional<Long> approvedInput(Store store, Version head, JobCode job) {
+    return Optional.empty();
   }
 
   /**

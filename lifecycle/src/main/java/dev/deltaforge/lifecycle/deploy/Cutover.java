@@ -15,6 +15,7 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * Builds a new job's state while the old job goes on publishing, and then switches all tables in
@@ -36,8 +37,22 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
    * @param takesPending whether the first run includes the batches that are pending, which saves a
    *     version if nobody else publishes them meanwhile
    * @param beforeCommit may publish versions, and throws if the job is no longer wanted
+   * @param deployment its number, to which an approval is tied
+   * @param awaitsRelease is given the version after which a check has held the cutover. It may
+   *     wait, and returns whether to try again
    */
-  public record Request(JobCode job, Mode mode, boolean takesPending, Runnable beforeCommit) {}
+  public record Request(
+      JobCode job,
+      Mode mode,
+      boolean takesPending,
+      Runnable beforeCommit,
+      long deployment,
+      LongPredicate awaitsRelease) {
+    /** For a job that is no deployment of the store. */
+    public Request(JobCode job, Mode mode, boolean takesPending, Runnable beforeCommit) {
+      this(job, mode, takesPending, beforeCommit, 0, held -> false);
+    }
+  }
 
   /**
    * Returns once the newest version names the job. The report's mode is {@code NONE} if another
@@ -91,7 +106,10 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
       try {
         return engine.inTurn(() -> commitWithRetries(request, shadow));
       } catch (DeltaForgeException e) {
-        if (e.code() != ErrorCode.LOST_RACE) {
+        boolean mayBeReleased =
+            e.code() == ErrorCode.CHECK_FAILED
+                && request.awaitsRelease().test(shadow.reached().number());
+        if (e.code() != ErrorCode.LOST_RACE && !mayBeReleased) {
           throw e;
         }
       }
@@ -133,6 +151,7 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
       return RunReport.none(head.number(), head.inputVersion()).withVersionId(head.id());
     }
     shadow.catchUp(runner, head);
+    shadow.enforceChecks(request.deployment());
     request.beforeCommit().run();
     return shadow.commit(runner);
   }

@@ -6,11 +6,14 @@ import dev.deltaforge.engine.task.Cancellations;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.lifecycle.check.Holds;
 import dev.deltaforge.lifecycle.deploy.Deployments.Build;
+import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.Version;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
@@ -18,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +43,8 @@ public final class DeploymentRunner {
   private final Cancellations cancellations = new Cancellations();
   private final Cutover cutover;
   private final BooleanSupplier othersBuild;
+  private volatile boolean stopped;
+  private volatile Optional<Hold> triedApproval = Optional.empty();
 
   /** {@code engine} is the one that makes this process's other runs. */
   public DeploymentRunner(Store store, Engine engine, Runner runner, Runner background) {
@@ -64,10 +70,40 @@ public final class DeploymentRunner {
    * Returns nothing if there is no such deployment, or if it is replaced or cancelled meanwhile.
    */
   public Optional<RunReport> buildInBackground(Progress progress) {
+    if (isHeld()) {
+      // Another build would only be held again.
+      return Optional.empty();
+    }
     Optional<Build> beside = deployments.toBuild();
     return beside.isPresent()
-        ? build(beside.get(), Mode.AUTO, false, progress)
+        ? buildBeside(beside.get(), progress)
         : deployments.toBuildAlone().flatMap(it -> buildInTurn(it, progress));
+  }
+
+  /** Ends the wait of a build that a check holds. */
+  public void stop() {
+    stopped = true;
+  }
+
+  /** Returns whether a check holds the deployment. Each approval earns it one more build. */
+  private boolean isHeld() {
+    Version head = store.head();
+    for (Hold hold : deployments.holds(head)) {
+      if (hold.deployment() != null) {
+        Optional<Hold> approval = new Holds(store).approval(head, hold.deployment(), job -> true);
+        boolean isNew = !approval.equals(triedApproval);
+        triedApproval = approval;
+        return !hold.approved() && !(isNew && approval.isPresent());
+      }
+    }
+    return false;
+  }
+
+  private Optional<RunReport> buildBeside(Build build, Progress progress) {
+    HeldCutover held =
+        new HeldCutover(
+            store, build.number(), () -> stopped || Cancellations.isCancelledOnThisThread());
+    return build(build, Mode.AUTO, false, held::awaitRelease, progress);
   }
 
   /** With no old job to publish meanwhile, a run would only do the same work a second time. */
@@ -75,7 +111,8 @@ public final class DeploymentRunner {
     return Optional.of(
             engine.inTurn(
                 () ->
-                    build(build, Mode.AUTO, false, progress).orElseGet(() -> RunReport.none(0, 0))))
+                    build(build, Mode.AUTO, false, held -> false, progress)
+                        .orElseGet(() -> RunReport.none(0, 0))))
         .filter(it -> it.mode() != Mode.NONE);
   }
 
@@ -112,7 +149,7 @@ public final class DeploymentRunner {
     return deployments
         .toBuild()
         .or(() -> deployments.toBuildAlone().filter(it -> deployments.liveJob().isPresent()))
-        .flatMap(it -> build(it, mode, true, progress));
+        .flatMap(it -> build(it, mode, true, held -> false, progress));
   }
 
   /**
@@ -135,8 +172,19 @@ public final class DeploymentRunner {
   }
 
   private Optional<RunReport> build(
-      Build build, Mode mode, boolean takesPending, Progress progress) {
-    var request = new Cutover.Request(build.job(), mode, takesPending, () -> claimCutover(build));
+      Build build,
+      Mode mode,
+      boolean takesPending,
+      LongPredicate awaitsRelease,
+      Progress progress) {
+    var request =
+        new Cutover.Request(
+            build.job(),
+            mode,
+            takesPending,
+            () -> claimCutover(build),
+            build.number(),
+            awaitsRelease);
     RunReport report;
     try {
       report = whileWanted(build, () -> cutover.to(request, progress));
@@ -221,7 +269,8 @@ public final class DeploymentRunner {
 
   /** Returns whether another attempt with the same code would fail in the same way. */
   static boolean endsTheDeployment(DeltaForgeException failure) {
-    return failure.code().blame() == ErrorCode.Blame.JOB
+    return (failure.code().blame() == ErrorCode.Blame.JOB
+            && failure.code() != ErrorCode.CHECK_FAILED)
         || failure.code() == ErrorCode.BAD_USAGE
         || failure.code() == ErrorCode.AUDIT_FAILED;
   }

@@ -10,9 +10,11 @@ import dev.deltaforge.engine.schema.SchemaRetirement;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.lifecycle.check.Holds;
 import dev.deltaforge.lifecycle.deploy.Deployment.Rollout;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Failure;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
+import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Version;
@@ -273,6 +275,24 @@ public record Deployments(Store store) {
     return peeked
         .map(newest -> reports(newest, head).get(0))
         .filter(it -> it.state() != Phase.LIVE);
+  }
+
+  /** Returns what the job's checks hold: a run, the cutover of the newest deployment, or both. */
+  public List<Hold> holds(Version head) {
+    return new Holds(store).current(head, numberIfBuilding(peekUnderWay(head)));
+  }
+
+  /** See {@link Holds#approve}. */
+  public Hold approve(String hold) {
+    return new Holds(store).approve(hold, numberIfBuilding(underWay()));
+  }
+
+  /** Returns the number of a deployment that is being built, and otherwise null. */
+  public static Long numberIfBuilding(Optional<DeploymentReport> newest) {
+    return newest
+        .filter(it -> it.state() == Phase.BUILDING)
+        .map(DeploymentReport::number)
+        .orElse(null);
   }
 
   /** Brings the recorded phases up to date with the newest version. */

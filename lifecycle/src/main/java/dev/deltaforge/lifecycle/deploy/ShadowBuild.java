@@ -10,6 +10,7 @@ import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.engine.state.StateEdit.Addition;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.lifecycle.check.Checks;
 import dev.deltaforge.lifecycle.costly.SavedAnswers;
 import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
 import dev.deltaforge.protocol.Machines;
@@ -75,6 +76,10 @@ final class ShadowBuild implements AutoCloseable {
             ModeChoice.before(reached, pending, job, mode));
   }
 
+  Version reached() {
+    return reached;
+  }
+
   /** Returns how many versions it would have to catch up with. */
   long versionsBehind(Version head) {
     return head.number() - reached.number();
@@ -104,6 +109,11 @@ final class ShadowBuild implements AutoCloseable {
     }
     reached = head;
     batches = List.of();
+  }
+
+  /** Throws {@code CHECK_FAILED} unless the state may follow the version that it has reached. */
+  void enforceChecks(long deployment) {
+    outcome = new Checks(store, reached, job, deployment).enforce(outcome, batches.size());
   }
 
   /** Publishes the state after the version that it has reached, or throws {@code LOST_RACE}. */

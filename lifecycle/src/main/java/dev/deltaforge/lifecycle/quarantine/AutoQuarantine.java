@@ -8,6 +8,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.errors.PoisonRecordException;
+import dev.deltaforge.lifecycle.check.Checks;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
@@ -105,6 +106,8 @@ public final class AutoQuarantine {
       if (attempts.quarantines.isEmpty()) {
         return reflecting(batches, outcome);
       }
+      // A run that is held quarantines nothing.
+      var unused = Checks.enforce(start, outcome, batches.size());
       long tried = head.inputVersion() + batches.size();
       if (acceptRightAfter(tried, attempts)) {
         return reflecting(

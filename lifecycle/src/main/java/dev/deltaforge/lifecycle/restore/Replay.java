@@ -1,5 +1,6 @@
 package dev.deltaforge.lifecycle.restore;
 
+import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -8,6 +9,7 @@ import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.lifecycle.Lifecycle;
+import dev.deltaforge.lifecycle.check.Holds;
 import dev.deltaforge.lifecycle.deploy.DeploymentCatchUp;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
@@ -157,7 +159,9 @@ record Replay(Store backup, Store old, Store restored, Function<String, Optional
   private void publish(JobCode job, long inputVersion) {
     try (ThreadRunner runner =
         new ThreadRunner(restored.storage(), Restore.THREADS, BlockCache.NONE)) {
-      Lifecycle.engine(restored, runner, PoisonPolicy.FAIL).runUpTo(job, inputVersion);
+      Engine engine = Lifecycle.engine(restored, runner, PoisonPolicy.FAIL);
+      // The old store has published this input, so it passed the checks there or was approved.
+      new Holds(restored).approving(() -> engine.runUpTo(job, inputVersion));
     }
   }
 }

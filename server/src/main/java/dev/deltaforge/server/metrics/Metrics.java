@@ -3,6 +3,8 @@ package dev.deltaforge.server.metrics;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -84,6 +87,19 @@ public final class Metrics {
   /** Adds a value that is read at each scrape. Labels alternate with their values. */
   public void gauge(String name, String description, Supplier<Number> value, String... labels) {
     Gauge.builder(name, value).description(description).tags(labels).register(registry);
+  }
+
+  /** Adds a gauge with one label, and returns what replaces its values, by that label's. */
+  public Consumer<Map<String, ? extends Number>> gauges(
+      String name, String description, String label) {
+    MultiGauge all = MultiGauge.builder(name).description(description).register(registry);
+    return values ->
+        all.register(
+            values.entrySet().stream()
+                .<MultiGauge.Row<?>>map(
+                    it -> MultiGauge.Row.of(Tags.of(label, it.getKey()), it.getValue()))
+                .toList(),
+            true);
   }
 
   public String scrape() {

@@ -1,12 +1,15 @@
 package dev.deltaforge.server.routes;
 
 import dev.deltaforge.connect.ConnectorRegistry;
+import dev.deltaforge.engine.report.Arrivals;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.lifecycle.check.Holds;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.protocol.ConnectorStatus;
 import dev.deltaforge.protocol.ConsumerStatus;
+import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.server.schedule.Signal;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.Registry;
@@ -14,6 +17,8 @@ import dev.deltaforge.store.model.Version;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * Reads the store's latest version and the number of accepted batches. A read that the storage does
@@ -34,7 +39,8 @@ public final class HeadReader implements AutoCloseable {
       Instant pendingSince,
       DeploymentReport deployment,
       List<ConnectorStatus> connectors,
-      List<ConsumerStatus> consumers) {}
+      List<ConsumerStatus> consumers,
+      List<Hold> holds) {}
 
   private final Store store;
   private final Signal wakeUp;
@@ -42,6 +48,7 @@ public final class HeadReader implements AutoCloseable {
   private final CoalescingReader<Version> version;
   private final CoalescingReader<Position> position;
   private final CoalescingReader<Long> unconfirmedVersion;
+  private final CoalescingReader<Map<String, Instant>> arrivals;
   private volatile boolean stopping;
 
   /**
@@ -54,11 +61,16 @@ public final class HeadReader implements AutoCloseable {
     this.wakeUp = wakeUp;
     version = new CoalescingReader<>(store::headUnshared, DEADLINE);
     position = new CoalescingReader<>(this::readPosition, DEADLINE);
+    arrivals = new CoalescingReader<>(new Arrivals(store)::latest, DEADLINE);
     unconfirmedVersion = new CoalescingReader<>(store::peekHead, DEADLINE);
   }
 
   Version version() throws InterruptedException {
     return version.get();
+  }
+
+  Map<String, Instant> arrivals() throws InterruptedException {
+    return arrivals.get();
   }
 
   Position position() throws InterruptedException {
@@ -89,6 +101,7 @@ public final class HeadReader implements AutoCloseable {
   public void close() {
     version.close();
     position.close();
+    arrivals.close();
     unconfirmedVersion.close();
   }
 
@@ -100,13 +113,15 @@ public final class HeadReader implements AutoCloseable {
           long next = head.inputVersion() + 1;
           Instant since = accepted < next ? null : store.batches(next - 1, next).get(0).received();
           Registry registry = store.consumers().peek();
+          Optional<DeploymentReport> deployment = new Deployments(store).peekUnderWay(head);
           return new Position(
               head,
               accepted,
               since,
-              new Deployments(store).peekUnderWay(head).orElse(null),
+              deployment.orElse(null),
               new ConnectorRegistry(store).statusOf(registry),
-              store.consumers().statusOf(registry));
+              store.consumers().statusOf(registry),
+              new Holds(store).current(head, Deployments.numberIfBuilding(deployment)));
         });
   }
 }

@@ -14,6 +14,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.protocol.Format;
+import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.server.http.RequestParameters;
@@ -45,6 +46,7 @@ public record RecoveryRoutes(
     return List.of(
         new Route(GET, "/v1/batches", READ, limiters.streams(), this::batches),
         new Route(PUT, "/v1/rollbacks/{id}", ADMIN, limiters.uploads(), this::rollBack),
+        new Route(PUT, "/v1/approvals/{hold}", ADMIN, limiters.adminTasks(), this::approve),
         new Route(GET, "/v1/versions/{version}/inputs", READ, limiters.reads(), this::inputs),
         // An input has fields that no table publishes, so a reader's token is not enough.
         new Route(
@@ -63,6 +65,12 @@ public record RecoveryRoutes(
     RolledBack accepted = service.rollBack(id, given.requiredNumber("to"), given.flag("confirm"));
     onAccepted.run();
     Responses.json(request, accepted);
+  }
+
+  private void approve(Context request) throws IOException {
+    Hold approved = service.approve(request.pathParam("hold"));
+    onAccepted.run();
+    Responses.json(request, approved);
   }
 
   private void inputs(Context request) throws IOException {

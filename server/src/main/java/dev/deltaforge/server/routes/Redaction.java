@@ -44,6 +44,9 @@ final class Redaction {
       }
     }
     copy.findParents("dearest_key").forEach(step -> withhold(step, "dearest_key"));
+    copy.path("holds")
+        .findParents("examples")
+        .forEach(it -> ((ObjectNode) it).put("digest", WITHHELD).putArray("examples"));
     zeroSizes(copy);
     copy.path("hot_keys").forEach(hot -> withhold(hot, "key"));
     return copy;

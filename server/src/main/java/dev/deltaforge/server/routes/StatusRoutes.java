@@ -21,6 +21,7 @@ import dev.deltaforge.server.http.Route;
 import dev.deltaforge.server.metrics.Metrics;
 import dev.deltaforge.server.metrics.ProgressGauges;
 import dev.deltaforge.server.schedule.Schedule;
+import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
@@ -29,11 +30,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /** How the store and its servers stand, for scripts, for the console and for Prometheus. */
 public final class StatusRoutes {
@@ -60,6 +64,8 @@ public final class StatusRoutes {
   private final Election election;
   private final Schedule schedule;
   private final Metrics metrics;
+  private final Consumer<Map<String, ? extends Number>> tableRows;
+  private final Consumer<Map<String, ? extends Number>> batchAges;
 
   /** What the gauges show: the position as the last scrape found it, or null if it could not. */
   private volatile HeadReader.Position scraped;
@@ -85,6 +91,13 @@ public final class StatusRoutes {
         "deployment.failed",
         "Whether the newest deployment failed",
         is(DeploymentReport.Phase.FAILED));
+    gauge(
+        "holds",
+        "Results that failed a check and wait for an operator",
+        position -> position.holds().stream().filter(hold -> !hold.approved()).count());
+    tableRows = metrics.gauges("table.rows", "Rows in the latest version", "table");
+    batchAges =
+        metrics.gauges("last.batch.age.seconds", "Since the input's last batch arrived", "input");
     metrics.gauge("storage.up", "Whether the head is confirmed", () -> scraped == null ? 0 : 1);
     metrics.gauge("leader", "Whether this server leads", () -> election.leads() ? 1 : 0);
     metrics.gauge("failed.runs.in.a.row", "0 after a success", this::failuresInARow);
@@ -134,7 +147,8 @@ public final class StatusRoutes {
             Optional.ofNullable(position.deployment()).map(WIRE::tree).orElse(null),
             version.report().get(SampleReport.FIELD),
             position.connectors(),
-            position.consumers()));
+            position.consumers(),
+            position.holds()));
   }
 
   private void activity(Context request) throws IOException, InterruptedException {
@@ -157,7 +171,14 @@ public final class StatusRoutes {
 
   private void scrape(Context request) throws IOException, InterruptedException {
     try {
-      scraped = head.position();
+      HeadReader.Position position = head.position();
+      scraped = position;
+      tableRows.accept(
+          position.version().tables().stream()
+              .collect(Collectors.toMap(Table::name, it -> it.digest().rows())));
+      batchAges.accept(
+          head.arrivals().entrySet().stream()
+              .collect(Collectors.toMap(Map.Entry::getKey, it -> secondsSince(it.getValue()))));
     } catch (DeltaForgeException unconfirmed) {
       scraped = null;
     }
@@ -191,6 +212,10 @@ public final class StatusRoutes {
 
   private static double waited(HeadReader.Position position) {
     Instant since = position.pendingSince();
-    return since == null ? 0 : Duration.between(since, Instant.now()).toMillis() / 1e3;
+    return since == null ? 0 : secondsSince(since);
+  }
+
+  private static double secondsSince(Instant since) {
+    return Duration.between(since, Instant.now()).toMillis() / 1e3;
   }
 }

@@ -4,8 +4,10 @@ import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.lifecycle.check.Holds;
 import dev.deltaforge.lifecycle.deploy.BundleSweep;
 import dev.deltaforge.lifecycle.deploy.Deployments;
+import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
@@ -68,6 +70,14 @@ public final class EngineWork implements LeaderWork {
   @Override
   public Watch watchBatches(Runnable listener) {
     return store.watchBatches(listener);
+  }
+
+  @Override
+  public Optional<String> approval() {
+    var unused = store.peekDeployment();
+    return new Holds(store)
+        .approval(store.version(store.peekHead()), null, job -> true)
+        .map(Hold::id);
   }
 
   @Override

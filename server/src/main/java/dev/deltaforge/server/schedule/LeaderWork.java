@@ -20,6 +20,9 @@ public interface LeaderWork extends AutoCloseable {
   /** Calls {@code listener} when any process may have accepted a batch, while it is live. */
   Watch watchBatches(Runnable listener);
 
+  /** Returns the id of an approved hold whose batches are still pending. Cheap. */
+  Optional<String> approval();
+
   /** Returns whether a deployment seems to wait for its build. Cheap. */
   boolean seemsToBuild();
 

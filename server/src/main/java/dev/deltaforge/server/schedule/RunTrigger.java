@@ -27,6 +27,7 @@ final class RunTrigger {
   private Instant nextTick;
   private Instant retry;
   private Instant postponedSince;
+  private boolean isHeld;
 
   /** While runs are held back, how many batches were pending when that began; otherwise -1. */
   private long pendingWhenPostponed = -1;
@@ -42,7 +43,7 @@ final class RunTrigger {
   boolean isDue(Instant now, LongSupplier pending) {
     nextTick = schedule.period().map(now::plus).filter(nextTick::isAfter).orElse(nextTick);
     if (pendingWhenPostponed >= 0) {
-      boolean waitsForBatch = retry != null || schedule.equals(Schedule.NOW);
+      boolean waitsForBatch = (retry != null && !isHeld) || schedule.equals(Schedule.NOW);
       boolean overdue =
           retry != null
               && schedule.equals(Schedule.NOW)
@@ -89,12 +90,13 @@ final class RunTrigger {
     if (batches > 0) {
       debouncer.runTook(took);
     }
+    isHeld = false;
     retry = null;
     pendingWhenPostponed = -1;
   }
 
-  /** Retries a run that failed at once, since the new job may be the remedy. */
-  void jobChanged(Instant now) {
+  /** Retries a run that failed at once, since a new job or an approval may be the remedy. */
+  void retryAtOnce(Instant now) {
     if (retry != null) {
       retry = now;
       pendingWhenPostponed = -1;
@@ -114,7 +116,20 @@ final class RunTrigger {
     nextTick = nextTick.isAfter(now) ? nextTick : schedule.period().map(now::plus).orElseThrow();
   }
 
+  /**
+   * As {@link #postpone}, after a failed check. Batches then start no run before the next period.
+   */
+  void held(Instant now, long pending) {
+    isHeld = true;
+    postpone(now, pending);
+  }
+
+  boolean isHeld() {
+    return isHeld;
+  }
+
   void failed(Instant now, int attempts) {
+    isHeld = false;
     pendingWhenPostponed = -1;
     Duration backOff = FIRST_BACK_OFF.multipliedBy(1L << Math.min(attempts - 1, 16));
     retry = now.plus(backOff.compareTo(LONGEST_BACK_OFF) < 0 ? backOff : LONGEST_BACK_OFF);

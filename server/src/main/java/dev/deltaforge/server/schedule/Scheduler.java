@@ -78,6 +78,7 @@ public final class Scheduler implements Leader {
   private final CompletableFuture<Void> end;
   private final AtomicBoolean hasNewJob = new AtomicBoolean();
   private RunTrigger trigger;
+  private Optional<String> seenApproval = Optional.empty();
 
   /**
    * Starts at once.
@@ -201,13 +202,14 @@ public final class Scheduler implements Leader {
   /** Returns whether a run was asked for or due. */
   private boolean runNext() {
     if (hasNewJob.getAndSet(false)) {
-      trigger.jobChanged(Instant.now());
+      trigger.retryAtOnce(Instant.now());
     }
     var asked = runs.take();
     CompletableFuture<JsonNode> result =
         asked.isPresent() ? asked.get().getValue() : new CompletableFuture<>();
     long pendingBefore = 0;
     try {
+      noticeApproval();
       if (asked.isEmpty() && !trigger.isDue(Instant.now(), work::seemsPending)) {
         return false;
       }
@@ -225,7 +227,9 @@ public final class Scheduler implements Leader {
         note(new Failure(Instant.now(), failure.code(), failure.getMessage(), 1, List.of()));
       } else {
         fail(failure);
-        if (isCostlyToRepeat(failure)) {
+        if (failure.code() == ErrorCode.CHECK_FAILED) {
+          trigger.held(Instant.now(), pendingBefore);
+        } else if (isCostlyToRepeat(failure)) {
           trigger.postpone(Instant.now(), pendingBefore);
         }
       }
@@ -246,6 +250,15 @@ public final class Scheduler implements Leader {
       }
     } catch (DeltaForgeException e) {
       LOG.debug("The other servers cannot be listed.", e);
+    }
+  }
+
+  /** Any process may approve a hold, so the store is asked. Each approval starts one run. */
+  private void noticeApproval() {
+    Optional<String> approval = trigger.isHeld() ? work.approval() : Optional.empty();
+    if (approval.isPresent() && !approval.equals(seenApproval)) {
+      seenApproval = approval;
+      trigger.retryAtOnce(Instant.now());
     }
   }
 

@@ -40,6 +40,7 @@ import dev.deltaforge.protocol.ConsumerStatus;
 import dev.deltaforge.protocol.Explanation;
 import dev.deltaforge.protocol.Export;
 import dev.deltaforge.protocol.Format;
+import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
@@ -218,7 +219,8 @@ public class LocalService implements Service {
         deployment,
         head.report().get(SampleReport.FIELD),
         new ConnectorRegistry(store).statusOf(registry),
-        store.consumers().statusOf(registry));
+        store.consumers().statusOf(registry),
+        deployments.holds(head));
   }
 
   @Override
@@ -282,6 +284,11 @@ public class LocalService implements Service {
   public RolledBack rollBack(String id, long toVersion, boolean confirmed) {
     return store.rollBack(
         id, toVersion, confirmed, () -> RollbackGuard.check(store, toVersion, this::keyOf));
+  }
+
+  @Override
+  public Hold approve(String hold) {
+    return deployments.approve(hold);
   }
 
   @Override
@@ -396,6 +403,7 @@ public class LocalService implements Service {
   protected final void disconnect() {
     Connection held = connection.getAndSet(null);
     if (held != null) {
+      held.deploymentRunner().stop();
       held.runner().close();
     }
   }

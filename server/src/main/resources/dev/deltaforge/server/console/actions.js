@@ -31,6 +31,7 @@ async function act(method, path, query, describe) {
   } catch (error) {
     // The banner is about to say why a run failed.
     if (error.code === "USER_CODE") notify("bad", "The run failed.");
+    else if (error.code === "CHECK_FAILED") notify("bad", "A check holds the run.");
     else notify(error.code === "CANCELLED" ? "" : "bad", error.message);
     return false;
   }
@@ -43,6 +44,8 @@ export function release(input, key, fingerprint) {
   const path = `inputs/${encodeURIComponent(input)}/releases/${id}`;
   return act("PUT", path, query, () => "The release is accepted. The next run brings the record back.");
 }
+
+export const approve = (hold) => act("PUT", `approvals/${hold}`, [], () => "Approved. It will now be published.");
 
 /** A button that is truly disabled would lose the keyboard's focus. */
 function bind(id, path, describe) {

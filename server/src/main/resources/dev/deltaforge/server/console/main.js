@@ -5,6 +5,7 @@ import { get, useToken } from "./api.js";
 import { byId } from "./dom.js";
 import { count, jobName } from "./format.js";
 import { drawGraph } from "./graph.js";
+import { drawHolds } from "./holds.js";
 import { drawHotKeys, drawMembers, drawTiles } from "./overview.js";
 import { drawProgress, drawRunMachines } from "./progress.js";
 import { drawQuarantine } from "./quarantine.js";
@@ -61,9 +62,11 @@ function showState(tone, text, problem = "") {
   if (byId("problem").textContent !== problem) byId("problem").textContent = problem;
 }
 
-function drawState({ status: { last_failure, deployment }, activity, versions: [head] }) {
+function drawState({ status: { last_failure, deployment, holds = [] }, activity, versions: [head] }) {
   const quarantined = head?.run.quarantined_records;
-  if (last_failure) showState("bad", "Failing", `The last run failed: ${last_failure.message}`);
+  const hasFailed = last_failure && last_failure.code !== "CHECK_FAILED";
+  if (hasFailed) showState("bad", "Failing", `The last run failed: ${last_failure.message}`);
+  else if (holds.some((hold) => !hold.approved)) showState("bad", "Held by a check");
   else if (deployment?.state === "failed" && !wasCancelled(deployment.failure)) {
     showState("bad", "Deployment failed", deploymentProblem(deployment));
   } else if (activity.running) showState("live", "Running");
@@ -131,6 +134,7 @@ async function refresh() {
   drawState(model);
   byId("job").textContent = jobName(model.versions[0]?.job ?? "");
   drawActions(model);
+  drawHolds(model);
   drawTiles(model);
   drawMembers(model);
   drawProgress(model);

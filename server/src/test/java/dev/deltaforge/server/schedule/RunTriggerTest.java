@@ -52,6 +52,20 @@ class RunTriggerTest {
   }
 
   @Test
+  void aHeldRunIsRepeatedOnlyForANewBatchOrAtTheNextPeriod() {
+    var onArrival = new RunTrigger(Schedule.NOW, EPOCH, () -> 0);
+    var periodic = new RunTrigger(Schedule.parse("5m"), EPOCH, () -> 0);
+    for (RunTrigger trigger : List.of(onArrival, periodic)) {
+      trigger.failed(EPOCH, 1);
+      trigger.held(EPOCH, 1);
+      assertThat(trigger.isDue(EPOCH.plusSeconds(200), () -> 1)).isFalse();
+    }
+    assertThat(onArrival.isDue(EPOCH.plusSeconds(200), () -> 2)).isTrue();
+    assertThat(periodic.isDue(EPOCH.plusSeconds(200), () -> 2)).isFalse();
+    assertThat(periodic.isDue(EPOCH.plusSeconds(300), () -> 2)).isTrue();
+  }
+
+  @Test
   void backOffDoublesUpToALimitAndEndsWithSuccess() {
     var trigger = new RunTrigger(Schedule.NOW, EPOCH, () -> 0);
 

@@ -158,6 +158,11 @@ class SchedulerTest {
     }
 
     @Override
+    public Optional<String> approval() {
+      return Optional.empty();
+    }
+
+    @Override
     public boolean seemsToBuild() {
       Optional.ofNullable(store).flatMap(Store::peekDeployment).ifPresent(job -> seen.add(job[0]));
       return false;

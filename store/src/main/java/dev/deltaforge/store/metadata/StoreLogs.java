@@ -44,14 +44,26 @@ public record StoreLogs(
    *
    * @param job its description, or null before the first
    * @param schemas those of its inputs, or null if none have been saved
+   * @param holds the results that failed its checks, or null if none ever has
    */
-  public record Deployment(String job, @JsonInclude(JsonInclude.Include.NON_NULL) String schemas) {
+  public record Deployment(
+      String job,
+      @JsonInclude(JsonInclude.Include.NON_NULL) String schemas,
+      @JsonInclude(JsonInclude.Include.NON_NULL) String holds) {
     public Deployment withJob(byte[] next) {
-      return new Deployment(Base64.getEncoder().encodeToString(next), schemas);
+      return new Deployment(Base64.getEncoder().encodeToString(next), schemas, holds);
     }
 
     public Deployment withSchemas(Optional<byte[]> next) {
-      return new Deployment(job, next.map(Base64.getEncoder()::encodeToString).orElse(null));
+      return new Deployment(job, next.map(Base64.getEncoder()::encodeToString).orElse(null), holds);
+    }
+
+    public Deployment withHolds(byte[] next) {
+      return new Deployment(job, schemas, Base64.getEncoder().encodeToString(next));
+    }
+
+    public Optional<byte[]> holdBytes() {
+      return Optional.ofNullable(holds).map(Base64.getDecoder()::decode);
     }
 
     public Optional<byte[]> jobBytes() {
@@ -92,7 +104,7 @@ public record StoreLogs(
     BatchLog.create(logs.log(home + BATCHES, 0));
     VersionLog.create(logs.log(home + VERSIONS, 0), now);
     Register.create(logs.log(home + RETENTION, 0), RetentionState.NEW);
-    Register.create(logs.log(home + DEPLOYMENT, 0), new Deployment(null, null));
+    Register.create(logs.log(home + DEPLOYMENT, 0), new Deployment(null, null, null));
     if (!logs.install(home)) {
       storage.delete(List.of(home));
       throw alreadyThere(storage);

@@ -1,0 +1,30 @@
+package dev.deltaforge.lifecycle.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+class RecentSizesTest {
+  private static final Instant NOON = Instant.parse("2027-01-01T12:59:00Z");
+
+  @Test
+  void aSizeCountsForADayAndAtMostAnHourMore() {
+    RecentSizes sizes = RecentSizes.NONE.with(100, NOON).with(95, NOON).with(90, hoursLater(5));
+    assertThat(sizes.with(80, hoursLater(24)).largest()).isEqualTo(100);
+    assertThat(sizes.with(80, hoursLater(25)).largest()).isEqualTo(90);
+    assertThat(sizes.with(80, hoursLater(30)).largest()).isEqualTo(80);
+  }
+
+  @Test
+  void aClockThatWasAheadKeepsASizeForOneMoreDay() {
+    RecentSizes sizes = RecentSizes.NONE.with(100, hoursLater(1000)).with(90, NOON);
+    assertThat(sizes.largest()).isEqualTo(100);
+    assertThat(sizes.with(90, hoursLater(25)).largest()).isEqualTo(90);
+  }
+
+  private static Instant hoursLater(int hours) {
+    return NOON.plus(Duration.ofHours(hours));
+  }
+}

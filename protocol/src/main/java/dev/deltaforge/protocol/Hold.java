@@ -1,0 +1,65 @@
+package dev.deltaforge.protocol;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A result that was not published because it failed the job's checks. Part of the store's format.
+ *
+ * @param id names exactly this result, for an approval
+ * @param inputVersion the last batch that the result reflects
+ * @param deployment the number of the deployment whose cutover is held, or null for a run
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Hold(
+    String id, long inputVersion, Long deployment, List<FailedCheck> checks, boolean approved) {
+  /** How {@link #text} begins the command that approves it. */
+  public static final String COMMAND = "deltaforge approve TARGET";
+
+  /**
+   * A table that failed its check.
+   *
+   * @param rows how many it would have
+   * @param largest the size that it was compared with, or null if it must be empty
+   * @param digest that of the rows which it would have
+   * @param examples some rows that it should not have, as JSON that may be cut short
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record FailedCheck(
+      String table,
+      long rows,
+      Long largest,
+      String digest,
+      String message,
+      List<String> examples) {}
+
+  public Hold asApproved() {
+    return new Hold(id, inputVersion, deployment, checks, true);
+  }
+
+  /** Returns a line for each failed check, and one for each of its rows. */
+  public String findings() {
+    return checks.stream()
+        .flatMap(
+            it -> Stream.concat(Stream.of(it.message), it.examples.stream().map(row -> "  " + row)))
+        .collect(Collectors.joining("\n"));
+  }
+
+  /** Says what is held, why, and what to do. */
+  public String text() {
+    boolean isRun = deployment == null;
+    String what =
+        isRun ? "the batches up to input version " + inputVersion : "deployment " + deployment;
+    String remedy =
+        isRun
+            ? "Submit a batch that corrects this, or roll back"
+            : "Deploy a corrected job, or cancel this one";
+    return approved
+        ? "An operator has approved %s, which will be published although:\n%s"
+            .formatted(what, findings())
+        : "A check holds %s:\n%s\n%s. If it is intended: %s --hold %s"
+            .formatted(what, findings(), remedy, COMMAND, id);
+  }
+}
