@@ -155,8 +155,7 @@ public final class NextVersion implements AutoCloseable {
     long number = draft.number();
     long inputVersion = base.inputVersion() + batches.size();
     Duration wall = Duration.ofNanos(System.nanoTime() - startNanos);
-    RunReport report =
-        result.report(job.graph(), number, inputVersion, wall, run.tracker().machines());
+    RunReport report = result.report(job.graph(), number, inputVersion, wall, run.tracker());
     Instant now = Instant.now();
     ObjectNode saved = JSON.valueToTree(report);
     SampleReport.after(base, result.state(), now)

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The report of one run.
@@ -19,6 +20,8 @@ import java.util.stream.LongStream;
  * @param files how many files those tasks made
  * @param segments how many segments the version names
  * @param machines those that were slow or excluded during the run
+ * @param requests what the run's processes asked of an object store until its commit; otherwise
+ *     null
  */
 @JsonNaming(SnakeCaseStrategy.class)
 public record RunReport(
@@ -38,7 +41,8 @@ public record RunReport(
     long files,
     long segments,
     List<StageReport> stages,
-    Machines machines) {
+    Machines machines,
+    @JsonInclude(JsonInclude.Include.NON_NULL) StorageRequests requests) {
 
   /** A server of version 0.1 reports no machines. */
   public RunReport {
@@ -65,7 +69,8 @@ public record RunReport(
         0,
         0,
         List.of(),
-        Machines.NONE);
+        Machines.NONE,
+        null);
   }
 
   /** Returns this report with the id of its version. */
@@ -87,7 +92,8 @@ public record RunReport(
         files,
         segments,
         stages,
-        machines);
+        machines,
+        requests);
   }
 
   /** Returns the report of this run and of one that followed it, as of the later one's version. */
@@ -114,7 +120,11 @@ public record RunReport(
         files + later.files,
         last.segments,
         last.stages,
-        last.machines);
+        last.machines,
+        Stream.of(requests, later.requests)
+            .filter(Objects::nonNull)
+            .reduce(StorageRequests::plus)
+            .orElse(null));
   }
 
   /** One stage, whose tasks' times are by the wall clock. */

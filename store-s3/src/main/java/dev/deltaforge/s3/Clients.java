@@ -47,19 +47,22 @@ final class Clients {
                 .connectionAcquisitionTimeout(Duration.ofMinutes(1))
                 .socketTimeout(Duration.ofSeconds(10))
                 .expectContinueEnabled(false))
-        // To ask before sending a body would cost each put another round trip.
-        .serviceConfiguration(s3 -> s3.expectContinueEnabled(false))
+        // To ask before sending a body would cost each put another round trip. And a server that
+        // does not know signed chunks saves their frames as if they were content.
+        .serviceConfiguration(s3 -> s3.expectContinueEnabled(false).chunkedEncodingEnabled(false))
         .overrideConfiguration(
             settings ->
-                settings.retryStrategy(
-                    AwsRetryStrategy.standardRetryStrategy().toBuilder()
-                        .maxAttempts(TRIES)
-                        .backoffStrategy(BACKOFF)
-                        .throttlingBackoffStrategy(BACKOFF_IF_THROTTLED)
-                        .circuitBreakerEnabled(false)
-                        // A listing that was cut off.
-                        .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
-                        .build()));
+                settings
+                    .addExecutionInterceptor(new RequestCounter())
+                    .retryStrategy(
+                        AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                            .maxAttempts(TRIES)
+                            .backoffStrategy(BACKOFF)
+                            .throttlingBackoffStrategy(BACKOFF_IF_THROTTLED)
+                            .circuitBreakerEnabled(false)
+                            // A listing that was cut off.
+                            .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
+                            .build()));
   }
 
   private static S3Client fromEnvironment() {

@@ -240,6 +240,11 @@ final class Cleaner {
     delete(new MendedTables(storage).garbage(goal.oldestKept()));
     deleted += open.abandonIdleSince(now.minus(ABANDON_AFTER));
     delete(new UploadSweep(storage, logs.batches(), done, goal).garbage(now.minus(ABANDON_AFTER)));
+    if (goal.version() / DraftSweep.AGE_OF_SECOND_SEARCH
+        > done.version() / DraftSweep.AGE_OF_SECOND_SEARCH) {
+      storage.abandonUnfinished(now.minus(ABANDON_AFTER));
+    }
+
     RetentionState swept = logs.retentionState().update(state -> state.having(goal));
     logs.versions().dropBefore(swept.done().oldestKept());
     delete(new IdSweep(storage, logs).garbage(swept));

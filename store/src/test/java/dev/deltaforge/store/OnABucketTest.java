@@ -14,12 +14,15 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.faults.Disk;
 import dev.deltaforge.store.faults.FaultyStorage;
+import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Part;
 import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -123,6 +126,41 @@ class OnABucketTest {
       submit(other, "last");
       assertThat(wordsOf(other, run(other).number())).containsOnlyOnce("word");
     }
+  }
+
+  @Test
+  void anUploadThatLateDuplicatesBringBackWholeIsNotAdoptedAgain() {
+    Store store = Store.create(bucket.connect(), 1);
+    Upload staged = store.upload();
+    Part part = part(store, staged, "word");
+    Storage before = bucket.fork(0).connect();
+    store.upload().accept(batch("first", part));
+    advance(store, "b", 34);
+    store.clean(1);
+    new FolderCopier(before, store.storage(), none -> false)
+        .update(staged.folder(), staged.folder());
+
+    assertFails(
+        ErrorCode.UNAVAILABLE,
+        () -> Store.open(bucket.connect()).upload().accept(batch("second", part)));
+
+    Store.open(bucket.connect(), Clock.offset(Clock.systemUTC(), Duration.ofDays(2))).clean(1);
+    assertThat(store.storage().list("")).doesNotContain("uploads", "spent");
+  }
+
+  @Test
+  void aLateFileBesideLiveOnesIsFoundAsItsFolderAges() {
+    Store store = Store.create(bucket.connect(), 1);
+    advance(store, "a", 2);
+    store.clean(100);
+    String late = "input/" + store.storage().list("input").get(0) + "/late";
+    store.storage().putIfAbsent(late, new byte[1]);
+
+    advance(store, "b", 16);
+    store.clean(100);
+
+    assertThat(store.storage().size(late)).isEmpty();
+    assertThat(wordsOf(store, 18)).hasSize(18);
   }
 
   private static void create(Storage storage, int partitions, List<Integer> made) {

@@ -177,8 +177,7 @@ public final class CommandService extends LocalService {
         .orElseGet(
             () ->
                 // A command makes one run, so there is no later one to keep lookups warm for.
-                new ThreadRunner(store.storage(), THREADS, BlockCache.NONE)
-                    .withCrashLog(store.storage().location())
+                ThreadRunner.of(store, THREADS, BlockCache.NONE)
                     .withRecordBudget(recordBudget.orElse(TaskSupervisor.DEFAULT_RECORD_BUDGET)));
   }
 }

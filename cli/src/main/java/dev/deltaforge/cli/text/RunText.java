@@ -164,12 +164,13 @@ public final class RunText {
   }
 
   private static String work(RunReport run) {
-    return "%s, %s of CPU, %s read, %s written"
+    return "%s, %s of CPU, %s read, %s written%s"
         .formatted(
             tasks(run.tasks()),
             seconds(run.cpuS()),
             Words.bytes(run.bytesRead()),
-            Words.bytes(run.bytesWritten()));
+            Words.bytes(run.bytesWritten()),
+            run.requests() == null ? "" : ", " + count(run.requests().total(), "request"));
   }
 
   private static String batches(JsonNode ids) {

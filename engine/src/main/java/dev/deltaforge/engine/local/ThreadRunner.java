@@ -6,6 +6,8 @@ import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.engine.watch.TaskSupervisor;
 import dev.deltaforge.engine.watch.TaskThread;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.cache.DiskCache;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.io.FileIO;
 import java.lang.ref.WeakReference;
@@ -34,15 +36,28 @@ public final class ThreadRunner implements Runner {
   private final TaskThreads pool;
   private final TaskThreads backgroundPool;
   private final Resources resources;
+  private volatile Resources originals;
   private volatile Duration recordBudget = TaskSupervisor.DEFAULT_RECORD_BUDGET;
   private volatile CrashLog crashLog;
 
   /** What the tasks of all workflows draw on. */
   record Resources(
       FileIO files, BlockCache lookupCache, long taskMemory, AtomicLong blockMemory, Path scratch) {
+    Resources reading(FileIO other) {
+      return new Resources(other, lookupCache, taskMemory, blockMemory, scratch);
+    }
+
     Resources withHalfTheTaskMemory() {
       return new Resources(files, lookupCache, taskMemory / 2, blockMemory, scratch);
     }
+  }
+
+  /** Returns the runner of a command or a server, with this machine's disk cache and crash log. */
+  public static ThreadRunner of(Store store, int threads, BlockCache cache) {
+    FileIO cached = DiskCache.fromEnvironment().wrap(store.storage(), store.id());
+    ThreadRunner runner = new ThreadRunner(cached, threads, cache);
+    runner.originals = runner.resources.reading(store.storage());
+    return runner.withCrashLog(store.storage().location());
   }
 
   /** Uses up to this many threads, or fewer if the heap is small. */
@@ -73,6 +88,7 @@ public final class ThreadRunner implements Runner {
             taskMemory,
             new AtomicLong(threads * taskMemory / 3),
             Path.of(System.getProperty("java.io.tmpdir")));
+    this.originals = resources;
     this.pool = new TaskThreads(threads);
     this.backgroundPool = new TaskThreads(threads);
   }
@@ -108,13 +124,12 @@ public final class ThreadRunner implements Runner {
 
   @Override
   public Workflow open(JobCode job, int shards) {
-    boolean shares = backgroundPool.isBusy();
-    return new LocalWorkflow(
-        pool.readyFor(job),
-        shares ? resources.withHalfTheTaskMemory() : resources,
-        job,
-        recordBudget,
-        crashLog);
+    return new View(resources, pool).open(job, shards);
+  }
+
+  @Override
+  public Runner uncached() {
+    return new View(originals, pool);
   }
 
   /**
@@ -125,7 +140,7 @@ public final class ThreadRunner implements Runner {
    */
   @Override
   public Runner background() {
-    return new Background();
+    return new View(resources, backgroundPool);
   }
 
   @Override
@@ -142,7 +157,25 @@ public final class ThreadRunner implements Runner {
     return (int) Math.max(1, Math.min(threads, taskShareOfHeap() / LEAST_TASK_MEMORY));
   }
 
-  private final class Background implements Runner {
+  private final class View implements Runner {
+    private final Resources own;
+    private final TaskThreads ownPool;
+
+    View(Resources own, TaskThreads ownPool) {
+      this.own = own;
+      this.ownPool = ownPool;
+    }
+
+    @Override
+    public Runner uncached() {
+      return new View(originals, ownPool);
+    }
+
+    @Override
+    public Runner background() {
+      return new View(own, backgroundPool);
+    }
+
     @Override
     public int slots() {
       return threads;
@@ -155,9 +188,10 @@ public final class ThreadRunner implements Runner {
 
     @Override
     public Workflow open(JobCode job, int shards) {
+      boolean shares = ownPool == backgroundPool || backgroundPool.isBusy();
       return new LocalWorkflow(
-          backgroundPool.readyFor(job),
-          resources.withHalfTheTaskMemory(),
+          ownPool.readyFor(job),
+          shares ? own.withHalfTheTaskMemory() : own,
           job,
           recordBudget,
           crashLog);

@@ -6,6 +6,7 @@ import dev.deltaforge.engine.task.WorkflowStatus;
 import dev.deltaforge.protocol.Machines;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunStatus;
+import dev.deltaforge.store.io.RequestMeter;
 import java.io.Serializable;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,6 +39,7 @@ public final class ProgressTracker implements AutoCloseable {
   private final long version;
   private final Progress progress;
   private final Instant started = Instant.now();
+  private final RequestMeter requests = new RequestMeter();
 
   /** The sum of the workflows before the current one. */
   private WorkflowStatus earlier = WorkflowStatus.NONE;
@@ -70,6 +72,10 @@ public final class ProgressTracker implements AutoCloseable {
       begin(workflow, stage, number, number + 1);
     }
     return workflow.run(stage);
+  }
+
+  public RequestMeter requests() {
+    return requests;
   }
 
   /** Returns the machines that have been slow or excluded so far. */

@@ -2,10 +2,10 @@ package dev.deltaforge.engine.run;
 
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.compaction.Compactor;
+import dev.deltaforge.engine.report.ProgressTracker;
 import dev.deltaforge.engine.state.DeadBytes;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.SetNames;
-import dev.deltaforge.protocol.Machines;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.TaskCounts;
 import dev.deltaforge.store.model.Batch;
@@ -147,7 +147,7 @@ public final class RunResult {
   }
 
   public RunReport report(
-      Graph job, long version, long inputVersion, Duration wall, Machines machines) {
+      Graph job, long version, long inputVersion, Duration wall, ProgressTracker tracker) {
     List<RunReport.StageReport> stages =
         Stream.concat(prelude.stages().stream(), totals.stages().stream()).toList();
     double cpuS = stages.stream().mapToDouble(RunReport.StageReport::cpuS).sum();
@@ -168,6 +168,7 @@ public final class RunResult {
         totals.filesWritten(),
         state.sets().values().stream().mapToLong(List::size).sum(),
         stages,
-        machines);
+        tracker.machines(),
+        tracker.requests().sum().orElse(null));
   }
 }

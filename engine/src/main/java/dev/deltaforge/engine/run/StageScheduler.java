@@ -215,6 +215,7 @@ final class StageScheduler implements AutoCloseable {
         runTracked(new Stage<>(stage, plan.nameOf(stage), sendsTo(stage), busy));
     Audit.checkOneResultEach(busy, results);
     results.forEach(result -> asked.add(result.asked()));
+    results.forEach(result -> tracker.requests().add(result.requests()));
     tasks.coordinators().acceptAndCheck(results);
     return results;
   }

@@ -24,6 +24,7 @@ import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.engine.watch.TaskMonitor;
+import dev.deltaforge.store.io.RequestMeter;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Digest;
@@ -87,6 +88,7 @@ record StageTask(
   @Override
   public TaskResult run(TaskContext context) {
     long wallStart = System.nanoTime();
+    RequestMeter.Span requests = RequestMeter.Span.start();
     long cpuStart = cpuNanos();
     Graph graph = context.graph();
     TaskMonitor.current().computesWith(graph.loader());
@@ -149,7 +151,8 @@ record StageTask(
           Dependencies.Report.of(graph),
           reader.bytesRead(),
           cpu,
-          wall);
+          wall,
+          requests.end());
     }
   }
 
@@ -244,6 +247,7 @@ record StageTask(
    * @param deferred the files of its steps that were sent to the last stage instead of the store
    * @param copies the segments that it saved for earlier stages
    * @param asked what the job's modules have asked of their bundle
+   * @param requests null unless the process uses an object store
    */
   record TaskResult(
       int stage,
@@ -256,7 +260,8 @@ record StageTask(
       Dependencies.Report asked,
       long bytesRead,
       long cpuNanos,
-      long wallNanos)
+      long wallNanos,
+      RequestMeter.Span requests)
       implements Serializable, Workflow.Sender {
 
     @Override

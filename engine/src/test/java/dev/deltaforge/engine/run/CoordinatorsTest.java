@@ -185,6 +185,7 @@ class CoordinatorsTest {
         new Dependencies.Report(),
         0,
         0,
-        0);
+        0,
+        null);
   }
 }

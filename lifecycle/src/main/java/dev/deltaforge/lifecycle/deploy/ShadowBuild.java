@@ -13,7 +13,6 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.lifecycle.check.Checks;
 import dev.deltaforge.lifecycle.costly.SavedAnswers;
 import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
-import dev.deltaforge.protocol.Machines;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.TaskCounts;
@@ -104,7 +103,8 @@ final class ShadowBuild implements AutoCloseable {
               CATCH_UP);
       Duration wall = Duration.ofNanos(System.nanoTime() - start);
       catchUps.add(
-          later.report(job.graph(), head.number(), head.inputVersion(), wall, Machines.NONE));
+          later.report(
+              job.graph(), head.number(), head.inputVersion(), wall, ProgressTracker.unwatched()));
       outcome = outcome.endingAs(later);
     }
     reached = head;

@@ -7,6 +7,7 @@ import dev.deltaforge.benchmarks.compare.ChurnCommand;
 import dev.deltaforge.benchmarks.compare.CompareCommand;
 import dev.deltaforge.benchmarks.compare.DailyCommand;
 import dev.deltaforge.benchmarks.compare.ReadsCommand;
+import dev.deltaforge.benchmarks.compare.S3Command;
 import dev.deltaforge.benchmarks.growth.GrowthCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.ParseResult;
@@ -25,6 +26,7 @@ public final class Main {
             .addSubcommand(new ChurnCommand())
             .addSubcommand(new AutoCommand())
             .addSubcommand(new ReadsCommand())
+            .addSubcommand(new S3Command())
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setUsageHelpWidth(100)
             .setExecutionExceptionHandler(Main::explain)

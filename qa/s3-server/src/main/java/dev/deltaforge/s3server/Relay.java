@@ -39,7 +39,7 @@ public final class Relay implements AutoCloseable {
     PASS(0, ""),
     /** The server carries it out, and the connection ends before the reply. */
     LOSE_REPLY(0, ""),
-    /** The connection ends one byte before the end of the reply's first piece. */
+    /** The connection ends within the reply's body. */
     CUT_REPLY(0, ""),
     THROTTLE(503, "SlowDown"),
     FAIL(500, "InternalError"),
@@ -120,7 +120,10 @@ public final class Relay implements AutoCloseable {
       byte[] piece = new byte[64 << 10];
       for (int size; (size = server.getInputStream().read(piece)) > 0; ) {
         if (fate.get() != Fate.PASS) {
-          client.getOutputStream().write(piece, 0, fate.get() == Fate.CUT_REPLY ? size - 1 : 0);
+          int head = new String(piece, 0, size, ISO_8859_1).indexOf("\r\n\r\n") + 4;
+          client
+              .getOutputStream()
+              .write(piece, 0, fate.get() == Fate.CUT_REPLY ? (head + size) / 2 : 0);
           return;
         }
         client.getOutputStream().write(piece, 0, size);

@@ -1,8 +1,8 @@
 package dev.deltaforge.spark.runner;
 
-import dev.deltaforge.spark.host.Daemons;
 import dev.deltaforge.spark.placement.ExecutorDemand;
 import dev.deltaforge.spark.placement.ExecutorRegistry;
+import dev.deltaforge.store.io.Daemons;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;

@@ -10,7 +10,7 @@ import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.guard.Guard;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.protocol.RunReport;
-import dev.deltaforge.spark.cache.CacheSettings;
+import dev.deltaforge.spark.host.CacheSettings;
 import dev.deltaforge.spark.placement.PreferredWorkerCount;
 import dev.deltaforge.spark.shuffle.Routing;
 import dev.deltaforge.spark.spi.ShufflePlugin;
@@ -139,7 +139,7 @@ final class Settings {
     }
     return new PreferredWorkerCount(
         count.equals("auto") ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(count)),
-        CacheSettings.of(conf).capacityBytes(),
+        CacheSettings.of(conf).disk().capacityBytes(),
         SharedCluster.of(conf).isPresent()
             ? PreferredWorkerCount.FEWEST_IF_SHARED
             : PreferredWorkerCount.FEWEST);

@@ -3,7 +3,7 @@ package dev.deltaforge.spark.runner;
 import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.RunnerProvider;
-import dev.deltaforge.spark.cache.CacheSettings;
+import dev.deltaforge.spark.host.CacheSettings;
 import dev.deltaforge.spark.worker.WorkerPlugin;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.zset.io.FileIO;
@@ -34,6 +34,7 @@ public final class SparkProvider implements RunnerProvider {
   @Override
   public FileIO cached(Store store) {
     return CacheSettings.of(Settings.withDefaults(Settings.load()))
+        .disk()
         .wrap(store.storage(), store.id());
   }
 }

@@ -3,10 +3,10 @@ package dev.deltaforge.spark.worker;
 import static java.util.stream.Collectors.toSet;
 
 import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.spark.cache.CachedFiles;
-import dev.deltaforge.spark.host.Daemons;
 import dev.deltaforge.spark.placement.CacheAssignment;
 import dev.deltaforge.spark.placement.FileToCache;
+import dev.deltaforge.store.cache.CachedFiles;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.zset.io.OpenFile;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,9 +1,9 @@
 package dev.deltaforge.spark.worker;
 
-import dev.deltaforge.spark.cache.CachedFiles;
 import dev.deltaforge.spark.host.AbandonedFolders;
-import dev.deltaforge.spark.host.Daemons;
 import dev.deltaforge.spark.placement.CacheAssignment;
+import dev.deltaforge.store.cache.CachedFiles;
+import dev.deltaforge.store.io.Daemons;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.time.Duration;

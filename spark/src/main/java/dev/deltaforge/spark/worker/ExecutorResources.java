@@ -3,9 +3,9 @@ package dev.deltaforge.spark.worker;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.spark.cache.CacheSettings;
-import dev.deltaforge.spark.cache.CachedFiles;
+import dev.deltaforge.spark.host.CacheSettings;
 import dev.deltaforge.spark.host.Scratch;
+import dev.deltaforge.store.cache.CachedFiles;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.io.FileIO;
@@ -52,7 +52,7 @@ final class ExecutorResources {
   synchronized FileIO files() {
     if (files == null) {
       storage = connect();
-      files = cache.wrap(storage, storeId);
+      files = cache.disk().wrap(storage, storeId);
     }
     return files;
   }
@@ -81,7 +81,7 @@ final class ExecutorResources {
   }
 
   long cacheBytes() {
-    return cache.capacityBytes();
+    return cache.disk().capacityBytes();
   }
 
   synchronized Storage storage() {

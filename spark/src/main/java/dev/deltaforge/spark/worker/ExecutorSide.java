@@ -2,7 +2,7 @@ package dev.deltaforge.spark.worker;
 
 import dev.deltaforge.errors.Product;
 import dev.deltaforge.guard.Guard;
-import dev.deltaforge.spark.cache.CacheSettings;
+import dev.deltaforge.spark.host.CacheSettings;
 import dev.deltaforge.spark.host.Scratch;
 import dev.deltaforge.zset.NativeCode;
 import java.io.IOException;
@@ -50,7 +50,7 @@ final class ExecutorSide implements ExecutorPlugin {
       scratch = Scratch.create(conf);
       context.send(
           new ExecutorMaintenance.Introduction(
-              context.executorID(), cache.folder().toString(), Product.RELEASE));
+              context.executorID(), cache.disk().folder().toString(), Product.RELEASE));
 
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.spark.cache.CacheSettings;
+import dev.deltaforge.spark.host.CacheSettings;
+import dev.deltaforge.store.cache.DiskCache;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +15,10 @@ class ExecutorResourcesTest {
   void aStoreThatOnlyTheExecutorCannotOpenIsNoMistakeOfTheUser() {
     var resources =
         new ExecutorResources(
-            "elsewhere://store", "id", new CacheSettings(Optional.empty(), 0, 1 << 20), null);
+            "elsewhere://store",
+            "id",
+            new CacheSettings(new DiskCache(Optional.empty(), 0), 1 << 20),
+            null);
 
     assertThatThrownBy(resources::files)
         .isInstanceOfSatisfying(

@@ -28,6 +28,9 @@ import java.util.Set;
  * fence has passed any version that the branch published, so the same rule holds for them.
  */
 public final class DraftSweep {
+  /** In versions. */
+  public static final int AGE_OF_SECOND_SEARCH = 16;
+
   private final Storage storage;
   private final VersionLog versions;
   private final Progress done;
@@ -78,7 +81,10 @@ public final class DraftSweep {
     long version = Folders.numberIn(folder);
     long keeper = keeperOf(folder, goal);
     long lastKeeper = keeperOf(folder, done);
-    boolean isNew = version > done.version() || Branches.owns(branches.before(), folder);
+    boolean isNew =
+        version > done.version()
+            || mayHaveLateFiles(version)
+            || Branches.owns(branches.before(), folder);
     boolean followsKept = version > goal.oldestKept();
     if (followsKept && !isNew && keeper == lastKeeper) {
       return List.of();
@@ -105,6 +111,18 @@ public final class DraftSweep {
     }
     searched.add(folder);
     return Sweeps.filesBesides(live, storage, folder);
+  }
+
+  /**
+   * A task that outlived its run can put a file beside the live ones at any time. So a folder is
+   * searched again when it is 16 versions old, then 256, and so on.
+   */
+  private boolean mayHaveLateFiles(long version) {
+    long age = AGE_OF_SECOND_SEARCH;
+    while (version + age <= done.version()) {
+      age *= AGE_OF_SECOND_SEARCH;
+    }
+    return version + age <= goal.version();
   }
 
   private static long keeperOf(String folder, Progress progress) {

@@ -6,6 +6,7 @@ import dev.deltaforge.store.metadata.BatchEntry;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.BatchLog;
 import dev.deltaforge.store.metadata.RetentionState.Progress;
+import dev.deltaforge.store.metadata.SpentUploads;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,6 +30,7 @@ public final class UploadSweep {
   // What the batch log said at the last look.
   private final Set<String> pending = new HashSet<>();
   private final Set<String> released = new HashSet<>();
+  private final Set<String> adopted = new HashSet<>();
   private BatchEntry head;
 
   public UploadSweep(Storage storage, BatchLog batches, Progress done, Progress goal) {
@@ -41,7 +43,11 @@ public final class UploadSweep {
 
   /** Gives up the uploads that began before {@code stale}, and returns dead files and folders. */
   public List<String> garbage(Instant stale) {
-    List<String> uploads = storage.confirm(() -> Sweeps.numberedIn(storage, Folders.UPLOADS));
+    List<String> uploads =
+        new ArrayList<>(storage.confirm(() -> Sweeps.numberedIn(storage, Folders.UPLOADS)));
+    // No entry names a tombstone, so it goes as an abandoned upload does.
+    SpentUploads spent = new SpentUploads(storage);
+    uploads.addAll(spent.tombstones());
     look();
     long fence =
         uploads.stream()
@@ -61,6 +67,7 @@ public final class UploadSweep {
                 upload ->
                     released.contains(upload) || Folders.numberIn(upload) < head.uploadFence())
             .toList();
+    spent.mark(dead.stream().filter(adopted::contains).toList());
     return TakenFiles.of(storage, batches).map(taken -> vacate(dead, taken)).orElse(dead);
   }
 
@@ -99,6 +106,7 @@ public final class UploadSweep {
         classify(receipt.number(), Set.of(receipt.upload()));
       }
       classify(entry.accepted(), entry.claimed());
+      adopted.addAll(entry.claimed());
     }
     pending.addAll(head.uploadsOfSnapshots());
   }

@@ -89,7 +89,7 @@ public final class BatchLog implements AutoCloseable {
     for (int checks = 0; checks < MOST_CHECKS; checks++) {
       CheckedPlace place =
           new CheckedPlace(precondition, adopted.isEmpty() ? () -> true : nothingMoreIsArchived());
-      if (!isWholeIn(adopted, batch)) {
+      if (!isWholeIn(adopted, batch) || new SpentUploads(storage).anyAmong(adopted)) {
         // A repeat's files may be gone because its batch has been published.
         return receipt(batch.id()).orElseThrow(() -> BatchProposal.refusal(batch));
       }

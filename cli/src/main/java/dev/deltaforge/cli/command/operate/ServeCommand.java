@@ -19,6 +19,7 @@ import dev.deltaforge.server.http.AccessCheck.Tokens;
 import dev.deltaforge.server.http.ListenAddress;
 import dev.deltaforge.server.schedule.Schedule;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.cache.DiskCache;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.NativeCode;
@@ -163,7 +164,9 @@ public final class ServeCommand extends Subcommand {
   }
 
   private FileIO files(Store store) {
-    return location.startsWith("hdfs://") ? RunnerProvider.find().cached(store) : store.storage();
+    return spark.isPresent() && location.contains("://")
+        ? RunnerProvider.find().cached(store)
+        : DiskCache.fromEnvironment().wrap(store.storage(), store.id());
   }
 
   /** Is called as the server begins to lead, so no other server changes the leader's job. */
@@ -172,8 +175,7 @@ public final class ServeCommand extends Subcommand {
     Jobs.followUpgrade(store);
     return spark.isPresent()
         ? RunnerProvider.find().connect(spark.get(), store, budget, wait)
-        : new ThreadRunner(store.storage(), threads, cache)
-            .withCrashLog(store.storage().location())
+        : ThreadRunner.of(store, threads, cache)
             .withRecordBudget(budget.orElse(TaskSupervisor.DEFAULT_RECORD_BUDGET));
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -63,6 +64,14 @@ public final class Machine {
     return new Machine(this, List.of(script.toString()));
   }
 
+  /** Returns a machine that starts DeltaForge with these variables. */
+  public Machine with(Map<String, String> environment) {
+    List<String> command = new ArrayList<>(List.of("env"));
+    environment.forEach((name, value) -> command.add(name + "=" + value));
+    command.addAll(launcher);
+    return new Machine(this, command);
+  }
+
   /** Returns a machine that starts DeltaForge under a limit on its memory. */
   public Machine within(MemoryLimit limit) {
     return new Machine(this, limit.around(launcher));
@@ -80,7 +89,8 @@ public final class Machine {
   }
 
   /** Makes a store, of {@code webindex} unless told otherwise. */
-  public void init(Path store, List<String> initOptions) throws IOException, InterruptedException {
+  public void init(Object store, List<String> initOptions)
+      throws IOException, InterruptedException {
     List<Object> init = new ArrayList<>(List.of("init", store));
     if (!initOptions.contains("--pipeline")) {
       init.addAll(List.of("--pipeline", "webindex"));
@@ -90,7 +100,8 @@ public final class Machine {
   }
 
   /** Serves a store that exists. */
-  public Server resume(Path store, List<String> options) throws IOException, InterruptedException {
+  public Server resume(Object store, List<String> options)
+      throws IOException, InterruptedException {
     int port;
     try (ServerSocket free = new ServerSocket(0)) {
       port = free.getLocalPort();

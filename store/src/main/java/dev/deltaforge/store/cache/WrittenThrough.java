@@ -1,6 +1,6 @@
-package dev.deltaforge.spark.cache;
+package dev.deltaforge.store.cache;
 
-import static dev.deltaforge.spark.cache.CachedCopy.PAGE_BYTES;
+import static dev.deltaforge.store.cache.CachedCopy.PAGE_BYTES;
 
 import dev.deltaforge.zset.io.NewFile;
 import java.io.IOException;

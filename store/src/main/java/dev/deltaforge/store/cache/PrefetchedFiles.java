@@ -1,6 +1,6 @@
-package dev.deltaforge.spark.cache;
+package dev.deltaforge.store.cache;
 
-import dev.deltaforge.spark.host.Daemons;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.zset.io.FileIO;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;

@@ -1,4 +1,4 @@
-package dev.deltaforge.spark.cache;
+package dev.deltaforge.store.cache;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,4 +1,4 @@
-package dev.deltaforge.spark.host;
+package dev.deltaforge.store.io;
 
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;

@@ -1,4 +1,4 @@
-package dev.deltaforge.spark.cache;
+package dev.deltaforge.store.cache;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;

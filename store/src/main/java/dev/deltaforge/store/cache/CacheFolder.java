@@ -1,4 +1,4 @@
-package dev.deltaforge.spark.cache;
+package dev.deltaforge.store.cache;
 
 import dev.deltaforge.zset.io.Descriptors;
 import java.io.File;

@@ -1,4 +1,4 @@
-package dev.deltaforge.spark.cache;
+package dev.deltaforge.store.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
