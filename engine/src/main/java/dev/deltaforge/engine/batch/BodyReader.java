@@ -10,9 +10,11 @@ import dev.deltaforge.engine.schema.BodyFormat.BodyEncoder;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.SegmentCursor;
 import dev.deltaforge.zset.SegmentReader;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 
 /** Reads the bodies of chosen lines of one part, and as little else as it can. For one thread. */
 public final class BodyReader implements AutoCloseable {
@@ -23,20 +25,25 @@ public final class BodyReader implements AutoCloseable {
   private final RowWriter header = new RowWriter();
   private final OriginalLines original;
   private final SegmentReader reader;
-  private final Bases bases;
+  private final BiConsumer<Cursor, RowWriter> marked;
   private BodyEncoder encoder;
   private SegmentCursor index;
-  private Bases.Reader marked;
 
   public BodyReader(SegmentReader reader, Part part, InputLayout input, Schemas schemas) {
-    this(reader, part, input, schemas, Bases.NONE);
+    this(reader, part, input, schemas, null);
   }
 
-  /** With the part's bases, it can read markers too. */
+  /**
+   * It reads markers too, by a function that appends the record of one, given its row of the index.
+   */
   public BodyReader(
-      SegmentReader reader, Part part, InputLayout input, Schemas schemas, Bases bases) {
+      SegmentReader reader,
+      Part part,
+      InputLayout input,
+      Schemas schemas,
+      BiConsumer<Cursor, RowWriter> marked) {
     this.reader = reader;
-    this.bases = bases;
+    this.marked = marked;
     this.schemas = schemas;
     this.part = part;
     this.input = input;
@@ -76,12 +83,13 @@ public final class BodyReader implements AutoCloseable {
   private void readMarker(int line, RowWriter out) {
     if (index == null) {
       index = reader.cursor(part.index());
-      marked = bases.open(reader);
     }
-    if (index.seek(header.bytes(), HEADER) < HEADER || !PartLayout.isMarker(index)) {
+    if (marked == null
+        || index.seek(header.bytes(), HEADER) < HEADER
+        || !PartLayout.isMarker(index)) {
       throw lacks(part, line);
     }
-    marked.append(index, out);
+    marked.accept(index, out);
   }
 
   /** Reads every line of a part, and throws at the first damage. It needs no job. */

@@ -4,7 +4,6 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.InputLayout;
-import dev.deltaforge.engine.batch.Bases;
 import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.batch.PartLayout;
@@ -268,7 +267,8 @@ public final class DeclaredOrder {
       if (key.winningPart != KEPT) {
         Part part = config.parts.get(key.winningPart);
         try (BodyReader lines =
-            new BodyReader(reader, part, config.input, config.schemas, config.bases)) {
+            new BodyReader(
+                reader, part, config.input, config.schemas, config.bases.open(reader)::append)) {
           lines.read(key.winningLine, OperatorContext.begin(record));
         }
       } else if (quarantined.select(key.routed.bytes(), keyEnd).next()) {

@@ -1,7 +1,6 @@
 package dev.deltaforge.engine.input;
 
 import dev.deltaforge.api.graph.InputLayout;
-import dev.deltaforge.engine.batch.Bases;
 import dev.deltaforge.engine.operator.Coordinator;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.shuffle.Shards;

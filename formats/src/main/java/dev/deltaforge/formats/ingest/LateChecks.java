@@ -1,7 +1,7 @@
 package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.engine.batch.Bases;
+import dev.deltaforge.engine.input.Bases;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.watch.CallTimer;

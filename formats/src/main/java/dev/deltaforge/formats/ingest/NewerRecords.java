@@ -193,7 +193,8 @@ final class NewerRecords {
       boolean isPending = number < firstSnapshotPart;
       boolean holdsValues = isPending && declared.appliesTo(firstSnapshotPart);
       try (BodyReader bodies =
-          new BodyReader(reader, part, input, config.schemas(), config.bases())) {
+          new BodyReader(
+              reader, part, input, config.schemas(), config.bases().open(reader)::append)) {
         Cursor index = reader.cursor(part.index());
         for (int line = 0; index.next(); line++) {
           int keyEnd = keys.keyEnd(index, HEADER);

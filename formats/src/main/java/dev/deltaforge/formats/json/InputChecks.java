@@ -7,9 +7,9 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.engine.batch.Bases;
 import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.batch.PartLayout;
+import dev.deltaforge.engine.input.Bases;
 import dev.deltaforge.engine.schema.BodyFormat.BodyDecoder;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.KeyScales;
@@ -97,7 +97,8 @@ public final class InputChecks<T extends Record> {
     SegmentCursor index = reader.cursor(part.index());
     Shape key = input.keyShape();
     Optional<String> problem = Optional.empty();
-    try (BodyReader stored = new BodyReader(reader, part, InputLayout.of(input), schemas, bases)) {
+    try (BodyReader stored =
+        new BodyReader(reader, part, InputLayout.of(input), schemas, bases.open(reader)::append)) {
       for (int line = 0; problem.isEmpty() && index.next(); line++) {
         key.skip(in.reset(index.row(), PartLayout.HEADER));
         int keyEnd = in.position();

@@ -1,8 +1,8 @@
 package dev.deltaforge.lifecycle.restore;
 
 import dev.deltaforge.api.codec.RowWriter;
-import dev.deltaforge.engine.batch.Bases;
 import dev.deltaforge.engine.batch.PartLayout;
+import dev.deltaforge.engine.input.Bases;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.Store;

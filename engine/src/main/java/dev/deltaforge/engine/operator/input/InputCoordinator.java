@@ -1,8 +1,8 @@
 package dev.deltaforge.engine.operator.input;
 
 import dev.deltaforge.api.graph.InputLayout;
-import dev.deltaforge.engine.batch.Bases;
 import dev.deltaforge.engine.cost.MapWork;
+import dev.deltaforge.engine.input.Bases;
 import dev.deltaforge.engine.input.DeclaredOrder;
 import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.input.InputStore;

@@ -3,7 +3,7 @@ package dev.deltaforge.engine.operator.input;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.InputLayout;
-import dev.deltaforge.engine.batch.Bases;
+import dev.deltaforge.engine.input.Bases;
 import dev.deltaforge.engine.input.QuarantineNote;
 import dev.deltaforge.engine.input.QuarantineStore;
 import dev.deltaforge.engine.operator.GroupCursor;

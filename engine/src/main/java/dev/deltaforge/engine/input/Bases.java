@@ -1,6 +1,7 @@
-package dev.deltaforge.engine.batch;
+package dev.deltaforge.engine.input;
 
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
