@@ -172,6 +172,25 @@ abstract class LibraryContract {
     assertThat(json("status", target).has("holds")).isFalse();
   }
 
+  @Test
+  void aKeptRecordAndTheStepsOfAPastRunCanBeLookedUp() throws IOException {
+    json("submit", target, "--into", docs("1", "edited"));
+    json("quarantine", target, "2", "--input", "docs");
+    json("run", target);
+
+    assertThat(run("get", target, "--input", "docs", 1).out())
+        .isEqualTo("{\"id\":\"1\",\"text\":\"edited\"}\n");
+    assertThat(
+            json("get", target, "--input", "docs", 1, "--version", 1).at("/rows/0/text").asText())
+        .isEqualTo("public");
+    assertThat(run("get", target, "--input", "docs", 2).lines()).isEmpty();
+    run("get", target, "--input", "docs", 1, 2).failed(2, "one record");
+    run("get", target, "--input", "dogs", 1).failed(2, "docs");
+    assertThat(run("history", target, "--steps", "--version", 1).succeeded().out())
+        .contains("Version 1", "map docs", "map grants");
+    run("history", target, "--steps", "--version", 9).failed(2, "9");
+  }
+
   String docs(String ids, String text) throws IOException {
     return into("docs", ids, "text", text);
   }

@@ -327,6 +327,13 @@ public final class Client implements Service {
     return servers.ask(request.with("after", query.after()), Page.class);
   }
 
+  @Override
+  public Page inputRecord(Query query) {
+    var request = new Request("GET", "/v1/inputs/%s/records", query.table());
+    return servers.ask(
+        request.withEach("key", query.key()).with("version", query.version()), Page.class);
+  }
+
   /** Reads every page, all of one version. */
   public void forEachRow(Query query, Consumer<JsonNode> action) {
     Page page = rows(query);

@@ -78,6 +78,13 @@ public interface Service extends AutoCloseable {
   Page rows(Query query);
 
   /**
+   * Returns the record that a version keeps under a whole key, as a page with one row or none.
+   *
+   * @param query names an input in place of a table
+   */
+  Page inputRecord(Query query);
+
+  /**
    * Writes a line of JSON for each row that went or came.
    *
    * @param fromId the id of version {@code from}, as the caller read it; may be null for version 0

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.client.Client;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Format;
+import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.server.election.LeaderRequest;
 import dev.deltaforge.server.election.SingleServerElection;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,23 @@ class RunsTest extends ServerCase {
     release.complete(null);
 
     assertThat(second.join().get("input_version").asLong()).isEqualTo(2);
+  }
+
+  @Test
+  void callerWhoWaitedForARunIsToldOfIt() throws Exception {
+    var election = new SingleServerElection();
+    Client client = Rig.client(rig.start(election));
+    submit(client, "1", "a");
+    CompletableFuture<Void> release = rig.holdMapsOf(new Thread(() -> client.run("auto"))::start);
+
+    var answer = new FutureTask<>(() -> election.ask(new LeaderRequest.Run(Mode.AUTO)));
+    Thread caller = new Thread(answer);
+    caller.start();
+    await(() -> caller.getState() == Thread.State.WAITING);
+    release.complete(null);
+
+    assertThat(answer.get().get("mode").asText()).isEqualTo("full");
+    assertThat(client.run("auto").get("mode").asText()).isEqualTo("none");
   }
 
   @Test

@@ -2,7 +2,6 @@ package dev.deltaforge.lifecycle.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.Check;
@@ -27,9 +26,6 @@ import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SegmentReader;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -215,13 +211,7 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
   }
 
   private static String textOf(Table table, Cursor row) {
-    ByteArrayOutputStream json = new ByteArrayOutputStream();
-    try (JsonGenerator out = RowJson.generator(json)) {
-      new RowJson(table.shape()).write(row.row(), out);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    String text = json.toString(UTF_8);
+    String text = new String(RowJson.render(table.shape(), row.row()), UTF_8);
     return text.length() <= LONGEST_EXAMPLE
         ? text
         : text.substring(0, text.offsetByCodePoints(LONGEST_EXAMPLE - 1, 1)) + "…";

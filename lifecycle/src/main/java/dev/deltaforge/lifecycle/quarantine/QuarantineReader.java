@@ -1,12 +1,9 @@
 package dev.deltaforge.lifecycle.quarantine;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.api.codec.RowReader;
-import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.PartLayout;
-import dev.deltaforge.engine.input.InputScan;
 import dev.deltaforge.engine.input.QuarantineNote;
 import dev.deltaforge.engine.input.QuarantineStore;
 import dev.deltaforge.engine.operator.ShardScan;
@@ -23,13 +20,9 @@ import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SegmentReader;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** Reads one input's quarantined records in a state. For one thread. */
 final class QuarantineReader implements AutoCloseable {
@@ -65,13 +58,6 @@ final class QuarantineReader implements AutoCloseable {
     return revisions;
   }
 
-  /** Returns the record as a JSON object, which {@code submit} would take. */
-  Optional<byte[]> json(RecordKey key, InputScan scan) {
-    InputScan.Reader records = scan.open(reader);
-    return key.findIn(reader.set(segments))
-        .map(row -> render(scan.shape(), records.asTableRow(records.recordOf(row))));
-  }
-
   @Override
   public void close() {
     reader.close();
@@ -92,22 +78,12 @@ final class QuarantineReader implements AutoCloseable {
     QuarantineNote note = QuarantineNote.of(row);
     return new QuarantineList.Entry(
         input.name(),
-        Json.WIRE.read(render(input.keyShape(), row.row()), JsonNode.class),
+        Json.WIRE.read(RowJson.render(input.keyShape(), row.row()), JsonNode.class),
         FieldText.optionalsIn(input.keyShape()),
         KeyHistory.fingerprintAt(row.row(), keyEnd(row)),
         QuarantineStore.recordLength(row) - Partitions.PREFIX - PartLayout.FINGERPRINT,
         Instant.ofEpochMilli(note.sinceMillis()),
         note.batch(),
         note.reason());
-  }
-
-  private static byte[] render(Shape.Struct shape, byte[] row) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (JsonGenerator out = RowJson.generator(bytes)) {
-      new RowJson(shape).write(row, out);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return bytes.toByteArray();
   }
 }

@@ -1,7 +1,6 @@
 package dev.deltaforge.lifecycle.quarantine;
 
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.engine.input.InputScan;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.schema.Schemas;
@@ -113,22 +112,17 @@ public record Quarantines(Store store, JobCode job) {
   /** Returns, as a JSON object, a record that is quarantined in the newest version. */
   public byte[] record(Optional<String> name, List<String> fields) {
     Input<?> input = job.input(name);
-    List<RecordKey> keys = RecordKey.parseAll(input, fields, store.partitions());
-    QuarantineRequest.require(keys.size() == 1, "Give the key of one record.");
     return store.atHead(
-        head -> {
-          State state = store.state(head.number());
-          try (var reader = new QuarantineReader(store, state, input)) {
-            return reader
-                .json(keys.get(0), InputScan.ofQuarantined(store, state, job.identity(), input))
+        head ->
+            new KeptRecords(store, store.state(head.number()), job, input)
+                .quarantined(fields)
                 .orElseThrow(
                     () ->
                         new DeltaForgeException(
                             ErrorCode.NOT_FOUND,
-                            "Version %d has no quarantined record of '%s' with the key %s."
-                                .formatted(head.number(), input.name(), keys.get(0))));
-          }
-        });
+                            "Version %d has no quarantined record of '%s' with the key '%s'."
+                                .formatted(
+                                    head.number(), input.name(), String.join(", ", fields)))));
   }
 
   /**

@@ -6,6 +6,7 @@ import static io.javalin.http.HandlerType.GET;
 import static io.javalin.http.HandlerType.PUT;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.deltaforge.client.Query;
 import dev.deltaforge.client.Service;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.scan.Split;
@@ -49,6 +50,7 @@ public record RecoveryRoutes(
         new Route(PUT, "/v1/approvals/{hold}", ADMIN, limiters.adminTasks(), this::approve),
         new Route(GET, "/v1/versions/{version}/inputs", READ, limiters.reads(), this::inputs),
         // An input has fields that no table publishes, so a reader's token is not enough.
+        new Route(GET, "/v1/inputs/{input}/records", ADMIN, limiters.adminTasks(), this::record),
         new Route(
             GET, "/v1/inputs/{input}/splits/{split}", ADMIN, limiters.streams(), this::split));
   }
@@ -104,6 +106,15 @@ public record RecoveryRoutes(
 
   private static long recordsOf(String input, State state) {
     return state.digest(SetNames.records(input)).rows();
+  }
+
+  private void record(Context request) throws IOException {
+    var given = new RequestParameters(request);
+    Long version = given.number("version").stream().boxed().findAny().orElse(null);
+    Responses.json(
+        request,
+        service.inputRecord(
+            new Query(request.pathParam("input"), given.all("key"), version, 1, null)));
   }
 
   private void split(Context request) throws IOException {

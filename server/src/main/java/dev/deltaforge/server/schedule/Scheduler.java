@@ -78,6 +78,10 @@ public final class Scheduler implements Leader {
   private final CompletableFuture<Void> end;
   private final AtomicBoolean hasNewJob = new AtomicBoolean();
   private RunTrigger trigger;
+
+  /** The report of the last run, if a request arrived during it; otherwise null. */
+  private JsonNode waitedFor;
+
   private Optional<String> seenApproval = Optional.empty();
 
   /**
@@ -219,7 +223,7 @@ public final class Scheduler implements Leader {
           run(asked.isPresent() ? asked.get().getKey() : new LeaderRequest.Run(Mode.AUTO));
       trigger.succeeded(Duration.ofNanos(System.nanoTime() - start), pendingBefore);
       reporter.succeeded();
-      result.complete(report);
+      result.complete(orRunWaitedFor(report));
     } catch (Throwable e) {
       DeltaForgeException failure = explain(e);
       if (failure.code() == ErrorCode.CANCELLED) {
@@ -251,6 +255,15 @@ public final class Scheduler implements Leader {
     } catch (DeltaForgeException e) {
       LOG.debug("The other servers cannot be listed.", e);
     }
+  }
+
+  /** A caller who waited for the run that published its batches is told of that run. */
+  private JsonNode orRunWaitedFor(JsonNode report) {
+    boolean addedNothing =
+        waitedFor != null && waitedFor.path("version").equals(report.get("version"));
+    JsonNode answer = addedNothing ? waitedFor : report;
+    waitedFor = runs.hasWaiting() ? answer : null;
+    return answer;
   }
 
   /** Any process may approve a hold, so the store is asked. Each approval starts one run. */
@@ -364,6 +377,10 @@ public final class Scheduler implements Leader {
         cancelAll();
       }
       return result;
+    }
+
+    synchronized boolean hasWaiting() {
+      return !waiting.isEmpty();
     }
 
     /** Takes the request that has waited longest. */

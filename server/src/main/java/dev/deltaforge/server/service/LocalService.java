@@ -4,6 +4,7 @@ import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.client.ActiveWork;
 import dev.deltaforge.client.Page;
 import dev.deltaforge.client.Query;
@@ -28,6 +29,7 @@ import dev.deltaforge.lifecycle.deploy.DeploymentRunner;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.lifecycle.deploy.UndeclaredInputs;
+import dev.deltaforge.lifecycle.quarantine.KeptRecords;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import dev.deltaforge.lifecycle.quarantine.Quarantines;
 import dev.deltaforge.lifecycle.rollback.RollbackGuard;
@@ -67,6 +69,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -256,6 +259,23 @@ public class LocalService implements Service {
     TableChanges changes = tables().changes(table, from, fromId, to);
     changes.writeTo(out);
     return changes.target().id();
+  }
+
+  @Override
+  public Page inputRecord(Query query) {
+    JobCode declaring = deployments.declaring(query.table(), job.get());
+    Input<?> input = declaring.input(Optional.of(query.table()));
+    Function<Version, Page> read =
+        version -> {
+          var records = new KeptRecords(store, store.state(version.number()), declaring, input);
+          Optional<byte[]> json =
+              store.kept().reading(version.number(), () -> records.current(query.key()));
+          List<JsonNode> rows = json.stream().map(it -> WIRE.read(it, JsonNode.class)).toList();
+          return new Page(version.number(), version.id(), version.inputVersion(), rows, null);
+        };
+    return query.version() == null
+        ? store.atHead(read)
+        : read.apply(store.version(query.version()));
   }
 
   @Override

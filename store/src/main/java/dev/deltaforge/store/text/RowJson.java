@@ -8,8 +8,10 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.zset.Partitions;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.UUID;
 
@@ -35,6 +37,17 @@ public final class RowJson {
 
   public RowJson(Shape shape) {
     row = of(shape);
+  }
+
+  /** Returns one row, which starts with its partition, as JSON in UTF-8. */
+  public static byte[] render(Shape.Struct shape, byte[] row) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (JsonGenerator out = generator(bytes)) {
+      new RowJson(shape).write(row, out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
   }
 
   /** Returns a generator that puts nothing between values, and leaves {@code out} open. */

@@ -15,6 +15,7 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.store.Limits;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobCheck;
@@ -100,6 +101,28 @@ class ChecksTest {
       driver.approve();
       driver.submit("docs", List.of(Change.upsert(new Doc(2, "edited"))));
       assertThat(engine.run(driver.job(), Mode.AUTO).quarantinedRecords()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aBoundedRunReachesTheBatchThatCorrectsItOrTheLastThatWasApproved(@TempDir Path folder) {
+    Store store = Drivers.newStore(folder, 2, new Limits(1000, 2, 1 << 30, 1000, 4096));
+    Runner runner = new ThreadRunner(store.storage(), 1);
+    try (JobDriver driver = new JobDriver(shrinkingAtMost(0.05, docs -> docs), store, runner)) {
+      Runnable lose90 =
+          () -> {
+            IntStream.range(0, 9)
+                .forEach(i -> driver.submit("docs", changes(10 * i, 10 * i + 10, Change::delete)));
+            assertThatThrownBy(driver::run).hasMessageContaining("from 100 rows to 10,");
+          };
+      publishAHundred(driver);
+      lose90.run();
+      publishAHundred(driver);
+      lose90.run();
+      driver.approve();
+
+      assertThat(driver.run().version()).isEqualTo(3);
+      driver.checkAgainstRerun();
     }
   }
 

@@ -15,6 +15,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -27,7 +28,10 @@ public final class GetCommand extends TargetCommand {
   private static final int SCREEN_ROWS = 40;
   private static final int PAGE_ROWS = 5_000;
 
-  @Parameters(index = "1", paramLabel = "TABLE", description = "The name of an output table.")
+  @Parameters(
+      index = "1",
+      paramLabel = "TABLE",
+      description = "The name of an output table. Left out with --input.")
   String table;
 
   @Parameters(
@@ -35,6 +39,12 @@ public final class GetCommand extends TargetCommand {
       paramLabel = "KEY",
       description = "The key's fields, in order. With none, the whole table.")
   List<String> key = new ArrayList<>();
+
+  @Option(
+      names = "--input",
+      paramLabel = "NAME",
+      description = "Show the kept record of this input that has the whole key.")
+  String input;
 
   @Option(names = "--version", paramLabel = "N", description = "Default: the newest.")
   Long version;
@@ -45,7 +55,7 @@ public final class GetCommand extends TargetCommand {
   @Override
   protected int call(Service service) throws IOException {
     if (out().isTerminal() && !json) {
-      Page page = service.rows(query(limit != null ? limit : SCREEN_ROWS));
+      Page page = firstPage(service, limit != null ? limit : SCREEN_ROWS);
       out().print(page.rows().isEmpty() ? "" : RowText.of(page.rows()));
       out().println(footer(page));
     } else {
@@ -58,7 +68,7 @@ public final class GetCommand extends TargetCommand {
   private void stream(Service service, OutputStream out) throws IOException {
     long most = limit != null ? limit : Long.MAX_VALUE;
     long written = 0;
-    Page page = service.rows(query(most));
+    Page page = firstPage(service, most);
     String head = "{\"version\":%s,\"version_id\":\"%s\",\"input_version\":%s,\"rows\":[";
     write(out, json ? head.formatted(page.version(), page.versionId(), page.inputVersion()) : "");
     while (true) {
@@ -75,6 +85,15 @@ public final class GetCommand extends TargetCommand {
     }
     write(out, json ? "],\"more\":" + (page.next() != null) + "}\n" : "");
     out.flush();
+  }
+
+  private Page firstPage(Service service, long rows) {
+    if (input == null) {
+      return service.rows(query(rows));
+    }
+    // No table is named, so the first word is a field of the key too.
+    List<String> whole = Stream.concat(Stream.of(table), key.stream()).toList();
+    return service.inputRecord(new Query(input, whole, version, 1, null));
   }
 
   private Query query(long rows) {

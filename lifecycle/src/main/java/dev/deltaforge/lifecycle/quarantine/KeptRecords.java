@@ -1,0 +1,53 @@
+package dev.deltaforge.lifecycle.quarantine;
+
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.input.InputScan;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.text.RowJson;
+import dev.deltaforge.zset.SegmentReader;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Looks single records of one input up in a state, as JSON objects that {@code submit} would take.
+ *
+ * @param job declares the input
+ */
+public record KeptRecords(Store store, State state, JobCode job, Input<?> input) {
+  /** Returns the record with this key, unless it is deleted or quarantined. */
+  public Optional<byte[]> current(List<String> key) {
+    return find(
+        key,
+        SetNames.records(input.name()),
+        InputScan.ofCurrent(store, state, job.identity(), input));
+  }
+
+  Optional<byte[]> quarantined(List<String> key) {
+    return find(
+        key,
+        SetNames.quarantined(input.name()),
+        InputScan.ofQuarantined(store, state, job.identity(), input));
+  }
+
+  private Optional<byte[]> find(List<String> fields, String set, InputScan scan) {
+    if (fields.size() != input.keyFields()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "Give the key of one record of '%s', which is (%s)."
+              .formatted(input.name(), String.join(", ", input.keyShape().names())));
+    }
+    List<RecordKey> keys = RecordKey.parseAll(input, fields, store.partitions());
+
+    try (SegmentReader reader = new SegmentReader(store.storage())) {
+      InputScan.Reader records = scan.open(reader);
+      return keys.get(0)
+          .findIn(reader.set(state.segments(set)))
+          .map(row -> RowJson.render(scan.shape(), records.asTableRow(records.recordOf(row))));
+    }
+  }
+}
