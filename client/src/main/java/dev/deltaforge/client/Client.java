@@ -43,7 +43,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /**
  * Talks to the servers of one store. Thread-safe. Failures are {@link DeltaForgeException}s with
@@ -58,6 +60,7 @@ import java.util.function.Consumer;
  */
 public final class Client implements Service {
   private final Failover servers;
+  private final AtomicLong highestSeen = new AtomicLong();
 
   /**
    * Makes a client that fails over among {@code urls}. Nothing is sent until it is asked.
@@ -203,12 +206,12 @@ public final class Client implements Service {
    */
   public JsonNode run(String mode) {
     Request request = new Request("POST", "/v1/runs").with("mode", mode);
-    return servers.askFor("version", request);
+    return seen(servers.askFor("version", request), report -> report.get("version").asLong());
   }
 
   @Override
   public Status status() {
-    return servers.ask(new Request("GET", "/v1/status"), Status.class);
+    return seen(servers.ask(new Request("GET", "/v1/status"), Status.class), Status::version);
   }
 
   @Override
@@ -321,10 +324,30 @@ public final class Client implements Service {
 
   @Override
   public Page rows(Query query) {
-    var request =
-        new Request("GET", "/v1/tables/%s/rows", query.table()).withEach("key", query.key());
-    request.with("version", query.version()).with("limit", query.limit());
-    return servers.ask(request.with("after", query.after()), Page.class);
+    return seen(servers.ask(requestOf(query), Page.class), Page::version);
+  }
+
+  /**
+   * As {@link #rows}, but faster, since any version from {@code version} on will do that was the
+   * latest within the last five seconds. It is never older than one that this client has been told
+   * of. The query must name no version.
+   */
+  public Page rowsAtLeast(long version, Query query) {
+    long least = Math.max(version, highestSeen.get());
+    return seen(servers.ask(requestOf(query).with("at_least", least), Page.class), Page::version);
+  }
+
+  private static Request requestOf(Query query) {
+    return new Request("GET", "/v1/tables/%s/rows", query.table())
+        .withEach("key", query.key())
+        .with("version", query.version())
+        .with("limit", query.limit())
+        .with("after", query.after());
+  }
+
+  private <T> T seen(T answer, ToLongFunction<T> version) {
+    highestSeen.accumulateAndGet(version.applyAsLong(answer), Math::max);
+    return answer;
   }
 
   @Override
@@ -497,7 +520,8 @@ public final class Client implements Service {
 
   /** Waits a few seconds at most for a newer version. */
   private Status statusAfter(long version) {
-    return servers.ask(new Request("GET", "/v1/status").with("after", version), Status.class);
+    var request = new Request("GET", "/v1/status").with("after", version);
+    return seen(servers.ask(request, Status.class), Status::version);
   }
 
   private Request batchOf(String kind, QuarantineRequest records) {

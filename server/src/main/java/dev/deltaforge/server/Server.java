@@ -81,7 +81,7 @@ public final class Server implements AutoCloseable {
     RequestLimiters limiters = RequestLimiters.forCores(Runtime.getRuntime().availableProcessors());
     head = new HeadReader(store, wakeUp, election.pollInterval());
     repairs = new RepairRequester(store, election);
-    tables = new TableRoutes(store, backend.files(), head, repairs::onDamage);
+    tables = new TableRoutes(store, backend.files(), head, limiters, repairs::onDamage);
     LocalService service = LocalService.withoutRunner(store, backend.job());
     routes =
         Stream.of(

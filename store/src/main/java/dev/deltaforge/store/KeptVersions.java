@@ -105,6 +105,11 @@ public final class KeptVersions {
         : Optional.empty();
   }
 
+  /** Returns whether this process knows of a later version. Costs nothing. */
+  public boolean isSuperseded(long version) {
+    return logs.versions().isSuperseded(version);
+  }
+
   public MendedTables mended() {
     return mended;
   }

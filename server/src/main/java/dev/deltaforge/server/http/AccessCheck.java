@@ -2,15 +2,16 @@ package dev.deltaforge.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
-import io.javalin.http.Header;
 import io.javalin.http.UnauthorizedResponse;
 import java.security.MessageDigest;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpURI;
+import org.eclipse.jetty.server.Request;
 
 /**
  * Decides who may ask. With tokens, the token decides. Without, the server is on loopback and
@@ -29,23 +30,22 @@ public final class AccessCheck {
     this.ownHost = ownHost;
   }
 
-  void check(Context request, AccessRole needed) {
+  /** Returns the role that a request holds, or throws if it may not be answered. */
+  AccessRole check(Request request, AccessRole needed) {
     if (tokens.isEmpty()) {
       refuseOtherSites(request);
-      AccessRole.ADMIN.grantTo(request);
-    } else if (needed != AccessRole.ANYONE) {
-      requireToken(request, needed);
+      return AccessRole.ADMIN;
     }
+    return needed == AccessRole.ANYONE ? needed : requireToken(request, needed);
   }
 
-  private void requireToken(Context request, AccessRole needed) {
-    String header = request.header(Header.AUTHORIZATION);
+  private AccessRole requireToken(Request request, AccessRole needed) {
+    String header = request.getHeaders().get(HttpHeader.AUTHORIZATION);
     AccessRole held =
         header != null && header.regionMatches(true, 0, BEARER, 0, BEARER.length())
             ? tokens.roleOf(header.substring(BEARER.length()).strip())
             : AccessRole.ANYONE;
     if (held == AccessRole.ANYONE) {
-      request.header(Header.WWW_AUTHENTICATE, "Bearer");
       throw new UnauthorizedResponse(
           "This server needs a valid bearer token. Clients read it from DELTAFORGE_TOKEN.");
     }
@@ -53,22 +53,24 @@ public final class AccessCheck {
       throw new ForbiddenResponse(
           "This request needs the token that the server has in %s.".formatted(needed.variable()));
     }
-    held.grantTo(request);
+    return held;
   }
 
-  private void refuseOtherSites(Context request) {
+  private void refuseOtherSites(Request request) {
     // A page whose own name has been pointed at 127.0.0.1 still sends that name.
-    String host = request.header(Header.HOST);
+    String host = request.getHeaders().get(HttpHeader.HOST);
     if (host != null
         && !LOOPBACK.matcher(host).matches()
-        && !request.req().getServerName().equalsIgnoreCase(ownHost)) {
+        && !Request.getServerName(request).equalsIgnoreCase(ownHost)) {
       throw new ForbiddenResponse(
           "A server without tokens answers only to localhost, not to '%s'.".formatted(host));
     }
-    String origin = request.header(Header.ORIGIN);
-    String site = request.header("Sec-Fetch-Site");
-    boolean foreignOrigin = origin != null && !origin.equals(request.scheme() + "://" + host);
-    boolean foreignSite = site != null && site.endsWith("-site") && !request.path().equals("/");
+
+    HttpURI uri = request.getHttpURI();
+    String origin = request.getHeaders().get(HttpHeader.ORIGIN);
+    String site = request.getHeaders().get("Sec-Fetch-Site");
+    boolean foreignOrigin = origin != null && !origin.equals(uri.getScheme() + "://" + host);
+    boolean foreignSite = site != null && site.endsWith("-site") && !uri.getPath().equals("/");
     if (foreignOrigin || foreignSite) {
       throw new ForbiddenResponse("A server without tokens does not answer other sites' pages.");
     }

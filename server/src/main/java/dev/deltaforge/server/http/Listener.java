@@ -17,6 +17,10 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.http.HttpField;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.PreEncodedHttpField;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
@@ -46,6 +50,12 @@ public final class Listener implements AutoCloseable {
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
           + " require-trusted-types-for 'script'";
+
+  private static final List<HttpField> SAFETY_HEADERS =
+      List.of(
+          new PreEncodedHttpField("Content-Security-Policy", CONTENT_POLICY),
+          new PreEncodedHttpField("X-Content-Type-Options", "nosniff"),
+          new PreEncodedHttpField(HttpHeader.CACHE_CONTROL, "no-store"));
 
   private final ListenAddress address;
   private final AccessCheck access;
@@ -116,18 +126,21 @@ public final class Listener implements AutoCloseable {
     threads.setMaxEvictCount(slots);
     config.jetty.threadPool = threads;
     config.jetty.addConnector(this::connector);
+    var api = new OpenApi();
+    requests.setHandler(new ShortcutHandler(routes, api, access, SAFETY_HEADERS, metrics));
     config.jetty.modifyServer(
         server -> {
           // Javalin adds this, which wakes every second and has nothing to check.
           server.getBeans(LowResourceMonitor.class).forEach(server::removeBean);
           server.setErrorHandler(Problems::answer);
           server.setHandler(requests);
+          // Or else Jetty takes every handler for one that may wait.
+          server.setDynamic(false);
         });
     config.routes.exception(Exception.class, Problems::answer);
     config.routes.exception(HttpResponseException.class, Problems::answer);
-    var api = new OpenApi();
     for (Route route : routes) {
-      Consumer<Context> queryCheck = api.checkOf(route);
+      Consumer<RequestParameters> queryCheck = api.checkOf(route);
       var slowStart = new SlowStart();
       Handler handler = request -> handle(route, slowStart, queryCheck, request);
       config.routes.addHttpHandler(route.method(), route.path(), handler);
@@ -139,17 +152,21 @@ public final class Listener implements AutoCloseable {
   }
 
   private void handle(
-      Route route, SlowStart slowStart, Consumer<Context> queryCheck, Context request) {
+      Route route, SlowStart slowStart, Consumer<RequestParameters> queryCheck, Context request) {
     long start = System.nanoTime();
-    request.header("Content-Security-Policy", CONTENT_POLICY);
-    request.header("X-Content-Type-Options", "nosniff");
-    request.header("Cache-Control", "no-store");
+    SAFETY_HEADERS.forEach(field -> request.header(field.getName(), field.getValue()));
+
     Runnable forget = held.begin(route, request);
     try {
       route.limiter().await(slowStart);
       try {
-        access.check(request, route.role());
-        queryCheck.accept(request);
+        access
+            .check(ServletContextRequest.getServletContextRequest(request.req()), route.role())
+            .grantTo(request);
+        // Pages and probes may have any query.
+        if (route.path().startsWith("/v1/")) {
+          queryCheck.accept(new RequestParameters(request));
+        }
         try (RequestLimiter.Permit permit = route.limiter().enter()) {
           route.handler().handle(request);
         }

@@ -3,7 +3,6 @@ package dev.deltaforge.server.http;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -28,13 +27,10 @@ final class OpenApi {
     }
   }
 
-  /** Returns the check of a route's requests. Pages and probes may have any query. */
-  Consumer<Context> checkOf(Route route) {
-    if (!route.path().startsWith("/v1/")) {
-      return request -> {};
-    }
+  /** Returns the check of the queries of a route under {@code /v1}. */
+  Consumer<RequestParameters> checkOf(Route route) {
     List<String> known = queryParametersOf(route);
-    return request -> new RequestParameters(request).refuseAllBut(known);
+    return query -> query.refuseAllBut(known);
   }
 
   private List<String> queryParametersOf(Route route) {

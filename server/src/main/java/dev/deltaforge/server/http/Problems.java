@@ -9,6 +9,7 @@ import io.javalin.http.Header;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import io.javalin.http.MethodNotAllowedResponse;
+import io.javalin.http.UnauthorizedResponse;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -85,6 +86,8 @@ final class Problems {
     request.res().resetBuffer();
     if (failure instanceof MethodNotAllowedResponse refused) {
       request.header(Header.ALLOW, String.join(", ", refused.getDetails().values()));
+    } else if (failure instanceof UnauthorizedResponse) {
+      request.header(Header.WWW_AUTHENTICATE, "Bearer");
     }
     if (problem.isWorthRetrying()) {
       request.header(Header.RETRY_AFTER, "1");

@@ -29,8 +29,17 @@ public final class RequestParameters {
 
   /** Javalin would drop a badly encoded value, and a read that lost its key reads other rows. */
   public RequestParameters(Context request) {
+    this(request, request.queryString());
+  }
+
+  /** Has a query, which may be null, and no path. */
+  RequestParameters(String queryText) {
+    this(null, queryText);
+  }
+
+  private RequestParameters(Context request, String queryText) {
     this.request = request;
-    String text = Objects.requireNonNullElse(request.queryString(), "");
+    String text = Objects.requireNonNullElse(queryText, "");
     try {
       UrlEncoded.decodeUtf8To(text, 0, text.length(), this::add, false, false, false);
     } catch (IllegalArgumentException e) {

@@ -4,12 +4,14 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.server.schedule.DaemonThreads;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
 /**
@@ -30,8 +32,12 @@ final class CoalescingReader<T> implements AutoCloseable {
   private final Duration deadline;
   private final ExecutorService threads =
       Executors.newFixedThreadPool(MOST_AT_ONCE, DaemonThreads.named("head-reader"));
+
+  /** When each result is due, the earliest first. */
+  private final Map<CompletableFuture<T>, Long> unanswered = new LinkedHashMap<>();
+
   private CompletableFuture<T> next;
-  private long nextAskedNanos;
+  private boolean isWatched;
   private long lastBegunNanos;
   private int underWay;
 
@@ -41,22 +47,31 @@ final class CoalescingReader<T> implements AutoCloseable {
   }
 
   T get() throws InterruptedException {
-    CompletableFuture<T> result;
-    long leftNanos;
-    synchronized (this) {
-      if (next == null) {
-        next = new CompletableFuture<>();
-        nextAskedNanos = System.nanoTime();
-        threads.execute(this::readOnce);
-      }
-      result = next;
+    return await(soon());
+  }
+
+  /**
+   * Returns the result of the next read, which fails at the deadline. What depends on that result
+   * runs on the reading thread, and must not wait.
+   */
+  synchronized CompletableFuture<T> soon() {
+    if (next == null) {
       // While all reads hang, latecomers are refused at once and can try another server.
-      leftNanos = nextAskedNanos + deadline.toNanos() - System.nanoTime();
+      next = new CompletableFuture<>();
+      unanswered.put(next, System.nanoTime() + deadline.toNanos());
+      if (!isWatched) {
+        isWatched = true;
+        watchAfter(deadline.toNanos());
+      }
+      threads.execute(this::readOnce);
     }
+    return next;
+  }
+
+  /** Waits for what {@link #soon} returned. */
+  static <T> T await(CompletableFuture<T> result) throws InterruptedException {
     try {
-      return result.get(leftNanos, TimeUnit.NANOSECONDS);
-    } catch (TimeoutException e) {
-      throw unconfirmed("its storage does not answer", e);
+      return result.get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof DeltaForgeException known
           ? known
@@ -70,11 +85,33 @@ final class CoalescingReader<T> implements AutoCloseable {
   }
 
   private void readOnce() {
-    begin().completeAsync(read, Runnable::run);
+    CompletableFuture<T> result = begin();
+    CompletableFuture<T> outcome = CompletableFuture.supplyAsync(read, Runnable::run);
     synchronized (this) {
       underWay--;
+      unanswered.remove(result);
       notifyAll();
     }
+    result.completeAsync(outcome::join, Runnable::run);
+  }
+
+  /** One timer serves all reads, since to set one for each would wake a thread each time. */
+  private void watchAfter(long nanos) {
+    CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, Runnable::run)
+        .execute(this::failOverdue);
+  }
+
+  private void failOverdue() {
+    long now = System.nanoTime();
+    List<CompletableFuture<T>> overdue;
+    synchronized (this) {
+      overdue = unanswered.keySet().stream().filter(it -> unanswered.get(it) - now <= 0).toList();
+      overdue.forEach(unanswered::remove);
+      isWatched = !unanswered.isEmpty();
+      unanswered.values().stream().findFirst().ifPresent(due -> watchAfter(due - now));
+    }
+    overdue.forEach(
+        it -> it.completeExceptionally(unconfirmed("its storage does not answer", null)));
   }
 
   /** Waits until the next read may begin, and returns what its callers wait for. */

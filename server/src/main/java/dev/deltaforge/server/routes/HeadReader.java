@@ -19,12 +19,13 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads the store's latest version and the number of accepted batches. A read that the storage does
  * not confirm within a deadline fails, so that the client can try another server. Thread-safe.
  */
-public final class HeadReader implements AutoCloseable {
+public final class HeadReader implements RecentVersion.Head, AutoCloseable {
   private static final Duration DEADLINE = Duration.ofSeconds(3);
 
   /**
@@ -65,7 +66,13 @@ public final class HeadReader implements AutoCloseable {
     unconfirmedVersion = new CoalescingReader<>(store::peekHead, DEADLINE);
   }
 
-  Version version() throws InterruptedException {
+  /** See {@link CoalescingReader#soon}. */
+  CompletableFuture<Version> versionSoon() {
+    return version.soon();
+  }
+
+  @Override
+  public Version version() throws InterruptedException {
     return version.get();
   }
 
@@ -77,8 +84,8 @@ public final class HeadReader implements AutoCloseable {
     return position.get();
   }
 
-  /** Waits until there seems to be a version after {@code number}, or for {@code most}. */
-  void awaitAfter(long number, Duration most) throws InterruptedException {
+  @Override
+  public void awaitAfter(long number, Duration most) throws InterruptedException {
     long deadline = System.nanoTime() + most.toNanos();
     long seen = wakeUp.count();
     while (unconfirmedVersion.get() <= number && deadline - System.nanoTime() > 0) {

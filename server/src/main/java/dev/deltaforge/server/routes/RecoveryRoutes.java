@@ -52,7 +52,7 @@ public record RecoveryRoutes(
         // An input has fields that no table publishes, so a reader's token is not enough.
         new Route(GET, "/v1/inputs/{input}/records", ADMIN, limiters.adminTasks(), this::record),
         new Route(
-            GET, "/v1/inputs/{input}/splits/{split}", ADMIN, limiters.streams(), this::split));
+            GET, "/v1/inputs/{input}/splits/{split}", ADMIN, limiters.openStreams(), this::split));
   }
 
   private void batches(Context request) throws IOException {
@@ -117,7 +117,7 @@ public record RecoveryRoutes(
             new Query(request.pathParam("input"), given.all("key"), version, 1, null)));
   }
 
-  private void split(Context request) throws IOException {
+  private void split(Context request) throws IOException, InterruptedException {
     var given = new RequestParameters(request);
     long version = given.requiredNumber("version");
     Split split =

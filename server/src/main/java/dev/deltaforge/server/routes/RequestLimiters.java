@@ -7,6 +7,9 @@ import java.util.List;
 /**
  * How much a server takes on, by kind of request.
  *
+ * @param streams lists, and the work on streamed responses that may be short
+ * @param downloads long streamed responses, each of which holds memory until its client has read it
+ * @param openStreams requests that are in, or wait for, one of those two
  * @param waits requests that only sleep until a run ends or a version appears
  * @param adminTasks explanations, verifications, exports and clean-ups
  * @param checks requests that need no storage, and must be answered however busy the rest is
@@ -15,20 +18,28 @@ public record RequestLimiters(
     RequestLimiter uploads,
     RequestLimiter reads,
     RequestLimiter streams,
+    RequestLimiter downloads,
+    RequestLimiter openStreams,
     RequestLimiter waits,
     RequestLimiter adminTasks,
     RequestLimiter checks) {
+  private static final long HEAP_FOR_A_DOWNLOAD = 32 << 20;
+
   public static RequestLimiters forCores(int cores) {
+    long fitting = Runtime.getRuntime().maxMemory() / HEAP_FOR_A_DOWNLOAD;
+    int downloads = (int) Math.min(256, Math.max(4L * cores, fitting));
     return new RequestLimiters(
         new RequestLimiter("uploads", 2048, 2048, Duration.ZERO),
         new RequestLimiter("reads", 16 * cores + 32, 2048, Duration.ofSeconds(3)),
         new RequestLimiter("streams", 4 * cores, 256, Duration.ofSeconds(30)),
+        new RequestLimiter("downloads", downloads, 512, Duration.ofSeconds(30)),
+        new RequestLimiter("open streams", 1024, 1024, Duration.ZERO),
         new RequestLimiter("waits", 2048, 2048, Duration.ZERO),
         new RequestLimiter("admin tasks", 8, 256, Duration.ofSeconds(30)),
         new RequestLimiter("checks", 256, 256, Duration.ZERO));
   }
 
   public List<RequestLimiter> all() {
-    return List.of(uploads, reads, streams, waits, adminTasks, checks);
+    return List.of(uploads, reads, streams, downloads, openStreams, waits, adminTasks, checks);
   }
 }

@@ -6,7 +6,6 @@ import static io.javalin.http.HandlerType.GET;
 import dev.deltaforge.engine.scan.Split;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.export.Exporter;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.Headers;
@@ -15,51 +14,54 @@ import dev.deltaforge.server.http.Route;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.read.TableChanges;
 import dev.deltaforge.store.read.TableReader;
-import dev.deltaforge.store.read.TableReader.RowQuery;
 import dev.deltaforge.zset.io.FileIO;
-import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Reads tables: a page of rows, the changes between two versions, or a split of an export. */
 public final class TableRoutes implements AutoCloseable {
   private static final String LINES = "application/x-ndjson";
   private static final String PARQUET = "application/vnd.apache.parquet";
-  private static final int USUAL_ROWS = 1000;
   static final int MOST_SPLITS = 1 << 16;
 
   private final Store store;
   private final FileIO files;
   private final TableReader tables;
-  private final HeadReader head;
+  private final RowReads rows;
   private final Consumer<DamagedFileException> onDamage;
-  private final StreamedResponses streams = new StreamedResponses();
+  private final StreamedResponses streams;
 
   /** Reads the store's segments through {@code files}, such as a cache. */
   public TableRoutes(
-      Store store, FileIO files, HeadReader head, Consumer<DamagedFileException> onDamage) {
+      Store store,
+      FileIO files,
+      HeadReader head,
+      RequestLimiters limiters,
+      Consumer<DamagedFileException> onDamage) {
     this.store = store;
     this.files = files;
-    this.head = head;
     this.onDamage = onDamage;
+    streams = new StreamedResponses(limiters);
     tables = new TableReader(store, files);
+    rows = new RowReads(tables, head);
   }
 
   public List<Route> routes(RequestLimiters limiters) {
     String table = "/v1/tables/{table}";
     return List.of(
-        new Route(GET, table + "/rows", READ, limiters.reads(), watched(this::rows)),
-        new Route(GET, table + "/changes", READ, limiters.streams(), watched(this::changes)),
-        new Route(GET, table + "/splits/{split}", READ, limiters.streams(), watched(this::split)));
+        new Route(GET, table + "/rows", READ, limiters.reads(), watched(rows), Optional.of(rows)),
+        new Route(GET, table + "/changes", READ, limiters.openStreams(), watched(this::changes)),
+        new Route(
+            GET, table + "/splits/{split}", READ, limiters.openStreams(), watched(this::split)));
   }
 
   @Override
   public void close() {
+    rows.close();
     tables.close();
   }
 
@@ -74,28 +76,7 @@ public final class TableRoutes implements AutoCloseable {
     };
   }
 
-  private void rows(Context request) throws InterruptedException, IOException {
-    var given = new RequestParameters(request);
-    OptionalLong version = given.number("version");
-    Optional<String> after = given.text("after");
-    int limit = given.count("limit", USUAL_ROWS, Integer.MAX_VALUE);
-    boolean latest = version.isEmpty() && after.isEmpty();
-    while (true) {
-      OptionalLong at = latest ? OptionalLong.of(head.version().number()) : version;
-      var query = new RowQuery(request.pathParam("table"), given.all("key"), at, after, limit);
-      try {
-        Responses.bytes(request, ContentType.JSON, tables.rows(query).json());
-        return;
-      } catch (DeltaForgeException e) {
-        // The latest version expires only once there is a later one.
-        if (!latest || e.code() != ErrorCode.EXPIRED) {
-          throw e;
-        }
-      }
-    }
-  }
-
-  private void changes(Context request) throws IOException {
+  private void changes(Context request) throws IOException, InterruptedException {
     var given = new RequestParameters(request);
     TableChanges changes =
         tables.changes(
@@ -107,7 +88,7 @@ public final class TableRoutes implements AutoCloseable {
     streams.send(request, LINES, changes::writeTo);
   }
 
-  private void split(Context request) throws IOException {
+  private void split(Context request) throws IOException, InterruptedException {
     var given = new RequestParameters(request);
     long version = given.requiredNumber("version");
     Format format = given.choice("format", Format.values());
@@ -119,10 +100,11 @@ public final class TableRoutes implements AutoCloseable {
   }
 
   /** Streams a split, and blames a failure on the version's expiry if it has expired. */
-  void send(Context request, Split split, long version, Format format) throws IOException {
+  void send(Context request, Split split, long version, Format format)
+      throws IOException, InterruptedException {
     request.header(Headers.VERSION_ID, store.version(version).id());
     try {
-      streams.send(
+      streams.sendLong(
           request,
           format == Format.JSONL ? LINES : PARQUET,
           body ->

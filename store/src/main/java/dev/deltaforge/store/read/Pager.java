@@ -50,6 +50,11 @@ final class Pager {
     this.prefixLength = from.length();
   }
 
+  /** Returns whether it reads no rows but those that it shows. */
+  boolean isLookup() {
+    return keys.inOnePartition() && !keys.filtered;
+  }
+
   Page read(SegmentReader reader, Optional<PageToken> after) {
     Optional<String> next;
     try (JsonGenerator out = RowJson.generator(bytes)) {

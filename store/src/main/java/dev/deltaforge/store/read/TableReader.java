@@ -10,16 +10,22 @@ import dev.deltaforge.store.cache.SharedFiles;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.read.TableReader.Page;
 import dev.deltaforge.zset.BlockCache;
+import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.SignedSegments;
 import dev.deltaforge.zset.io.Descriptors;
 import dev.deltaforge.zset.io.FileIO;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Reads the tables of a store's kept versions. Thread-safe, and meant to be kept and shared. */
 public final class TableReader implements AutoCloseable {
@@ -27,8 +33,12 @@ public final class TableReader implements AutoCloseable {
   private static final int CACHED_VERSIONS = 8;
   private static final int HEAP_SHARE = 16;
 
+  /** More would hold up the other requests of the thread that reads them. */
+  private static final int MOST_ROWS_IN_MEMORY = 128;
+
   private final Store store;
   private final SharedFiles files;
+  private final Optional<SegmentFetcher> fetcher;
   private final BlockCache blockCache =
       new BlockCache(Runtime.getRuntime().maxMemory() / HEAP_SHARE);
   private final Cache<Long, VersionTables> versions =
@@ -46,6 +56,7 @@ public final class TableReader implements AutoCloseable {
   TableReader(Store store, FileIO files, long maxOpenFiles) {
     this.store = store;
     this.files = new SharedFiles(files, maxOpenFiles);
+    fetcher = files.cacheMisses().map(isCached -> new SegmentFetcher(files));
   }
 
   /** Returns a page of rows. A row that occurs n times is shown n times. */
@@ -69,6 +80,60 @@ public final class TableReader implements AutoCloseable {
         }
       }
     }
+  }
+
+  /**
+   * As {@link #rows}, but it never waits for a file. It returns nothing unless the query names the
+   * newest version, and asks for a few rows under a key whose blocks are all in memory.
+   */
+  public Optional<Page> rowsInMemory(RowQuery query) {
+    VersionTables tables = versions.getIfPresent(query.version().orElse(-1));
+    TableFiles table = tables == null ? null : tables.indexed.get(query.table());
+    if (table == null
+        || query.key().isEmpty()
+        || query.after().isPresent()
+        || store.kept().isSuperseded(tables.version().number())) {
+      return Optional.empty();
+    }
+
+    int limit = Math.min(query.limit(), MOST_ROWS_IN_MEMORY);
+    var few = new RowQuery(query.table(), query.key(), query.version(), query.after(), limit);
+    Pager pager = new Pager(tables.version(), table, few);
+    if (!pager.isLookup()) {
+      return Optional.empty();
+    }
+    try (SegmentReader reader = new SegmentReader(NoFiles.INSTANCE, blockCache)) {
+      return Optional.of(pager.read(reader, Optional.empty()))
+          .filter(page -> page.next().isEmpty() || limit == query.limit());
+    } catch (NoFiles.Miss miss) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Gets ready for reads of a new version: indexes the tables that were read in the version before,
+   * and fetches their new segments into the cache on disk, waiting {@code most} for that.
+   */
+  public void prepare(Version version, Duration most) {
+    Optional<VersionTables> before =
+        versions.asMap().values().stream()
+            .filter(tables -> tables.version().number() < version.number())
+            .max(Comparator.comparingLong(tables -> tables.version().number()));
+    VersionTables next = at(version);
+    if (before.isEmpty() || next.isPrepared.getAndSet(true)) {
+      return;
+    }
+
+    Set<Segment> fresh = new HashSet<>();
+    before
+        .get()
+        .indexed
+        .forEach(
+            (name, old) -> {
+              next.find(name).ifPresent(table -> fresh.addAll(table.segments().all()));
+              old.segments().all().forEach(fresh::remove);
+            });
+    fetcher.ifPresent(it -> it.fetch(fresh, most));
   }
 
   /** Returns a table's changes, unread. Fails at once if the table or a version is not there. */
@@ -104,6 +169,7 @@ public final class TableReader implements AutoCloseable {
 
   @Override
   public void close() {
+    fetcher.ifPresent(SegmentFetcher::close);
     files.close();
   }
 
@@ -159,6 +225,7 @@ public final class TableReader implements AutoCloseable {
     private final Store store;
     private final Version version;
     private final Map<String, TableFiles> indexed = new ConcurrentHashMap<>();
+    private final AtomicBoolean isPrepared = new AtomicBoolean();
 
     VersionTables(Store store, Version version) {
       this.store = store;
@@ -215,5 +282,10 @@ public final class TableReader implements AutoCloseable {
    * @param limit the most rows to return. A page of large rows may end sooner
    */
   public record RowQuery(
-      String table, List<String> key, OptionalLong version, Optional<String> after, int limit) {}
+      String table, List<String> key, OptionalLong version, Optional<String> after, int limit) {
+    /** Returns the same query of this version. */
+    public RowQuery at(long number) {
+      return new RowQuery(table, key, OptionalLong.of(number), after, limit);
+    }
+  }
 }

@@ -58,8 +58,8 @@ public final class ReadsCommand implements Callable<Integer> {
   private final List<String> table =
       new ArrayList<>(
           List.of(
-              "| side | beside | reads a second | p50 ms | p99 ms | for s | found |",
-              "| --- | --- | --- | --- | --- | --- | --- |"));
+              "| side | beside | reads a second | p50 ms | p99 ms | for s | found | core-µs a read |",
+              "| --- | --- | --- | --- | --- | --- | --- | --- |"));
   private final Set<Map<String, Digest>> answers = new HashSet<>();
 
   @Override
@@ -89,12 +89,19 @@ public final class ReadsCommand implements Callable<Integer> {
       // A meter of no processes does not wait for rest, so one run follows the other at once.
       ServerDriver driver = new ServerDriver(server.url(), new Meter(Map.of()), "auto");
       driver.publish(steps.get(0));
-      Readers readers = new Readers(server.url(), keys(server.url()), connections);
+      List<String> keys = keys(server.url());
+      Readers readers = new Readers(server.url(), keys, connections);
       Readers.Meanwhile rest = () -> Thread.sleep(Duration.ofSeconds(seconds).toMillis());
       double found = readers.during(rest).foundShare();
       ServerDriver.check(found == 1, "Only %s of the reads found their rows.", found);
-      record(side, "nothing", readers.during(rest));
-      record(side, loads, readers.during(() -> steps.stream().skip(1).forEach(driver::publish)));
+      record(side, "nothing", server, readers, rest);
+      if (side == Side.NEW) {
+        Readers recent = new Readers(server.url(), keys, connections, "&at_least=1");
+        recent.during(rest);
+        record(side, "nothing, with at_least", server, recent, rest);
+      }
+      record(side, loads, server, readers, () -> steps.stream().skip(1).forEach(driver::publish));
+
       if (answers.isEmpty()) {
         driver.verify();
       }
@@ -114,17 +121,23 @@ public final class ReadsCommand implements Callable<Integer> {
     return keys;
   }
 
-  private void record(Side side, String beside, Readers.Outcome reads) {
+  private void record(
+      Side side, String beside, Machine.Server server, Readers readers, Readers.Meanwhile work)
+      throws InterruptedException, ExecutionException {
+    Duration before = server.process().info().totalCpuDuration().orElseThrow();
+    Readers.Outcome reads = readers.during(work);
+    Duration used = server.process().info().totalCpuDuration().orElseThrow().minus(before);
     String row =
         Report.format(
-            "| %s | %s | %.0f | %.2f | %.2f | %.1f | %.3f |",
+            "| %s | %s | %.0f | %.2f | %.2f | %.1f | %.3f | %.1f |",
             side,
             beside,
             reads.perSecond(),
             reads.p50Ms(),
             reads.p99Ms(),
             reads.seconds(),
-            reads.foundShare());
+            reads.foundShare(),
+            used.toNanos() / 1e3 / (reads.perSecond() * reads.seconds()));
     System.err.println(row);
     table.add(row);
   }

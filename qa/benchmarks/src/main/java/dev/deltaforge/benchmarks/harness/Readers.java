@@ -28,6 +28,7 @@ public final class Readers {
   private final URI server;
   private final List<String> keys;
   private final int connections;
+  private final String moreQuery;
   private volatile boolean stopped;
 
   /**
@@ -46,6 +47,12 @@ public final class Readers {
   }
 
   public Readers(String url, List<String> keys, int connections) {
+    this(url, keys, connections, "");
+  }
+
+  /** Adds {@code moreQuery}, such as {@code &at_least=1}, to each request. */
+  public Readers(String url, List<String> keys, int connections, String moreQuery) {
+    this.moreQuery = moreQuery;
     this.server = URI.create(url);
     this.keys = keys;
     this.connections = connections;
@@ -107,7 +114,7 @@ public final class Readers {
     }
 
     private String ask(Socket socket, String key) throws IOException {
-      String target = "/v1/tables/pages/rows?key=" + URLEncoder.encode(key, UTF_8);
+      String target = "/v1/tables/pages/rows?key=" + URLEncoder.encode(key, UTF_8) + moreQuery;
       String request = "GET " + target + " HTTP/1.1\r\nHost: " + server.getAuthority() + "\r\n\r\n";
       socket.getOutputStream().write(request.getBytes(UTF_8));
       for (int filled = 0; ; ) {

@@ -1,0 +1,114 @@
+package dev.deltaforge.server.routes;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.server.http.RequestParameters;
+import dev.deltaforge.server.http.Shortcut;
+import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.read.TableReader;
+import dev.deltaforge.store.read.TableReader.Page;
+import dev.deltaforge.store.read.TableReader.RowQuery;
+import io.javalin.http.ContentType;
+import io.javalin.http.Context;
+import io.javalin.http.Handler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.eclipse.jetty.util.Attributes;
+
+/** Reads a page of rows: of the version that is named, of a recent one, or of the latest. */
+final class RowReads implements Handler, Shortcut, AutoCloseable {
+  private static final int USUAL_ROWS = 1000;
+
+  /** How long reads may stay with a version while the next one's files are fetched. */
+  private static final Duration LONGEST_FETCH = Duration.ofSeconds(2);
+
+  /** Notes the version that the shortcut chose, so that a request passes one barrier at most. */
+  private static final String CHOSEN = "deltaforge.version";
+
+  private final TableReader tables;
+  private final HeadReader head;
+  private final RecentVersion recent;
+
+  private record Asked(RowQuery query, OptionalLong atLeast) {
+    static Asked of(String table, RequestParameters given) {
+      int limit = given.count("limit", USUAL_ROWS, Integer.MAX_VALUE);
+      var query =
+          new RowQuery(
+              table, given.all("key"), given.number("version"), given.text("after"), limit);
+      var asked = new Asked(query, given.number("at_least"));
+      if (asked.atLeast.isPresent() && query.version().isPresent()) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE, "Give either 'version' or 'at_least', not both.");
+      }
+      return asked;
+    }
+
+    boolean namesVersion() {
+      return query.version().isPresent() || query.after().isPresent();
+    }
+  }
+
+  RowReads(TableReader tables, HeadReader head) {
+    this.tables = tables;
+    this.head = head;
+    recent = new RecentVersion(head, next -> tables.prepare(next, LONGEST_FETCH), System::nanoTime);
+  }
+
+  @Override
+  public CompletableFuture<Optional<byte[]>> answer(
+      Map<String, String> path, RequestParameters given, Attributes notes) {
+    Asked asked = Asked.of(path.get("table"), given);
+    if (asked.namesVersion()) {
+      return CompletableFuture.completedFuture(fromMemory(asked.query));
+    } else if (asked.atLeast.isPresent()) {
+      return CompletableFuture.completedFuture(
+          recent
+              .known(asked.atLeast.getAsLong())
+              .flatMap(version -> fromMemory(asked.query.at(version.number()))));
+    }
+    CompletableFuture<Version> latest = head.versionSoon();
+    notes.setAttribute(CHOSEN, latest);
+    return latest.thenApply(version -> fromMemory(asked.query.at(version.number())));
+  }
+
+  @Override
+  public void handle(Context request) throws InterruptedException, IOException {
+    Asked asked = Asked.of(request.pathParam("table"), new RequestParameters(request));
+    Page page =
+        asked.namesVersion() ? tables.rows(asked.query) : newRows(asked, request.attribute(CHOSEN));
+    Responses.bytes(request, ContentType.JSON, page.json());
+  }
+
+  @Override
+  public void close() {
+    recent.close();
+  }
+
+  private Optional<byte[]> fromMemory(RowQuery query) {
+    return tables.rowsInMemory(query).map(Page::json);
+  }
+
+  private Page newRows(Asked asked, CompletableFuture<Version> chosen) throws InterruptedException {
+    long least = asked.atLeast.orElse(0);
+    Version version =
+        asked.atLeast.isPresent()
+            ? recent.atLeast(least)
+            : CoalescingReader.await(chosen == null ? head.versionSoon() : chosen);
+    while (true) {
+      try {
+        // If there is no such version yet, the read says so.
+        return tables.rows(asked.query.at(Math.max(least, version.number())));
+      } catch (DeltaForgeException e) {
+        // A version expires only once there is a later one.
+        if (e.code() != ErrorCode.EXPIRED) {
+          throw e;
+        }
+        version = head.version();
+      }
+    }
+  }
+}

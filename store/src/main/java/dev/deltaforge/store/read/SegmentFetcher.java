@@ -1,0 +1,84 @@
+package dev.deltaforge.store.read;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.zset.Segment;
+import dev.deltaforge.zset.io.FileIO;
+import dev.deltaforge.zset.io.OpenFile;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Reads segments before any reader needs them, which brings them into the cache on disk. */
+final class SegmentFetcher implements AutoCloseable {
+  private static final int THREADS = 8;
+  private static final int READ_BYTES = 1 << 20;
+
+  /** More, as after a build, would push out what readers are known to need. */
+  private static final long MOST_BYTES = 256 << 20;
+
+  private final FileIO files;
+  private final ThreadPoolExecutor threads =
+      new ThreadPoolExecutor(
+          THREADS,
+          THREADS,
+          1,
+          TimeUnit.MINUTES,
+          new LinkedBlockingQueue<>(),
+          SegmentFetcher::daemon);
+
+  SegmentFetcher(FileIO files) {
+    this.files = files;
+    threads.allowCoreThreadTimeOut(true);
+  }
+
+  /**
+   * Fetches the smallest first, since a lookup reads as much of those as of any. After {@code most}
+   * it returns, and goes on in the background until the next call.
+   */
+  void fetch(Collection<Segment> segments, Duration most) {
+    threads.getQueue().clear();
+    List<CompletableFuture<?>> fetches = new ArrayList<>();
+    long bytes = 0;
+    for (Segment segment :
+        segments.stream().sorted(Comparator.comparingLong(Segment::bytes)).toList()) {
+      bytes += segment.bytes();
+      if (bytes <= MOST_BYTES) {
+        fetches.add(CompletableFuture.runAsync(() -> read(segment), threads));
+      }
+    }
+    CompletableFuture.allOf(fetches.toArray(CompletableFuture[]::new))
+        .completeOnTimeout(null, most.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
+  }
+
+  @Override
+  public void close() {
+    threads.getQueue().clear();
+    threads.shutdown();
+  }
+
+  private void read(Segment segment) {
+    long end = segment.rootOffset() + segment.rootSize();
+    long start = Math.max(0, end - segment.bytes());
+    byte[] buffer = new byte[(int) Math.min(READ_BYTES, end - start)];
+    try (OpenFile file = files.open(segment.file())) {
+      for (long at = start; at < end; at += buffer.length) {
+        file.read(at, buffer, 0, (int) Math.min(buffer.length, end - at));
+      }
+    } catch (DeltaForgeException e) {
+      // The reader that needs this segment tries again, and reports the failure.
+    }
+  }
+
+  private static Thread daemon(Runnable work) {
+    Thread thread = new Thread(work, "segment-fetcher");
+    thread.setDaemon(true);
+    return thread;
+  }
+}
