@@ -10,12 +10,17 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.WatchedFiles;
 import dev.deltaforge.store.read.TableReader.Page;
 import dev.deltaforge.store.read.TableReader.RowQuery;
+import dev.deltaforge.zset.Segment;
+import dev.deltaforge.zset.io.FileIO;
+import dev.deltaforge.zset.io.NewFile;
+import dev.deltaforge.zset.io.OpenFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.DayOfWeek;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +28,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -250,6 +258,64 @@ class RowsTest {
         .forEach(site -> assertThat(readAll(99, site)).hasSameSizeAs(under(site + "\"")));
 
     assertThat(files.open).hasValueLessThanOrEqualTo(MOST_OPEN);
+  }
+
+  @Test
+  void memoryGivesTheSamePageOrNone() {
+    publishChanges(3);
+    long head = publisher.store.head().number();
+    RowQuery query = query(Optional.empty(), 1000, "site3").at(head);
+    assertThat(tables.rowsInMemory(query)).isEmpty();
+
+    tables.rows(query);
+    assertThat(tables.rowsInMemory(query)).isEmpty();
+    Page page = tables.rows(query);
+    assertThat(tables.rowsInMemory(query).orElseThrow().json()).isEqualTo(page.json());
+
+    publishChanges(1);
+    assertThat(tables.rowsInMemory(query)).as("it may have expired").isEmpty();
+  }
+
+  @Test
+  void onlyTheNewSegmentsOfAVersionAreFetchedAhead() {
+    Set<String> opened = ConcurrentHashMap.newKeySet();
+    FileIO cache =
+        new FileIO() {
+          @Override
+          public NewFile create(String path) {
+            return files.create(path);
+          }
+
+          @Override
+          public OpenFile open(String path) {
+            opened.add(path);
+            return files.open(path);
+          }
+
+          @Override
+          public Optional<LongSupplier> cacheMisses() {
+            return Optional.of(() -> 0);
+          }
+        };
+
+    try (var cached = new TableReader(publisher.store, cache)) {
+      publishChanges(1);
+      cached.rows(query(Optional.empty(), 1, "site3"));
+      List<String> before = filesOfHead();
+      publishChanges(1);
+
+      opened.clear();
+      cached.prepare(publisher.store.head(), Duration.ofHours(1));
+      assertThat(opened)
+          .isNotEmpty()
+          .hasSameElementsAs(filesOfHead().stream().filter(it -> !before.contains(it)).toList());
+    }
+  }
+
+  private List<String> filesOfHead() {
+    return publisher.store.kept().table(publisher.store.head().number(), TABLE).all().stream()
+        .map(Segment::file)
+        .toList();
   }
 
   private void publishChanges(int versions) {
