@@ -23,6 +23,8 @@
     <module>formats</module>
     <module>lifecycle</module>
     <module>connect</module>
+    <module>connect-postgres</module>
+    <module>connect-opensearch</module>
     <module>client</module>
     <module>server</module>
     <module>spark</module>
@@ -41,6 +43,7 @@
     <module>qa/spark-tests</module>
     <module>qa/benchmarks</module>
     <module>qa/fault-tests</module>
+    <module>qa/connector-tests</module>
     <module>qa/runner</module>
   </modules>
 
@@ -52,6 +55,7 @@
     <spark.version>4.3.0</spark.version>
     <hadoop.version>3.5.0</hadoop.version>
     <aws.version>2.59.7</aws.version>
+    <opensearch.version>2.19.7</opensearch.version>
     <!-- How many JVMs share a module's *Test classes, and its *IT classes. -->
     <test.forks>1C</test.forks>
     <it.forks>1</it.forks>

@@ -18,6 +18,8 @@
     <module>core</module>
     <module>jobs</module>
     <module>opt-s3</module>
+    <module>opt-postgres</module>
+    <module>opt-opensearch</module>
     <module>spark</module>
     <module>shaded</module>
     <module>hdfs</module>

@@ -74,6 +74,16 @@
       <artifactId>deltaforge-store-s3</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-connect-opensearch</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-connect-postgres</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 
   <build>

@@ -70,7 +70,7 @@ record WriteTask(
     Sender(Callable<Sink.Writer> writers, SinkTable table, Runnable checkWanted)
         throws IOException {
       this.writers = writers;
-      this.row = new SinkRow(table.shape());
+      this.row = new SinkRow(table);
       this.checkWanted = checkWanted;
     }
 

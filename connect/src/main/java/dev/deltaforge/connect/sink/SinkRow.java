@@ -1,5 +1,6 @@
 package dev.deltaforge.connect.sink;
 
+import java.util.StringJoiner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -18,6 +19,7 @@ import java.util.UUID;
 /** A view of one encoded row, which decodes only what it is asked for. For one thread. */
 public final class SinkRow {
   private final Shape.Struct shape;
+private final int keyFields;
   private final RowJson whole;
   private final List<RowJson> fields;
   private final RowReader in = new RowReader();
@@ -25,8 +27,8 @@ public final class SinkRow {
   private final JsonGenerator generator;
   private byte[] bytes;
 
-  public SinkRow(Shape.Struct shape) throws IOException {
-    this.shape = shape;
+  public SinkRow(SinkTable table) throws IOException {
+ shape = table.shape(); keyFields = table.keyFields();
     whole = new RowJson(shape);
     fields = shape.fields().stream().map(field -> new RowJson(field.shape())).toList();
     generator = RowJson.generator(text);
@@ -47,6 +49,10 @@ public final class SinkRow {
   public String json(int field) throws IOException {
     return new String(render(fields.get(field), field), UTF_8);
   }
+
+/** Returns the fields of the key as a JSON array. */
+public String keyJson() throws IOException { var key = new StringJoiner(",", "[", "]");
+for (int i = 0; i < keyFields; i++) { key.add(json(i)); } return key.toString(); }
 
   /**
    * Returns a field as the job declared it, but an enum as its name, an empty optional as null, a

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.deltaforge</groupId>
+    <artifactId>deltaforge</artifactId>
+    <version>0.2.0</version>
+  </parent>
+
+  <artifactId>deltaforge-connect-opensearch</artifactId>
+  <description>The sink for OpenSearch.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-connect</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.opensearch.client</groupId>
+      <artifactId>opensearch-rest-client</artifactId>
+      <version>${opensearch.version}</version>
+    </dependency>
+  </dependencies>
+</project>

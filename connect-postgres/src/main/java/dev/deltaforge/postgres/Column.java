@@ -1,0 +1,59 @@
+package dev.deltaforge.postgres;
+import java.util.UUID;
+import java.util.List;
+import java.util.Set;
+import dev.deltaforge.connect.sink.SinkTable;
+import dev.deltaforge.api.codec.Shape;
+
+/**
+ * A field as PostgreSQL keeps it.
+ *
+ * @param name quoted
+ */
+record Column(String name, String type, boolean isOptional) {
+  static final String JSON = "jsonb";
+  static final String TEXT = "text";
+
+  /** In these types, values that are different keys to us are equal, as 1.5 and 1.50 are. */
+  private static final Set<String> LOOSELY_EQUAL = Set.of("numeric", "real", "double precision", JSON);
+
+  static List<Column> of(SinkTable table) {
+    return table.shape().fields().stream()
+        .map(it -> new Column(Database.quote(it.name()), typeOf(SinkTable.typeOf(it.shape())), SinkTable.isOptional(it.shape())))
+        .toList();
+  }
+
+  boolean fitsPrimaryKey() {
+    return !isOptional && !LOOSELY_EQUAL.contains(type);
+  }
+
+  /** Returns an expression that any index takes, and that is equal for equal values, nulls too. */
+  String indexed(String qualifier) {
+    String value = qualifier + name;
+    String brief = switch (type) {
+      case TEXT, "bytea" -> "md5(" + value + ")";
+      case JSON -> "md5(" + value + "::text)";
+      default -> value;
+    };
+    return isOptional ? "(ARRAY[" + brief + "])" : brief;
+  }
+
+  private static String typeOf(Shape shape) {
+    if (!(shape instanceof Shape.Scalar scalar)) {
+      return shape instanceof Shape.Choice ? TEXT : JSON;
+    }
+    return switch (scalar) {
+      case BOOLEAN -> "boolean";
+      case INT -> "integer";
+      case LONG -> "bigint";
+      case FLOAT -> "real";
+      case DOUBLE -> "double precision";
+      case DECIMAL -> "numeric";
+      case STRING -> TEXT;
+      case DATE -> "date";
+      case INSTANT -> "timestamptz";
+      case UUID -> "uuid";
+      case BYTES -> "bytea";
+    };
+  }
+}

@@ -1,0 +1,114 @@
+package dev.deltaforge.postgres;
+
+import java.io.IOException;
+import dev.deltaforge.connect.sink.SinkTable;
+import java.time.format.DateTimeFormatter;
+import java.util.HexFormat;
+import dev.deltaforge.connect.sink.Sink;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.deltaforge.errors.DeltaForgeException;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.List;
+import dev.deltaforge.errors.ErrorCode;
+import java.time.ZoneOffset;
+import java.time.Instant;
+import java.time.LocalDate;
+import dev.deltaforge.connect.sink.SinkRow;
+import org.postgresql.copy.CopyIn;
+
+/** Streams rows into a staging table as the data of a {@code COPY}, so no value is ever part of a statement. */
+final class CopyWriter implements Sink.Writer {
+  private static final int BUFFER_CHARS = 64 << 10;
+
+  /** ISO 8601 signs the years before 1 and after 9999, which PostgreSQL does not read. */
+  private static final DateTimeFormatter DATE = DateTimeFormatter.ofPattern("yyy-MM-dd G", Locale.US);
+
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("yyy-MM-dd HH:mm:ss.SSSSSSx G", Locale.US).withZone(ZoneOffset.UTC);
+
+  private final Database database;
+  private final SinkTable table;
+  private final List<Column> columns;
+  private final CopyIn copy;
+  private final String id = Long.toString(UUID.randomUUID().getLeastSignificantBits());
+  private final StringBuilder lines = new StringBuilder();
+
+  CopyWriter(Database database, String staging, SinkTable table) {
+    this.database = database;
+    this.table = table;
+    columns = Column.of(table);
+    copy = database.copyInto(staging);
+  }
+
+  @Override
+  public void upsert(SinkRow row) throws IOException {
+    write(row, /* isDeleted= */ false);
+  }
+
+  @Override
+  public void delete(SinkRow row) throws IOException {
+    write(row, /* isDeleted= */ true);
+  }
+
+  @Override
+  public String finish() {
+    send();
+    database.call(copy::endCopy);
+    return id;
+  }
+
+  private void write(SinkRow row, boolean isDeleted) throws IOException {
+    for (int i = 0; i < columns.size(); i++) {
+      append(row, i, isDeleted && i >= table.keyFields() ? null : row.get(i));
+      lines.append('\t');
+    }
+    lines.append(id).append(isDeleted ? "\tt\n" : "\tf\n");
+    if (lines.length() >= BUFFER_CHARS) {
+      send();
+    }
+  }
+
+  private void append(SinkRow row, int field, Object value) throws IOException {
+    if (value == null) {
+      lines.append("\\N");
+    } else if (columns.get(field).type().equals(Column.JSON)) {
+      escape(row.json(field));
+    } else if (value instanceof String text) {
+      if (text.indexOf(0) >= 0) {
+        throw refusal(row, field, "the character U+0000");
+      }
+      escape(text);
+    } else if (value instanceof byte[] bytes) {
+      HexFormat.of().formatHex(lines.append("\\\\x"), bytes);
+    } else if (value instanceof LocalDate date) {
+      DATE.formatTo(date, lines);
+    } else if (value instanceof Instant time) {
+      if (field < table.keyFields() && time.getNano() % 1000 != 0) {
+        throw refusal(row, field, "a time that is finer than a microsecond");
+      }
+      TIME.formatTo(time, lines);
+    } else {
+      lines.append(value);
+    }
+  }
+
+  private void escape(String text) {
+    lines.append(text.replace("\\", "\\\\").replace("\t", "\\t").replace("\n", "\\n").replace("\r", "\\r"));
+  }
+
+  private void send() {
+    byte[] bytes = lines.toString().getBytes(UTF_8);
+    lines.setLength(0);
+    database.call(() -> {
+      copy.writeToCopy(bytes, 0, bytes.length);
+      return null;
+    });
+  }
+
+  private DeltaForgeException refusal(SinkRow row, int field, String what) throws IOException {
+    return new DeltaForgeException(ErrorCode.BAD_USAGE,
+        "PostgreSQL cannot hold %s, as in the field %s of table '%s' under the key %.300s. It keeps its version until a later one is free of that."
+            .formatted(what, columns.get(field).name(), table.name(), row.keyJson()));
+  }
+}

@@ -1,0 +1,152 @@
+package dev.deltaforge.postgres;
+
+import java.util.ArrayList;
+import java.time.Duration;
+import dev.deltaforge.protocol.ConnectorSpec;
+import java.util.Properties;
+import java.util.Optional;
+import dev.deltaforge.connect.ConnectorConfig;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.deltaforge.errors.DeltaForgeException;
+import java.sql.ResultSet;
+import java.util.List;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import dev.deltaforge.errors.ErrorCode;
+import java.util.Objects;
+import java.sql.Connection;
+import org.postgresql.Driver;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+/** One session, whose failures are {@link DeltaForgeException}s. */
+final class Database implements AutoCloseable {
+  private static final Duration SILENCE = Duration.ofMinutes(2);
+  private static final int LONGEST_NAME_BYTES = 63;
+
+  /** A call of the driver. */
+  interface Call<T> {
+    T run() throws SQLException;
+  }
+
+  private final ConnectorSpec spec;
+  private final Connection connection;
+  private String schema;
+
+  Database(ConnectorConfig config) {
+    spec = config.spec();
+    // The URL's own settings win over these.
+    var settings = new Properties();
+    settings.setProperty("socketTimeout", Long.toString(SILENCE.toSeconds()));
+    settings.setProperty("tcpKeepAlive", "true");
+    if (config.password() != null) {
+      settings.setProperty("password", config.password());
+    }
+    connection = call(() -> new Driver().connect(spec.url(), settings));
+  }
+
+  /** Runs statements, in one transaction unless one is open, and returns the first one's rows. */
+  List<List<String>> run(String sql, String... parameters) {
+    return call(() -> {
+      try (PreparedStatement statement = connection.prepareStatement(sql)) {
+        for (int i = 0; i < parameters.length; i++) {
+          statement.setString(i + 1, parameters[i]);
+        }
+        return statement.execute() ? rowsOf(statement.getResultSet()) : List.of();
+      }
+    });
+  }
+
+  /** Returns the first value of a statement's first row. */
+  Optional<String> value(String sql, String... parameters) {
+    return run(sql, parameters).stream().findFirst().map(row -> row.get(0));
+  }
+
+  /** Runs a statement in the open transaction, or undoes it and returns false if a value is too long to index. */
+  boolean runUnlessTooLong(String sql) {
+    try {
+      run("SAVEPOINT attempt; " + sql + "; RELEASE attempt");
+      return true;
+    } catch (DeltaForgeException e) {
+      if (!(e.getCause() instanceof SQLException cause) || !"54000".equals(cause.getSQLState())) {
+        throw e;
+      }
+      run("ROLLBACK TO attempt");
+      return false;
+    }
+  }
+
+  /** Runs work on so many rows as one transaction. After a failure, closing the session undoes it. */
+  void transaction(long rows, Runnable work) {
+    call(() -> {
+      // The server is silent while it builds an index, so each row adds a millisecond.
+      int usual = connection.getNetworkTimeout();
+      connection.setNetworkTimeout(Runnable::run, usual == 0 ? 0 : (int) Math.min(Integer.MAX_VALUE, usual + rows));
+      connection.setAutoCommit(false);
+      work.run();
+      connection.commit();
+      connection.setAutoCommit(true);
+      return null;
+    });
+  }
+
+  CopyIn copyInto(String table) {
+    return call(() -> connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + table + " FROM STDIN"));
+  }
+
+  /** Returns the SQL for a table in the sink's schema, which is the first on the search path. */
+  String table(String name) {
+    return quote(schema()) + "." + quote(name);
+  }
+
+  String schema() {
+    if (schema == null) {
+      schema = value("SELECT current_schema()").orElseThrow(() -> new DeltaForgeException(ErrorCode.BAD_USAGE,
+          "PostgreSQL has no schema for the sink '%s'. Create the one that its URL names as currentSchema.".formatted(spec.name())));
+    }
+    return schema;
+  }
+
+  /** Returns the statement that sets a table's comment, for which PostgreSQL takes no parameter. */
+  String comment(String table, String text) {
+    return "COMMENT ON TABLE %s IS '%s'".formatted(table, call(() -> connection.unwrap(PGConnection.class).escapeLiteral(text)));
+  }
+
+  static String quote(String name) {
+    if (name.getBytes(UTF_8).length > LONGEST_NAME_BYTES) {
+      throw new DeltaForgeException(ErrorCode.BAD_USAGE,
+          "PostgreSQL would cut the name '%s' to %d bytes. Use a shorter one.".formatted(name, LONGEST_NAME_BYTES));
+    }
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  <T> T call(Call<T> call) {
+    try {
+      return call.run();
+    } catch (SQLException e) {
+      String state = Objects.toString(e.getSQLState(), "");
+      // Bad data, constraints, logins, dependent objects, unknown databases, rights, and limits.
+      boolean lasts = state.matches("(22|23|28|2B|3D|54)...|42501|42601|42703|08004");
+      String advice = state.matches("28...|08004") ? " The password comes from %s.".formatted(spec.passwordVariable()) : "";
+      throw new DeltaForgeException(lasts ? ErrorCode.BAD_USAGE : ErrorCode.UNAVAILABLE,
+          "The sink '%s' cannot write to PostgreSQL, which keeps a whole version: %s%s".formatted(spec.name(), e.getMessage(), advice), e);
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+
+  private static List<List<String>> rowsOf(ResultSet result) throws SQLException {
+    List<List<String>> rows = new ArrayList<>();
+    while (result.next()) {
+      List<String> row = new ArrayList<>();
+      for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
+        row.add(result.getString(i));
+      }
+      rows.add(row);
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.deltaforge.connectors;
+import dev.deltaforge.protocol.ConnectorSpec;
+import java.util.Map;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.protocol.ConnectorStatus;
+import dev.deltaforge.server.service.LocalService;
+import dev.deltaforge.protocol.Format;
+import dev.deltaforge.protocol.Submission;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.deltaforge.protocol.Mode;
+import java.nio.file.Files;
+import java.io.IOException;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.connect.deliver.Sinks;
+import dev.deltaforge.store.model.Table;
+import static dev.deltaforge.protocol.json.Json.WIRE;
+import dev.deltaforge.api.Pipeline;
+import java.util.UUID;
+import java.util.Arrays;
+import java.util.Optional;
+import dev.deltaforge.api.reduce.Reducers;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.connect.Connectors;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.api.Rows;
+import java.util.function.BiConsumer;
+import java.util.List;
+import java.nio.file.Path;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.store.io.LocalStorage;
+import java.util.TreeMap;
+import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
+import java.util.ArrayList;
+
+/** A store whose job publishes its books as they are, and counts their words. */
+final class Library implements AutoCloseable {
+  record Book(String id, String text) {}
+
+  record Word(String word, long count) {}
+
+  private final Path folder;
+  final Store store;
+  private JobCode job;
+  final LocalService service;
+
+  Library(Path folder) {
+    this.folder = folder;
+    var storage = new LocalStorage(folder.resolve("store"));
+    store = Store.exists(storage) ? Store.open(storage) : Store.create(storage, 8);
+    service = new LocalService(store, () -> job, () -> new ThreadRunner(storage, 2), PoisonPolicy.FAIL);
+    deploy("library", (pipeline, books) -> {
+      pipeline.output("books", books, "id");
+      pipeline.output("words",
+          books.flatMap(String.class, (book, out) -> Arrays.stream(book.text().split(" ")).forEach(out))
+              .groupBy(String.class, word -> word).reduce("count", Reducers.count()).map(Word.class, Word::new),
+          "word");
+    });
+  }
+
+  void deploy(String name, BiConsumer<Pipeline, Rows<Book>> tables) {
+    job = JobCode.of(name, pipeline -> tables.accept(pipeline, pipeline.input(Input.of("books", Book.class, "id"))));
+  }
+
+  /** Takes ids, each followed by its text, or by null to delete it. */
+  void publish(String... idsAndTexts) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (int i = 0; i < idsAndTexts.length; i += 2) {
+      String text = idsAndTexts[i + 1];
+      Object line = text == null ? Map.of("id", idsAndTexts[i], "deleted", true) : new Book(idsAndTexts[i], text);
+      lines.add(new String(WIRE.write(line), UTF_8));
+    }
+    Path batch = Files.write(folder.resolve("batch.jsonl"), lines);
+    service.submit(new Submission(UUID.randomUUID().toString(), Optional.empty(), Submission.Kind.CHANGES), List.of(batch.toString()));
+    service.run(Mode.AUTO, status -> {});
+  }
+
+  /** Syncs as a process of its own would, which shares no lock with any other. */
+  ConnectorStatus sync(String sink, boolean reload, String password) {
+    var sinks = new Sinks(store, service::runner, () -> job, /* largeBytes= */ 100_000);
+    try (var connectors = new Connectors(store, Map.of(ConnectorSpec.Kind.SINK, sinks), variable -> password)) {
+      return connectors.sync(ConnectorSpec.Kind.SINK, sink, reload);
+    }
+  }
+
+  /** Exports the newest version, and returns the rows by table. */
+  Map<String, List<JsonNode>> export() throws IOException {
+    Path out = folder.resolve("export-" + UUID.randomUUID());
+    service.export(store.head().number(), List.of(), Format.JSONL, out.toString());
+    Map<String, List<JsonNode>> rows = new TreeMap<>();
+    for (Table table : store.head().tables()) {
+      rows.put(table.name(), TargetServer.exported(out.resolve(table.name())));
+    }
+    return rows;
+  }
+
+  @Override
+  public void close() {
+    service.close();
+    store.close();
+  }
+}

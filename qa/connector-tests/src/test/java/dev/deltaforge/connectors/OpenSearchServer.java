@@ -1,0 +1,93 @@
+package dev.deltaforge.connectors;
+
+import java.nio.file.Path;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import org.opensearch.common.settings.Settings;
+import org.opensearch.env.Environment;
+import org.opensearch.node.Node;
+import org.opensearch.transport.Netty4Plugin;
+
+/** OpenSearch from its Maven artifacts, with no plug-in but the network's. */
+final class OpenSearchServer extends TargetServer {
+  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  OpenSearchServer(Path folder) throws Exception {
+    super(folder);
+    start();
+  }
+
+  /** Serves a folder on a port, until the test's process ends. */
+  public static void main(String[] arguments) throws Exception {
+    Settings settings = Settings.builder()
+        .put("path.home", arguments[0]).put("http.port", arguments[1]).put("transport.port", 0)
+        .put("network.host", "127.0.0.1").put("discovery.type", "single-node").put("node.name", "test")
+        .put("cluster.routing.allocation.disk.threshold_enabled", false).put("node.processors", 1)
+        .build();
+    new Node(new Environment(settings, null), List.of(Netty4Plugin.class), true) {}.start();
+    System.in.readAllBytes();
+    Runtime.getRuntime().halt(0);
+  }
+
+  @Override
+  String url(int through) {
+    return "opensearch:http://127.0.0.1:" + through;
+  }
+
+  @Override
+  List<JsonNode> rows(String table) throws Exception {
+    ask("POST", "/" + table + "/_refresh", "");
+    List<JsonNode> rows = new ArrayList<>();
+    JsonNode page = ask("POST", "/" + table + "/_search?scroll=1m&size=10000&sort=_doc", "");
+    String scroll = "/_search/scroll/" + page.get("_scroll_id").asText();
+    for (; !page.at("/hits/hits").isEmpty(); page = ask("POST", scroll + "?scroll=1m", "")) {
+      page.at("/hits/hits").forEach(hit -> rows.add(hit.get("_source")));
+    }
+    ask("DELETE", scroll, "");
+    return rows;
+  }
+
+  @Override
+  List<String> tables(String prefix) throws Exception {
+    return ask("GET", "/" + prefix + "*,-*deltaforge.*/_alias", "").propertyStream().map(Map.Entry::getKey).toList();
+  }
+
+  @Override
+  void createForeign(String table) throws Exception {
+    ask("PUT", "/" + table + "/_doc/1", "{\"mine\":1}");
+  }
+
+  @Override
+  void drop(String table) throws Exception {
+    ask("DELETE", "/" + tables(table).get(0), "");
+  }
+
+  @Override
+  List<String> command() {
+    return List.of(System.getProperty("java.home") + "/bin/java", "-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1",
+        "-cp", System.getProperty("java.class.path"), getClass().getName(), folder.toString(), "" + port);
+  }
+
+  @Override
+  void probe() throws Exception {
+    ask("GET", "/_cluster/health?wait_for_status=yellow&wait_for_no_initializing_shards=true", "");
+  }
+
+  JsonNode ask(String method, String path, String body) throws Exception {
+    HttpResponse<String> response = http.send(
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).header("Content-Type", "application/json")
+            .method(method, HttpRequest.BodyPublishers.ofString(body)).build(),
+        HttpResponse.BodyHandlers.ofString());
+    if (response.statusCode() >= 300) {
+      throw new IOException(response.body());
+    }
+    return parse(response.body());
+  }
+}

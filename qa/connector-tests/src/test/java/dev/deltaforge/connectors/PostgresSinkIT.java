@@ -1,0 +1,61 @@
+package dev.deltaforge.connectors;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
+import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class PostgresSinkIT extends SinkContract<PostgresServer> {
+  @Override
+  PostgresServer start(Path home) throws Exception {
+    return new PostgresServer(home);
+  }
+
+  @Override
+  int messagesUntilRowsAreSent() {
+    return 30;
+  }
+
+  /** Each book has one word, so both tables are of one version only if they have the same words. */
+  @Override
+  void whileAStepIsUnfinished() throws SQLException {
+    assertThat(server.sql("SELECT text FROM %sbooks ORDER BY text COLLATE \"C\"".formatted(name)).stream().distinct())
+        .isEqualTo(server.sql("SELECT word FROM %swords ORDER BY 1".formatted(name)));
+  }
+
+  @Test
+  void eachTypeGetsItsOwnColumnType() throws Exception {
+    publishEveryType();
+    add();
+    sync(false);
+
+    assertThat(server.sql("""
+        SELECT id FROM %styped WHERE flag AND small = -7 AND single = 1.5 AND wide = 'NaN'::float8
+        AND scale(exact) = 2 AND day = date '0044-03-15 BC' AND time = timestamptz '2027-01-31 09:30:00.123456Z'
+        AND uuid = '00000000-0000-0000-0000-000000000001'::uuid AND bytes = decode('00ff', 'hex') AND colour = 'RED'
+        AND "none" IS NULL AND list -> 0 ->> 'text' = 'x\\"y' AND map = '{"": 1}'::jsonb""".formatted(name))).containsExactly("a");
+  }
+
+  @Test
+  void aReloadKeepsTheReadersViews() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    server.sql("CREATE VIEW mine AS SELECT text FROM %sbooks".formatted(name));
+    library.publish("a", null, "b", "blue");
+
+    sync(/* reload= */ true);
+
+    assertThat(server.sql("SELECT * FROM mine")).containsExactly("blue");
+  }
+
+  @Test
+  void aWrongOrMissingPasswordNamesItsVariable() {
+    add();
+    for (String password : Arrays.asList("wrong-one", null)) {
+      assertThatThrownBy(() -> library.sync(name, false, password))
+          .hasMessageContaining("DELTAFORGE_SINK_").hasMessageNotContaining("wrong-one");
+    }
+  }
+}
