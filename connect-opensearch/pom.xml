@@ -20,5 +20,16 @@
       <artifactId>opensearch-rest-client</artifactId>
       <version>${opensearch.version}</version>
     </dependency>
+    <!-- The client's own, which share a class path with Spark, and follow its versions. -->
+    <dependency>
+      <groupId>commons-codec</groupId>
+      <artifactId>commons-codec</artifactId>
+      <version>1.22.0</version>
+    </dependency>
+    <dependency>
+      <groupId>commons-logging</groupId>
+      <artifactId>commons-logging</artifactId>
+      <version>1.3.0</version>
+    </dependency>
   </dependencies>
 </project>

@@ -164,6 +164,9 @@
                 <relocation><pattern>org.apache.hc.</pattern><shadedPattern>${shade}.org.apache.hc.</shadedPattern></relocation>
                 <relocation><pattern>org.reactivestreams.</pattern><shadedPattern>${shade}.org.reactivestreams.</shadedPattern></relocation>
                 <relocation><pattern>software.amazon.</pattern><shadedPattern>${shade}.software.amazon.</shadedPattern></relocation>
+                <relocation><pattern>org.apache.commons.codec.</pattern><shadedPattern>${shade}.org.apache.commons.codec.</shadedPattern></relocation>
+                <relocation><pattern>org.apache.commons.logging.</pattern><shadedPattern>${shade}.org.apache.commons.logging.</shadedPattern></relocation>
+                <relocation><pattern>org.apache.http.</pattern><shadedPattern>${shade}.org.apache.http.</shadedPattern></relocation>
               </relocations>
             </configuration>
           </execution>

@@ -69,8 +69,8 @@ class ArchitectureTest {
                   "formats",
                   "lifecycle")),
           entry("connect", List.of("api", "errors", "zset", "store", "protocol", "engine")),
-entry("connect-postgres", List.of("api", "errors", "protocol", "connect")),
-entry("connect-opensearch", List.of("api", "errors", "protocol", "connect")),
+          entry("connect-postgres", List.of("api", "errors", "protocol", "connect")),
+          entry("connect-opensearch", List.of("api", "errors", "protocol", "connect")),
           entry("client", List.of("errors", "protocol")),
           entry(
               "server",

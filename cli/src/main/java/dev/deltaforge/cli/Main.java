@@ -27,6 +27,7 @@ import dev.deltaforge.cli.command.read.ExplainCommand;
 import dev.deltaforge.cli.command.read.ExportCommand;
 import dev.deltaforge.cli.command.read.GetCommand;
 import dev.deltaforge.cli.command.read.HistoryCommand;
+import dev.deltaforge.cli.command.read.SchemaCommand;
 import dev.deltaforge.cli.command.read.StatusCommand;
 import dev.deltaforge.cli.command.read.VerifyCommand;
 import dev.deltaforge.cli.command.sample.DemoCommand;
@@ -68,6 +69,7 @@ public final class Main {
           ApproveCommand.class,
           GetCommand.class,
           ChangesCommand.class,
+          SchemaCommand.class,
           ExportCommand.class,
           SinkCommand.class,
           ConsumersCommand.class,

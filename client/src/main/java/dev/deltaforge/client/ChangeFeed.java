@@ -4,28 +4,58 @@ import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
+import dev.deltaforge.protocol.Headers;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.http.HttpHeaders;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
 
 /** Fetches a table's changes. They go to a file first, so a reader gets all of them or none. */
 record ChangeFeed(Failover servers, String table) {
   /** The lines that lead to the version with this id. Closing them deletes their file. */
-  record Step(InputStream lines, String versionId) {}
+  record Step(InputStream lines, String versionId) {
+    /** Returns the version's id. */
+    String copyTo(OutputStream out) throws IOException {
+      try (lines) {
+        lines.transferTo(out);
+      }
+      return versionId;
+    }
+  }
 
   Step between(long from, String fromId, long to) throws IOException {
+    return fetch(request(from, fromId, to));
+  }
+
+  Step upserts(List<String> fields, long from, String fromId, long to) throws IOException {
+    return fetch(request(from, fromId, to).with("format", "upsert").withEach("fields", fields));
+  }
+
+  private Request request(long from, String fromId, long to) {
+    return new Request("GET", "/v1/tables/%s/changes", table)
+        .with("from", from)
+        .with("from_id", fromId)
+        .with("to", to)
+        .withHeader("Accept-Encoding", "gzip");
+  }
+
+  private Step fetch(Request request) throws IOException {
     Path spool =
         Files.createTempFile(
             Path.of(System.getProperty("java.io.tmpdir")), "deltaforge-changes", ".jsonl");
     try {
-      var request = new Request("GET", "/v1/tables/%s/changes", table);
-      String versionId =
-          servers.download(
-              request.with("from", from).with("from_id", fromId).with("to", to), spool, 0);
-      return new Step(Files.newInputStream(spool, StandardOpenOption.DELETE_ON_CLOSE), versionId);
+      HttpHeaders headers = servers.downloadWithHeaders(request, spool, 0);
+      InputStream saved = Files.newInputStream(spool, StandardOpenOption.DELETE_ON_CLOSE);
+      boolean isPacked = headers.allValues("Content-Encoding").contains("gzip");
+      return new Step(
+          isPacked ? new GZIPInputStream(saved, 64 << 10) : saved,
+          headers.firstValue(Headers.VERSION_ID).orElseThrow());
     } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(spool);
       throw e;

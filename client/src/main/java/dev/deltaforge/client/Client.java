@@ -27,6 +27,7 @@ import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.protocol.TableLogs;
+import dev.deltaforge.protocol.TableSchema;
 import dev.deltaforge.protocol.Verification;
 import java.io.IOException;
 import java.io.InputStream;
@@ -380,11 +381,21 @@ public final class Client implements Service {
   @Override
   public String changes(String table, long from, String fromId, long to, OutputStream out)
       throws IOException {
-    ChangeFeed.Step step = new ChangeFeed(servers, table).between(from, fromId, to);
-    try (InputStream lines = step.lines()) {
-      lines.transferTo(out);
-    }
-    return step.versionId();
+    return new ChangeFeed(servers, table).between(from, fromId, to).copyTo(out);
+  }
+
+  @Override
+  public String upserts(
+      String table, List<String> fields, long from, String fromId, long to, OutputStream out)
+      throws IOException {
+    return new ChangeFeed(servers, table).upserts(fields, from, fromId, to).copyTo(out);
+  }
+
+  @Override
+  public TableSchema schema(String table, long version) {
+    return servers.ask(
+        new Request("GET", "/v1/tables/%s/schema", table).with("version", version),
+        TableSchema.class);
   }
 
   /** As the other {@code follow}, without an id, and so only from version 0. */

@@ -13,6 +13,7 @@ import dev.deltaforge.protocol.Headers;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.ConnectException;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
@@ -83,13 +84,18 @@ final class Failover {
    * @return the id of the version that the response is of, or leads to
    */
   String download(Request request, Path file, int offset) {
-    var versionId = new AtomicReference<String>();
+    return downloadWithHeaders(request, file, offset).firstValue(Headers.VERSION_ID).orElseThrow();
+  }
+
+  /** As {@link #download}, but returns all headers of the response. */
+  HttpHeaders downloadWithHeaders(Request request, Path file, int offset) {
+    var headers = new AtomicReference<HttpHeaders>();
     BodyHandler<Long> saving =
         response -> {
           if (!Answers.isStream(response)) {
             return BodySubscribers.replacing(null);
           }
-          versionId.set(response.headers().firstValue(Headers.VERSION_ID).orElseThrow());
+          headers.set(response.headers());
           return new ChecksummedBody(
               BodySubscribers.ofFile(file, CREATE, WRITE, TRUNCATE_EXISTING));
         };
@@ -99,10 +105,10 @@ final class Failover {
         throw Answers.foreign(request, null);
       }
       checkSaved(file, checksum);
-      return versionId.get();
+      return headers.get();
     } catch (RuntimeException failure) {
       try {
-        if (versionId.get() != null && Files.isRegularFile(file, NOFOLLOW_LINKS)) {
+        if (headers.get() != null && Files.isRegularFile(file, NOFOLLOW_LINKS)) {
           Files.delete(file);
         }
       } catch (IOException e) {

@@ -20,6 +20,7 @@ import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.protocol.TableSchema;
 import dev.deltaforge.protocol.Verification;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -92,6 +93,18 @@ public interface Service extends AutoCloseable {
    */
   String changes(String table, long from, String fromId, long to, OutputStream out)
       throws IOException;
+
+  /**
+   * As {@link #changes}, with one upsert or delete for each key. Fails if a key has several rows.
+   *
+   * @param fields those that a row has besides its key, or none for all
+   */
+  String upserts(
+      String table, List<String> fields, long from, String fromId, long to, OutputStream out)
+      throws IOException;
+
+  /** Describes a table's fields with their types. */
+  TableSchema schema(String table, long version);
 
   /**
    * Exports the named tables, or all if none is named. Whoever does the work writes {@code out}.

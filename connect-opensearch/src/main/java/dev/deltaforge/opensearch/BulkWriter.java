@@ -1,18 +1,20 @@
 package dev.deltaforge.opensearch;
-import java.security.MessageDigest;
-import java.io.IOException;
-import java.util.ArrayList;
-import dev.deltaforge.connect.sink.SinkTable;
-import java.util.HexFormat;
-import dev.deltaforge.connect.sink.Sink;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.deltaforge.connect.sink.Step;
-import java.util.UUID;
-import java.util.List;
-import java.io.ByteArrayOutputStream;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.security.NoSuchAlgorithmException;
+import dev.deltaforge.connect.sink.Sink;
 import dev.deltaforge.connect.sink.SinkRow;
+import dev.deltaforge.connect.sink.SinkTable;
+import dev.deltaforge.connect.sink.Step;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
 
 /**
  * Sends rows in bulk requests, each with its step's number as its external version. A delete writes
@@ -24,7 +26,8 @@ final class BulkWriter implements Sink.Writer {
   private static final String HASHED = "sha256:";
   private static final int MOST_TRIES = 10;
   private static final long FIRST_PAUSE_MILLIS = 100;
-  private static final byte[] TOMBSTONE = "{\"%s\":true}".formatted(Mappings.TOMBSTONE).getBytes(UTF_8);
+  private static final byte[] TOMBSTONE =
+      "{\"%s\":true}".formatted(Mappings.TOMBSTONE).getBytes(UTF_8);
   private static final byte[] BEFORE_ID = "{\"index\":{\"_id\":".getBytes(UTF_8);
 
   private final SearchCluster cluster;
@@ -41,9 +44,13 @@ final class BulkWriter implements Sink.Writer {
     this.cluster = cluster;
     this.step = step;
     path = "/" + alias + "/_bulk?require_alias=true&filter_path=items.*.status,items.*.error";
-    hasPlainId = table.keyFields() == 1 && !SinkTable.isOptional(table.shape().fields().get(0).shape());
+    hasPlainId =
+        table.keyFields() == 1 && !SinkTable.isOptional(table.shape().fields().get(0).shape());
     // A second writer of the same rows has the same version.
-    afterId = ",\"version\":%d,\"version_type\":\"external_gte\"}}\n".formatted(step.number()).getBytes(UTF_8);
+    afterId =
+        ",\"version\":%d,\"version_type\":\"external_gte\"}}\n"
+            .formatted(step.number())
+            .getBytes(UTF_8);
   }
 
   @Override
@@ -76,7 +83,13 @@ final class BulkWriter implements Sink.Writer {
 
   private String idOf(SinkRow row) throws IOException, NoSuchAlgorithmException {
     Object only = hasPlainId ? row.get(0) : null;
-    String id = only instanceof String || only instanceof Long || only instanceof Integer || only instanceof UUID ? only.toString() : row.keyJson();
+    String id =
+        only instanceof String
+                || only instanceof Long
+                || only instanceof Integer
+                || only instanceof UUID
+            ? only.toString()
+            : row.keyJson();
     byte[] bytes = id.getBytes(UTF_8);
     return bytes.length == 0 || bytes.length > LONGEST_ID_BYTES || id.startsWith(HASHED)
         ? HASHED + HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes))

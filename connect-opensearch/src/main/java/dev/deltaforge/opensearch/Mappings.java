@@ -1,12 +1,13 @@
 package dev.deltaforge.opensearch;
-import dev.deltaforge.errors.DeltaForgeException;
-import java.io.IOException;
-import java.util.UUID;
-import dev.deltaforge.connect.sink.SinkTable;
+
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.connect.sink.SinkTable;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import dev.deltaforge.errors.ErrorCode;
+import java.util.UUID;
 
 /** Gives the fields of a new index their types. */
 final class Mappings {
@@ -16,7 +17,12 @@ final class Mappings {
   /** Lucene refuses a term of over 32,766 bytes. */
   private static final Object EXACT = Map.of("type", "keyword", "ignore_above", 8191);
 
-  private static final Object TEXT = Map.of("type", "text", "fields", Map.of("keyword", Map.of("type", "keyword", "ignore_above", 256)));
+  private static final Object TEXT =
+      Map.of(
+          "type",
+          "text",
+          "fields",
+          Map.of("keyword", Map.of("type", "keyword", "ignore_above", 256)));
 
   private Mappings() {}
 
@@ -24,10 +30,17 @@ final class Mappings {
   static void complete(SearchCluster cluster, String index, SinkTable table) throws IOException {
     Map<String, Object> properties = propertiesOf(table.shape(), table.keyFields());
     if (properties.put(TOMBSTONE, Map.of("type", "boolean")) != null) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE,
-          "Table '%s' has a field '%s', which marks tombstones. Rename it, or leave it out.".formatted(table.name(), TOMBSTONE));
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "Table '%s' has a field '%s', which marks tombstones. Rename it, or leave it out."
+              .formatted(table.name(), TOMBSTONE));
     }
-    cluster.ask("GET", "/" + index + "/_mapping", null).path(index).at("/mappings/properties").fieldNames().forEachRemaining(properties::remove);
+    cluster
+        .ask("GET", "/" + index + "/_mapping", null)
+        .path(index)
+        .at("/mappings/properties")
+        .fieldNames()
+        .forEachRemaining(properties::remove);
     cluster.ask("PUT", "/" + index + "/_mapping", Map.of("properties", properties));
   }
 

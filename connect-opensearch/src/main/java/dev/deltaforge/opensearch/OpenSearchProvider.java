@@ -1,15 +1,16 @@
 package dev.deltaforge.opensearch;
+
+import dev.deltaforge.connect.ConnectorConfig;
+import dev.deltaforge.connect.sink.Sink;
+import dev.deltaforge.connect.sink.SinkProvider;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.ConnectorSpec;
+import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import dev.deltaforge.connect.sink.Sink;
-import dev.deltaforge.protocol.ConnectorSpec;
-import dev.deltaforge.connect.sink.SinkProvider;
-import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.connect.ConnectorConfig;
-import java.net.URI;
 
 /** Serves {@code opensearch:https://USER@HOST:PORT}. Several nodes are joined by commas. */
 public final class OpenSearchProvider implements SinkProvider {
@@ -33,7 +34,8 @@ public final class OpenSearchProvider implements SinkProvider {
 
   @Override
   public Sink open(ConnectorConfig config, String owner) {
-    return new OpenSearchSink(new SearchCluster(nodesOf(config.spec()), config), owner, config.option(PREFIX).orElse(""));
+    return new OpenSearchSink(
+        new SearchCluster(nodesOf(config.spec()), config), owner, config.option(PREFIX).orElse(""));
   }
 
   private List<URI> nodesOf(ConnectorSpec spec) {
@@ -45,8 +47,10 @@ public final class OpenSearchProvider implements SinkProvider {
         }
         nodes.add(new URI(text).parseServerAuthority());
       } catch (URISyntaxException e) {
-        throw new DeltaForgeException(ErrorCode.BAD_USAGE,
-            "Write the sink's URL as opensearch:https://USER@HOST:PORT. %s.".formatted(e.getReason()));
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            "Write the sink's URL as opensearch:https://USER@HOST:PORT. %s."
+                .formatted(e.getReason()));
       }
     }
     return nodes;

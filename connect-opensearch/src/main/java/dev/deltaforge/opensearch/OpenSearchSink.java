@@ -1,20 +1,22 @@
 package dev.deltaforge.opensearch;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.deltaforge.connect.sink.Sink;
+import dev.deltaforge.connect.sink.SinkTable;
+import dev.deltaforge.connect.sink.Step;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import java.io.IOException;
 import java.util.ArrayList;
-import dev.deltaforge.connect.sink.SinkTable;
-import java.util.Optional;
-import dev.deltaforge.connect.sink.Sink;
-import java.util.Map;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.connect.sink.Step;
-import java.util.Locale;
 import java.util.List;
-import java.util.regex.Matcher;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import dev.deltaforge.errors.ErrorCode;
 import java.util.stream.Collectors;
-import static java.util.stream.Collectors.joining;
 
 /**
  * Keeps each table in an index, behind an alias that has the table's name. Each load makes a new
@@ -40,14 +42,18 @@ final class OpenSearchSink implements Sink {
     this.cluster = cluster;
     this.owner = owner;
     this.prefix = prefix;
-    ownName = Pattern.compile("(%s.+)\\.%s\\.(\\d{1,18})".formatted(Pattern.quote(prefix), Pattern.quote(owner)));
+    ownName =
+        Pattern.compile(
+            "(%s.+)\\.%s\\.(\\d{1,18})".formatted(Pattern.quote(prefix), Pattern.quote(owner)));
     checkpoint = new CheckpointDocument(cluster, prefix + "deltaforge." + owner);
   }
 
   static String checkName(String name) {
     if (!name.matches("[a-z0-9][a-z0-9_.-]{0,150}")) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE,
-          "'%s' cannot name an index of OpenSearch. Use a-z, 0-9, and after the first character also _ . and -.".formatted(name));
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "'%s' cannot name an index of OpenSearch. Use a-z, 0-9, and after the first character also _ . and -."
+              .formatted(name));
     }
     return name;
   }
@@ -69,7 +75,8 @@ final class OpenSearchSink implements Sink {
   public void begin(Step step) throws IOException {
     List<SinkTable> loaded = step.tables().stream().filter(step::loads).toList();
     if (step.tables().stream().map(this::aliasOf).distinct().count() < step.tables().size()) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE,
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
           "Two tables' names differ only in case, and an index has a name in lower case. Send only one of them.");
     }
     for (SinkTable table : loaded) {
@@ -78,7 +85,8 @@ final class OpenSearchSink implements Sink {
     checkpoint.replace(step, step.before(), step.begun());
     dropUnfinishedLoads(step);
     for (SinkTable table : loaded) {
-      cluster.ask("PUT", "/" + indexOf(table), Map.of("aliases", Map.of(writersAliasOf(table), Map.of())));
+      cluster.ask(
+          "PUT", "/" + indexOf(table), Map.of("aliases", Map.of(writersAliasOf(table), Map.of())));
       Mappings.complete(cluster, indexOf(table), table);
     }
   }
@@ -96,10 +104,15 @@ final class OpenSearchSink implements Sink {
     }
     if (!step.tables().isEmpty()) {
       // This also fails if an index has gone since the step was planned.
-      cluster.ask("POST", step.tables().stream().map(this::indexOf).collect(joining(",", "/", "/_refresh")), null);
+      cluster.ask(
+          "POST",
+          step.tables().stream().map(this::indexOf).collect(joining(",", "/", "/_refresh")),
+          null);
     }
     List<Object> actions = new ArrayList<>();
-    step.tables().stream().filter(step::loads).forEach(table -> actions.add(show(indexOf(table), aliasOf(table))));
+    step.tables().stream()
+        .filter(step::loads)
+        .forEach(table -> actions.add(show(indexOf(table), aliasOf(table))));
     Set<String> wanted = step.tables().stream().map(this::indexOf).collect(Collectors.toSet());
     ownIndexes().stream()
         .filter(index -> index.generation() < step.number() && !wanted.contains(index.name()))
@@ -115,9 +128,13 @@ final class OpenSearchSink implements Sink {
 
   /** Names the live indexes too, so that the request fails if a load has just replaced one. */
   private void dropUnfinishedLoads(Step step) throws IOException {
-    List<Index> earlier = ownIndexes().stream().filter(index -> index.generation() < step.number()).toList();
+    List<Index> earlier =
+        ownIndexes().stream().filter(index -> index.generation() < step.number()).toList();
     if (!earlier.stream().allMatch(Index::isLive)) {
-      applyAtOnce(earlier.stream().map(index -> index.isLive() ? show(index.name(), index.alias()) : remove(index)).toList());
+      applyAtOnce(
+          earlier.stream()
+              .map(index -> index.isLive() ? show(index.name(), index.alias()) : remove(index))
+              .toList());
     }
   }
 
@@ -128,7 +145,8 @@ final class OpenSearchSink implements Sink {
   }
 
   private static Object show(String index, String alias) {
-    Object noTombstones = Map.of("bool", Map.of("must_not", Map.of("term", Map.of(Mappings.TOMBSTONE, true))));
+    Object noTombstones =
+        Map.of("bool", Map.of("must_not", Map.of("term", Map.of(Mappings.TOMBSTONE, true))));
     return Map.of("add", Map.of("index", index, "alias", alias, "filter", noTombstones));
   }
 
@@ -137,9 +155,13 @@ final class OpenSearchSink implements Sink {
   }
 
   private void refuseIfForeign(String alias) throws IOException {
-    for (var index : cluster.ask("GET", "/" + alias + "/_alias?ignore_unavailable=true&expand_wildcards=all", null).properties()) {
+    for (var index :
+        cluster
+            .ask("GET", "/" + alias + "/_alias?ignore_unavailable=true&expand_wildcards=all", null)
+            .properties()) {
       if (!ownName.matcher(index.getKey()).matches()) {
-        throw new DeltaForgeException(ErrorCode.BAD_USAGE,
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
             "In OpenSearch, '%s' names the index '%s', which this sink did not make. It was left as it is. Delete it, or add the sink with --option prefix=TEXT."
                 .formatted(alias, index.getKey()));
       }
@@ -148,10 +170,16 @@ final class OpenSearchSink implements Sink {
 
   private List<Index> ownIndexes() throws IOException {
     List<Index> indexes = new ArrayList<>();
-    for (var index : cluster.ask("GET", "/%s*.%s.*/_alias".formatted(prefix, owner), null).properties()) {
+    for (var index :
+        cluster.ask("GET", "/%s*.%s.*/_alias".formatted(prefix, owner), null).properties()) {
       Matcher name = ownName.matcher(index.getKey());
       if (name.matches()) {
-        indexes.add(new Index(name.group(), name.group(1), Long.parseLong(name.group(2)), index.getValue().path("aliases").has(name.group(1))));
+        indexes.add(
+            new Index(
+                name.group(),
+                name.group(1),
+                Long.parseLong(name.group(2)),
+                index.getValue().path("aliases").has(name.group(1))));
       }
     }
     return indexes;

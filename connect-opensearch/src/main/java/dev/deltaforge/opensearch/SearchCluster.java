@@ -1,18 +1,19 @@
 package dev.deltaforge.opensearch;
 
-import java.io.IOException;
-import dev.deltaforge.protocol.ConnectorSpec;
-import java.util.Base64;
-import dev.deltaforge.connect.ConnectorConfig;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.net.URI;
-import dev.deltaforge.errors.DeltaForgeException;
-import java.util.List;
-import java.util.Set;
-import dev.deltaforge.errors.ErrorCode;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Objects;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.deltaforge.connect.ConnectorConfig;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.ConnectorSpec;
+import java.io.IOException;
+import java.net.URI;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.apache.http.Header;
 import org.apache.http.HttpHost;
 import org.apache.http.entity.ContentType;
@@ -45,17 +46,28 @@ final class SearchCluster implements AutoCloseable {
   /** The first node's user and path hold for all. */
   SearchCluster(List<URI> nodes, ConnectorConfig config) {
     spec = config.spec();
-    RestClientBuilder builder = RestClient.builder(
-            nodes.stream().map(it -> new HttpHost(it.getHost(), it.getPort(), it.getScheme())).toArray(HttpHost[]::new))
-        .setRequestConfigCallback(it -> it.setConnectTimeout(CONNECT_MILLIS).setSocketTimeout(SILENCE_MILLIS))
-        .setHttpClientConfigCallback(it -> it.setDefaultIOReactorConfig(IOReactorConfig.custom().setIoThreadCount(1).build()));
+    RestClientBuilder builder =
+        RestClient.builder(
+                nodes.stream()
+                    .map(it -> new HttpHost(it.getHost(), it.getPort(), it.getScheme()))
+                    .toArray(HttpHost[]::new))
+            .setRequestConfigCallback(
+                it -> it.setConnectTimeout(CONNECT_MILLIS).setSocketTimeout(SILENCE_MILLIS))
+            .setHttpClientConfigCallback(
+                it ->
+                    it.setDefaultIOReactorConfig(
+                        IOReactorConfig.custom().setIoThreadCount(1).build()));
     URI first = nodes.get(0);
     if (first.getPath().length() > 1) {
       builder.setPathPrefix(first.getPath());
     }
     if (first.getUserInfo() != null) {
-      byte[] login = (first.getUserInfo() + ":" + Objects.toString(config.password(), "")).getBytes(UTF_8);
-      builder.setDefaultHeaders(new Header[] {new BasicHeader("Authorization", "Basic " + Base64.getEncoder().encodeToString(login))});
+      byte[] login =
+          (first.getUserInfo() + ":" + Objects.toString(config.password(), "")).getBytes(UTF_8);
+      builder.setDefaultHeaders(
+          new Header[] {
+            new BasicHeader("Authorization", "Basic " + Base64.getEncoder().encodeToString(login))
+          });
     }
     client = builder.build();
   }
@@ -74,9 +86,13 @@ final class SearchCluster implements AutoCloseable {
     } catch (ResponseException e) {
       response = e.getResponse();
     } catch (IOException e) {
-      throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "The sink '%s' cannot reach OpenSearch: %s".formatted(spec.name(), e), e);
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "The sink '%s' cannot reach OpenSearch: %s".formatted(spec.name(), e),
+          e);
     }
-    return new Answer(response.getStatusLine().getStatusCode(),
+    return new Answer(
+        response.getStatusLine().getStatusCode(),
         response.getEntity() == null ? "" : EntityUtils.toString(response.getEntity(), UTF_8));
   }
 
@@ -95,9 +111,15 @@ final class SearchCluster implements AutoCloseable {
 
   DeltaForgeException failure(Answer answer) {
     boolean lasts = Set.of(400, 401, 403, 413).contains(answer.status());
-    String advice = answer.status() == 401 ? " The URL names the user, and the password comes from %s.".formatted(spec.passwordVariable()) : "";
-    return new DeltaForgeException(lasts ? ErrorCode.BAD_USAGE : ErrorCode.UNAVAILABLE,
-        "OpenSearch answered the sink '%s' with status %d: %.1000s%s".formatted(spec.name(), answer.status(), answer.body(), advice));
+    String advice =
+        answer.status() == 401
+            ? " The URL names the user, and the password comes from %s."
+                .formatted(spec.passwordVariable())
+            : "";
+    return new DeltaForgeException(
+        lasts ? ErrorCode.BAD_USAGE : ErrorCode.UNAVAILABLE,
+        "OpenSearch answered the sink '%s' with status %d: %.1000s%s"
+            .formatted(spec.name(), answer.status(), answer.body(), advice));
   }
 
   @Override

@@ -1,9 +1,10 @@
 package dev.deltaforge.postgres;
-import java.util.UUID;
+
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.connect.sink.SinkTable;
 import java.util.List;
 import java.util.Set;
-import dev.deltaforge.connect.sink.SinkTable;
-import dev.deltaforge.api.codec.Shape;
+import java.util.UUID;
 
 /**
  * A field as PostgreSQL keeps it.
@@ -15,11 +16,17 @@ record Column(String name, String type, boolean isOptional) {
   static final String TEXT = "text";
 
   /** In these types, values that are different keys to us are equal, as 1.5 and 1.50 are. */
-  private static final Set<String> LOOSELY_EQUAL = Set.of("numeric", "real", "double precision", JSON);
+  private static final Set<String> LOOSELY_EQUAL =
+      Set.of("numeric", "real", "double precision", JSON);
 
   static List<Column> of(SinkTable table) {
     return table.shape().fields().stream()
-        .map(it -> new Column(Database.quote(it.name()), typeOf(SinkTable.typeOf(it.shape())), SinkTable.isOptional(it.shape())))
+        .map(
+            it ->
+                new Column(
+                    Database.quote(it.name()),
+                    typeOf(SinkTable.typeOf(it.shape())),
+                    SinkTable.isOptional(it.shape())))
         .toList();
   }
 
@@ -30,11 +37,12 @@ record Column(String name, String type, boolean isOptional) {
   /** Returns an expression that any index takes, and that is equal for equal values, nulls too. */
   String indexed(String qualifier) {
     String value = qualifier + name;
-    String brief = switch (type) {
-      case TEXT, "bytea" -> "md5(" + value + ")";
-      case JSON -> "md5(" + value + "::text)";
-      default -> value;
-    };
+    String brief =
+        switch (type) {
+          case TEXT, "bytea" -> "md5(" + value + ")";
+          case JSON -> "md5(" + value + "::text)";
+          default -> value;
+        };
     return isOptional ? "(ARRAY[" + brief + "])" : brief;
   }
 

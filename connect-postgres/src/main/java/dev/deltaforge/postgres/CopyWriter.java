@@ -1,31 +1,37 @@
 package dev.deltaforge.postgres;
 
-import java.io.IOException;
-import dev.deltaforge.connect.sink.SinkTable;
-import java.time.format.DateTimeFormatter;
-import java.util.HexFormat;
-import dev.deltaforge.connect.sink.Sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.deltaforge.connect.sink.Sink;
+import dev.deltaforge.connect.sink.SinkRow;
+import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.errors.DeltaForgeException;
-import java.util.Locale;
-import java.util.UUID;
-import java.util.List;
 import dev.deltaforge.errors.ErrorCode;
-import java.time.ZoneOffset;
+import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
-import dev.deltaforge.connect.sink.SinkRow;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
 import org.postgresql.copy.CopyIn;
 
-/** Streams rows into a staging table as the data of a {@code COPY}, so no value is ever part of a statement. */
+/**
+ * Streams rows into a staging table as the data of a {@code COPY}, so no value is ever part of a
+ * statement.
+ */
 final class CopyWriter implements Sink.Writer {
   private static final int BUFFER_CHARS = 64 << 10;
 
   /** ISO 8601 signs the years before 1 and after 9999, which PostgreSQL does not read. */
-  private static final DateTimeFormatter DATE = DateTimeFormatter.ofPattern("yyy-MM-dd G", Locale.US);
+  private static final DateTimeFormatter DATE =
+      DateTimeFormatter.ofPattern("yyy-MM-dd G", Locale.US);
 
   private static final DateTimeFormatter TIME =
-      DateTimeFormatter.ofPattern("yyy-MM-dd HH:mm:ss.SSSSSSx G", Locale.US).withZone(ZoneOffset.UTC);
+      DateTimeFormatter.ofPattern("yyy-MM-dd HH:mm:ss.SSSSSSx G", Locale.US)
+          .withZone(ZoneOffset.UTC);
 
   private final Database database;
   private final SinkTable table;
@@ -94,20 +100,23 @@ final class CopyWriter implements Sink.Writer {
   }
 
   private void escape(String text) {
-    lines.append(text.replace("\\", "\\\\").replace("\t", "\\t").replace("\n", "\\n").replace("\r", "\\r"));
+    lines.append(
+        text.replace("\\", "\\\\").replace("\t", "\\t").replace("\n", "\\n").replace("\r", "\\r"));
   }
 
   private void send() {
     byte[] bytes = lines.toString().getBytes(UTF_8);
     lines.setLength(0);
-    database.call(() -> {
-      copy.writeToCopy(bytes, 0, bytes.length);
-      return null;
-    });
+    database.call(
+        () -> {
+          copy.writeToCopy(bytes, 0, bytes.length);
+          return null;
+        });
   }
 
   private DeltaForgeException refusal(SinkRow row, int field, String what) throws IOException {
-    return new DeltaForgeException(ErrorCode.BAD_USAGE,
+    return new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
         "PostgreSQL cannot hold %s, as in the field %s of table '%s' under the key %.300s. It keeps its version until a later one is free of that."
             .formatted(what, columns.get(field).name(), table.name(), row.keyJson()));
   }

@@ -1,20 +1,21 @@
 package dev.deltaforge.postgres;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import dev.deltaforge.protocol.ConnectorSpec;
-import java.util.Properties;
-import java.util.Optional;
-import dev.deltaforge.connect.ConnectorConfig;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.deltaforge.connect.ConnectorConfig;
 import dev.deltaforge.errors.DeltaForgeException;
-import java.sql.ResultSet;
-import java.util.List;
-import java.sql.PreparedStatement;
-import java.sql.SQLException;
 import dev.deltaforge.errors.ErrorCode;
-import java.util.Objects;
+import dev.deltaforge.protocol.ConnectorSpec;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Properties;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -47,14 +48,15 @@ final class Database implements AutoCloseable {
 
   /** Runs statements, in one transaction unless one is open, and returns the first one's rows. */
   List<List<String>> run(String sql, String... parameters) {
-    return call(() -> {
-      try (PreparedStatement statement = connection.prepareStatement(sql)) {
-        for (int i = 0; i < parameters.length; i++) {
-          statement.setString(i + 1, parameters[i]);
-        }
-        return statement.execute() ? rowsOf(statement.getResultSet()) : List.of();
-      }
-    });
+    return call(
+        () -> {
+          try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            for (int i = 0; i < parameters.length; i++) {
+              statement.setString(i + 1, parameters[i]);
+            }
+            return statement.execute() ? rowsOf(statement.getResultSet()) : List.of();
+          }
+        });
   }
 
   /** Returns the first value of a statement's first row. */
@@ -62,7 +64,10 @@ final class Database implements AutoCloseable {
     return run(sql, parameters).stream().findFirst().map(row -> row.get(0));
   }
 
-  /** Runs a statement in the open transaction, or undoes it and returns false if a value is too long to index. */
+  /**
+   * Runs a statement in the open transaction, or undoes it and returns false if a value is too long
+   * to index.
+   */
   boolean runUnlessTooLong(String sql) {
     try {
       run("SAVEPOINT attempt; " + sql + "; RELEASE attempt");
@@ -76,22 +81,31 @@ final class Database implements AutoCloseable {
     }
   }
 
-  /** Runs work on so many rows as one transaction. After a failure, closing the session undoes it. */
+  /**
+   * Runs work on so many rows as one transaction. After a failure, closing the session undoes it.
+   */
   void transaction(long rows, Runnable work) {
-    call(() -> {
-      // The server is silent while it builds an index, so each row adds a millisecond.
-      int usual = connection.getNetworkTimeout();
-      connection.setNetworkTimeout(Runnable::run, usual == 0 ? 0 : (int) Math.min(Integer.MAX_VALUE, usual + rows));
-      connection.setAutoCommit(false);
-      work.run();
-      connection.commit();
-      connection.setAutoCommit(true);
-      return null;
-    });
+    call(
+        () -> {
+          // The server is silent while it builds an index, so each row adds a millisecond.
+          int usual = connection.getNetworkTimeout();
+          connection.setNetworkTimeout(
+              Runnable::run, usual == 0 ? 0 : (int) Math.min(Integer.MAX_VALUE, usual + rows));
+          connection.setAutoCommit(false);
+          work.run();
+          connection.commit();
+          connection.setAutoCommit(true);
+          return null;
+        });
   }
 
   CopyIn copyInto(String table) {
-    return call(() -> connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + table + " FROM STDIN"));
+    return call(
+        () ->
+            connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY " + table + " FROM STDIN"));
   }
 
   /** Returns the SQL for a table in the sink's schema, which is the first on the search path. */
@@ -101,21 +115,30 @@ final class Database implements AutoCloseable {
 
   String schema() {
     if (schema == null) {
-      schema = value("SELECT current_schema()").orElseThrow(() -> new DeltaForgeException(ErrorCode.BAD_USAGE,
-          "PostgreSQL has no schema for the sink '%s'. Create the one that its URL names as currentSchema.".formatted(spec.name())));
+      schema =
+          value("SELECT current_schema()")
+              .orElseThrow(
+                  () ->
+                      new DeltaForgeException(
+                          ErrorCode.BAD_USAGE,
+                          "PostgreSQL has no schema for the sink '%s'. Create the one that its URL names as currentSchema."
+                              .formatted(spec.name())));
     }
     return schema;
   }
 
   /** Returns the statement that sets a table's comment, for which PostgreSQL takes no parameter. */
   String comment(String table, String text) {
-    return "COMMENT ON TABLE %s IS '%s'".formatted(table, call(() -> connection.unwrap(PGConnection.class).escapeLiteral(text)));
+    return "COMMENT ON TABLE %s IS '%s'"
+        .formatted(table, call(() -> connection.unwrap(PGConnection.class).escapeLiteral(text)));
   }
 
   static String quote(String name) {
     if (name.getBytes(UTF_8).length > LONGEST_NAME_BYTES) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE,
-          "PostgreSQL would cut the name '%s' to %d bytes. Use a shorter one.".formatted(name, LONGEST_NAME_BYTES));
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "PostgreSQL would cut the name '%s' to %d bytes. Use a shorter one."
+              .formatted(name, LONGEST_NAME_BYTES));
     }
     return '"' + name.replace("\"", "\"\"") + '"';
   }
@@ -127,9 +150,15 @@ final class Database implements AutoCloseable {
       String state = Objects.toString(e.getSQLState(), "");
       // Bad data, constraints, logins, dependent objects, unknown databases, rights, and limits.
       boolean lasts = state.matches("(22|23|28|2B|3D|54)...|42501|42601|42703|08004");
-      String advice = state.matches("28...|08004") ? " The password comes from %s.".formatted(spec.passwordVariable()) : "";
-      throw new DeltaForgeException(lasts ? ErrorCode.BAD_USAGE : ErrorCode.UNAVAILABLE,
-          "The sink '%s' cannot write to PostgreSQL, which keeps a whole version: %s%s".formatted(spec.name(), e.getMessage(), advice), e);
+      String advice =
+          state.matches("28...|08004")
+              ? " The password comes from %s.".formatted(spec.passwordVariable())
+              : "";
+      throw new DeltaForgeException(
+          lasts ? ErrorCode.BAD_USAGE : ErrorCode.UNAVAILABLE,
+          "The sink '%s' cannot write to PostgreSQL, which keeps a whole version: %s%s"
+              .formatted(spec.name(), e.getMessage(), advice),
+          e);
     }
   }
 

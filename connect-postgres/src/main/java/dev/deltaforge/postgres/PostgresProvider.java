@@ -1,12 +1,12 @@
 package dev.deltaforge.postgres;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import java.util.Set;
-import dev.deltaforge.connect.sink.Sink;
-import dev.deltaforge.protocol.ConnectorSpec;
-import dev.deltaforge.connect.sink.SinkProvider;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.connect.ConnectorConfig;
+import dev.deltaforge.connect.sink.Sink;
+import dev.deltaforge.connect.sink.SinkProvider;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.ConnectorSpec;
+import java.util.Set;
 import org.postgresql.Driver;
 
 /** Serves {@code jdbc:postgresql://HOST:PORT/DATABASE?user=USER}. */
@@ -26,7 +26,8 @@ public final class PostgresProvider implements SinkProvider {
   @Override
   public void check(ConnectorSpec spec) {
     if (!new Driver().acceptsURL(spec.url()) || spec.url().matches("[^?]*@.*")) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE,
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
           "Write the sink's URL as jdbc:postgresql://HOST:PORT/DATABASE?user=USER.");
     }
   }

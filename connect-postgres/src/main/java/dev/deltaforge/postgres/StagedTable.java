@@ -1,13 +1,15 @@
 package dev.deltaforge.postgres;
-import java.util.function.BiFunction;
-import dev.deltaforge.errors.DeltaForgeException;
-import java.util.Optional;
-import java.util.List;
+
+import static java.util.stream.Collectors.joining;
+
 import dev.deltaforge.connect.sink.Sink;
 import dev.deltaforge.connect.sink.SinkTable;
-import java.util.function.Function;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import static java.util.stream.Collectors.joining;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /**
  * The statements that turn a staging table into the live one, or merge it into that.
@@ -37,28 +39,49 @@ final class StagedTable {
   /** Returns the statement. Rows that are only merged need not survive a crash. */
   String createStaging(boolean isMerged) {
     // Bytes compare much faster than words of a language do.
-    String fields = list(columns,
-        it -> it.name() + " " + it.type() + (key.contains(it) && it.type().equals(Column.TEXT) ? " COLLATE \"C\"" : ""));
-    return "CREATE %s TABLE %s (%s, %s bigint, %s boolean)".formatted(isMerged ? "UNLOGGED" : "", staging, fields, WRITER, DELETED);
+    String fields =
+        list(
+            columns,
+            it ->
+                it.name()
+                    + " "
+                    + it.type()
+                    + (key.contains(it) && it.type().equals(Column.TEXT) ? " COLLATE \"C\"" : ""));
+    return "CREATE %s TABLE %s (%s, %s bigint, %s boolean)"
+        .formatted(isMerged ? "UNLOGGED" : "", staging, fields, WRITER, DELETED);
   }
 
   /** Removes the rows of writers that do not count, and checks that the others are all there. */
   void keepOnly(List<Sink.Receipt> receipts) {
-    database.run("LOCK TABLE %1$s; DELETE FROM %1$s WHERE %2$s <> ALL (?::bigint[])".formatted(staging, WRITER),
+    database.run(
+        "LOCK TABLE %1$s; DELETE FROM %1$s WHERE %2$s <> ALL (?::bigint[])"
+            .formatted(staging, WRITER),
         receipts.stream().map(Sink.Receipt::note).collect(joining(",", "{", "}")));
     long staged = Long.parseLong(database.value("SELECT count(*) FROM " + staging).orElseThrow());
     if (staged != receipts.stream().mapToLong(Sink.Receipt::changes).sum()) {
-      throw new DeltaForgeException(ErrorCode.UNAVAILABLE,
-          "PostgreSQL has lost rows that were staged for %s, as it does in a crash. They will be sent again.".formatted(live));
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "PostgreSQL has lost rows that were staged for %s, as it does in a crash. They will be sent again."
+              .formatted(live));
     }
   }
 
   /** Makes the staging table fit to take the live one's place. */
   void complete() {
-    String required = columns.stream().filter(it -> !it.isOptional()).map(it -> ", ALTER " + it.name() + " SET NOT NULL").collect(joining());
-    database.run("ALTER TABLE %s SET LOGGED, DROP %s, DROP %s%s".formatted(staging, WRITER, DELETED, required));
-    boolean isIndexed = key.isEmpty() || (key.stream().allMatch(Column::fitsPrimaryKey)
-        && database.runUnlessTooLong("ALTER TABLE %s ADD PRIMARY KEY (%s)".formatted(staging, list(key, Column::name))));
+    String required =
+        columns.stream()
+            .filter(it -> !it.isOptional())
+            .map(it -> ", ALTER " + it.name() + " SET NOT NULL")
+            .collect(joining());
+    database.run(
+        "ALTER TABLE %s SET LOGGED, DROP %s, DROP %s%s"
+            .formatted(staging, WRITER, DELETED, required));
+    boolean isIndexed =
+        key.isEmpty()
+            || (key.stream().allMatch(Column::fitsPrimaryKey)
+                && database.runUnlessTooLong(
+                    "ALTER TABLE %s ADD PRIMARY KEY (%s)"
+                        .formatted(staging, list(key, Column::name))));
     if (!isIndexed) {
       indexHashes(staging);
     }
@@ -72,18 +95,26 @@ final class StagedTable {
    */
   void merge(boolean isWhole) {
     // A change must cost one lookup for each key, whatever the planner thinks of a scan.
-    database.run("SET LOCAL enable_hashjoin = %1$s; SET LOCAL enable_mergejoin = %1$s; SET LOCAL enable_seqscan = %1$s; SET LOCAL enable_nestloop = %2$s".formatted(isWhole, !isWhole));
-    Optional<String> primaryKey = database.value("SELECT conname FROM pg_constraint WHERE conrelid = to_regclass(?) AND contype = 'p'", live);
+    database.run(
+        "SET LOCAL enable_hashjoin = %1$s; SET LOCAL enable_mergejoin = %1$s; SET LOCAL enable_seqscan = %1$s; SET LOCAL enable_nestloop = %2$s"
+            .formatted(isWhole, !isWhole));
+    Optional<String> primaryKey =
+        database.value(
+            "SELECT conname FROM pg_constraint WHERE conrelid = to_regclass(?) AND contype = 'p'",
+            live);
     boolean isPlain = primaryKey.isPresent() && database.runUnlessTooLong(mergeOn(sameKey()));
     if (!isPlain) {
       if (primaryKey.isPresent()) {
-        database.run("ALTER TABLE %s DROP CONSTRAINT %s".formatted(live, Database.quote(primaryKey.get())));
+        database.run(
+            "ALTER TABLE %s DROP CONSTRAINT %s".formatted(live, Database.quote(primaryKey.get())));
         indexHashes(live);
       }
       database.run(mergeOn(sameHashedKey()));
     }
     if (isWhole) {
-      database.run("DELETE FROM %s t WHERE NOT EXISTS (SELECT FROM %s s WHERE %s)".formatted(live, staging, isPlain ? sameKey() : sameHashedKey()));
+      database.run(
+          "DELETE FROM %s t WHERE NOT EXISTS (SELECT FROM %s s WHERE %s)"
+              .formatted(live, staging, isPlain ? sameKey() : sameHashedKey()));
     }
   }
 
@@ -93,8 +124,16 @@ final class StagedTable {
         WHEN MATCHED AND s.%s THEN DELETE
         WHEN MATCHED AND NOT %s THEN UPDATE SET %s
         WHEN NOT MATCHED AND NOT s.%s THEN INSERT (%s) VALUES (%s)"""
-        .formatted(live, staging, condition, DELETED, sameText(columns), list(columns, it -> it.name() + " = s." + it.name()),
-            DELETED, list(columns, Column::name), list(columns, it -> "s." + it.name()));
+        .formatted(
+            live,
+            staging,
+            condition,
+            DELETED,
+            sameText(columns),
+            list(columns, it -> it.name() + " = s." + it.name()),
+            DELETED,
+            list(columns, Column::name),
+            list(columns, it -> "s." + it.name()));
   }
 
   private void indexHashes(String table) {
@@ -118,8 +157,14 @@ final class StagedTable {
   }
 
   /** Compares a live row {@code t} with a staged row {@code s}. */
-  private static String equal(List<Column> columns, BiFunction<Column, String, String> value, String cast) {
-    return "(ROW(%s)%s = ROW(%s)%s)".formatted(list(columns, it -> value.apply(it, "t.")), cast, list(columns, it -> value.apply(it, "s.")), cast);
+  private static String equal(
+      List<Column> columns, BiFunction<Column, String, String> value, String cast) {
+    return "(ROW(%s)%s = ROW(%s)%s)"
+        .formatted(
+            list(columns, it -> value.apply(it, "t.")),
+            cast,
+            list(columns, it -> value.apply(it, "s.")),
+            cast);
   }
 
   private static String list(List<Column> columns, Function<Column, String> sql) {

@@ -8,6 +8,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.client.Client;
 import dev.deltaforge.client.NewBatch;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Machines;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.QuarantineRequest;
@@ -126,6 +127,26 @@ class ConsoleIT extends ServerCase {
     try (var browser = new Browser()) {
       browser.open(server.url());
       awaitText(browser, "#runs", "too short to tell");
+    }
+  }
+
+  @Test
+  void showsHowFarASinkLagsAndWhyItFails() throws Exception {
+    Server server = rig.start();
+    Client client = Rig.client(server);
+    var target = new MemorySink.Target();
+    target.onWrite =
+        () -> {
+          throw new IllegalStateException(INJECTION);
+        };
+    client.addConnector(ConnectorSpec.sink("search", target.url), null);
+    submit(client, "a", "red");
+    client.run("auto");
+    try (var browser = new Browser()) {
+      browser.open(server.url());
+      awaitText(browser, "#consumer-list td", INJECTION);
+      awaitText(browser, "#consumer-list td", "1 version");
+      assertThat(browser.errors()).isEmpty();
     }
   }
 

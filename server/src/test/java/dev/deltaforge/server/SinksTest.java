@@ -44,7 +44,8 @@ class SinksTest extends ServerCase {
 
   @Test
   void aSinkThatHangsHoldsUpNeitherRunsNorOtherSinks() throws Exception {
-    Client client = Rig.client(rig.start());
+    Server server = rig.start();
+    Client client = Rig.client(server);
     var hanging = new CompletableFuture<Void>();
     var release = new CompletableFuture<Void>();
     target.onWrite =
@@ -61,6 +62,8 @@ class SinksTest extends ServerCase {
     await(() -> client.consumers().get(0).version() == 2);
 
     assertThat(client.consumers().get(1).lagVersions()).isEqualTo(2);
+    assertThat(Rig.raw(server, "GET /metrics").body())
+        .contains("deltaforge_consumer_lag_versions{consumer=\"search\"} 2.0");
     release.complete(null);
     assertThat(client.syncConnector(SINK, "search", false).position().lagVersions()).isZero();
     assertThat(target.tables.get("words")).containsOnlyKeys("grey");

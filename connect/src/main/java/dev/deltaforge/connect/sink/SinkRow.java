@@ -1,6 +1,5 @@
 package dev.deltaforge.connect.sink;
 
-import java.util.StringJoiner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -14,12 +13,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.UUID;
 
 /** A view of one encoded row, which decodes only what it is asked for. For one thread. */
 public final class SinkRow {
   private final Shape.Struct shape;
-private final int keyFields;
+  private final int keyFields;
   private final RowJson whole;
   private final List<RowJson> fields;
   private final RowReader in = new RowReader();
@@ -28,7 +28,8 @@ private final int keyFields;
   private byte[] bytes;
 
   public SinkRow(SinkTable table) throws IOException {
- shape = table.shape(); keyFields = table.keyFields();
+    shape = table.shape();
+    keyFields = table.keyFields();
     whole = new RowJson(shape);
     fields = shape.fields().stream().map(field -> new RowJson(field.shape())).toList();
     generator = RowJson.generator(text);
@@ -50,9 +51,14 @@ private final int keyFields;
     return new String(render(fields.get(field), field), UTF_8);
   }
 
-/** Returns the fields of the key as a JSON array. */
-public String keyJson() throws IOException { var key = new StringJoiner(",", "[", "]");
-for (int i = 0; i < keyFields; i++) { key.add(json(i)); } return key.toString(); }
+  /** Returns the fields of the key as a JSON array. */
+  public String keyJson() throws IOException {
+    var key = new StringJoiner(",", "[", "]");
+    for (int i = 0; i < keyFields; i++) {
+      key.add(json(i));
+    }
+    return key.toString();
+  }
 
   /**
    * Returns a field as the job declared it, but an enum as its name, an empty optional as null, a

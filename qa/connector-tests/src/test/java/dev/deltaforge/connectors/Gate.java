@@ -1,15 +1,18 @@
 package dev.deltaforge.connectors;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.Executors;
-import java.net.ServerSocket;
-import java.net.InetAddress;
-import java.util.concurrent.ExecutorService;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** Forwards connections to a port, and can hold one message of a client's, as if that client had frozen. */
+/**
+ * Forwards connections to a port, and can hold one message of a client's, as if that client had
+ * frozen.
+ */
 final class Gate implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -25,14 +28,14 @@ final class Gate implements AutoCloseable {
   record Hold(CompletableFuture<Void> reached, CompletableFuture<Boolean> isDelivered) {}
 
   Gate(int target) throws IOException {
-    var unused = threads.submit(() -> {
-      while (true) {
-        Socket client = listener.accept();
-        var server = new Socket(InetAddress.getLoopbackAddress(), target);
-        threads.execute(() -> forward(client, server, true));
-        threads.execute(() -> forward(server, client, false));
-      }
-    });
+    var unused =
+        threads.submit(
+            () -> {
+              while (true) {
+                Socket client = listener.accept();
+                connect(client, target);
+              }
+            });
   }
 
   int port() {
@@ -52,8 +55,19 @@ final class Gate implements AutoCloseable {
     threads.shutdown();
   }
 
+  private void connect(Socket client, int target) throws IOException {
+    try {
+      var server = new Socket(InetAddress.getLoopbackAddress(), target);
+      threads.execute(() -> forward(client, server, true));
+      threads.execute(() -> forward(server, client, false));
+    } catch (IOException serverIsDown) {
+      client.close();
+    }
+  }
+
   private void forward(Socket from, Socket to, boolean isFromClient) {
-    try (from; to) {
+    try (from;
+        to) {
       to.setTcpNoDelay(true);
       byte[] buffer = new byte[1 << 16];
       for (int length; (length = from.getInputStream().read(buffer)) > 0; ) {

@@ -1,36 +1,38 @@
 package dev.deltaforge.connectors;
-import dev.deltaforge.protocol.ConnectorSpec;
-import java.util.Map;
-import dev.deltaforge.api.input.Input;
-import dev.deltaforge.protocol.ConnectorStatus;
-import dev.deltaforge.server.service.LocalService;
-import dev.deltaforge.protocol.Format;
-import dev.deltaforge.protocol.Submission;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.deltaforge.protocol.Mode;
-import java.nio.file.Files;
-import java.io.IOException;
-import dev.deltaforge.store.Store;
-import dev.deltaforge.connect.deliver.Sinks;
-import dev.deltaforge.store.model.Table;
+
 import static dev.deltaforge.protocol.json.Json.WIRE;
-import dev.deltaforge.api.Pipeline;
-import java.util.UUID;
-import java.util.Arrays;
-import java.util.Optional;
-import dev.deltaforge.api.reduce.Reducers;
-import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.connect.Connectors;
-import dev.deltaforge.engine.local.ThreadRunner;
-import dev.deltaforge.api.Rows;
-import java.util.function.BiConsumer;
-import java.util.List;
-import java.nio.file.Path;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.deltaforge.store.io.LocalStorage;
-import java.util.TreeMap;
+import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.Reducers;
+import dev.deltaforge.connect.Connectors;
+import dev.deltaforge.connect.deliver.Sinks;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
+import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.protocol.ConnectorStatus;
+import dev.deltaforge.protocol.Format;
+import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.server.service.LocalService;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.model.Table;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.BiConsumer;
 
 /** A store whose job publishes its books as they are, and counts their words. */
 final class Library implements AutoCloseable {
@@ -47,18 +49,31 @@ final class Library implements AutoCloseable {
     this.folder = folder;
     var storage = new LocalStorage(folder.resolve("store"));
     store = Store.exists(storage) ? Store.open(storage) : Store.create(storage, 8);
-    service = new LocalService(store, () -> job, () -> new ThreadRunner(storage, 2), PoisonPolicy.FAIL);
-    deploy("library", (pipeline, books) -> {
-      pipeline.output("books", books, "id");
-      pipeline.output("words",
-          books.flatMap(String.class, (book, out) -> Arrays.stream(book.text().split(" ")).forEach(out))
-              .groupBy(String.class, word -> word).reduce("count", Reducers.count()).map(Word.class, Word::new),
-          "word");
-    });
+    service =
+        new LocalService(store, () -> job, () -> new ThreadRunner(storage, 2), PoisonPolicy.FAIL);
+    deploy(
+        "library",
+        (pipeline, books) -> {
+          pipeline.output("books", books, "id");
+          pipeline.output(
+              "words",
+              books
+                  .flatMap(
+                      String.class,
+                      (book, out) -> Arrays.stream(book.text().split(" ")).forEach(out))
+                  .groupBy(String.class, word -> word)
+                  .reduce("count", Reducers.count())
+                  .map(Word.class, Word::new),
+              "word");
+        });
   }
 
   void deploy(String name, BiConsumer<Pipeline, Rows<Book>> tables) {
-    job = JobCode.of(name, pipeline -> tables.accept(pipeline, pipeline.input(Input.of("books", Book.class, "id"))));
+    job =
+        JobCode.of(
+            name,
+            pipeline ->
+                tables.accept(pipeline, pipeline.input(Input.of("books", Book.class, "id"))));
   }
 
   /** Takes ids, each followed by its text, or by null to delete it. */
@@ -66,18 +81,24 @@ final class Library implements AutoCloseable {
     List<String> lines = new ArrayList<>();
     for (int i = 0; i < idsAndTexts.length; i += 2) {
       String text = idsAndTexts[i + 1];
-      Object line = text == null ? Map.of("id", idsAndTexts[i], "deleted", true) : new Book(idsAndTexts[i], text);
+      Object line =
+          text == null
+              ? Map.of("id", idsAndTexts[i], "deleted", true)
+              : new Book(idsAndTexts[i], text);
       lines.add(new String(WIRE.write(line), UTF_8));
     }
     Path batch = Files.write(folder.resolve("batch.jsonl"), lines);
-    service.submit(new Submission(UUID.randomUUID().toString(), Optional.empty(), Submission.Kind.CHANGES), List.of(batch.toString()));
+    service.submit(
+        new Submission(UUID.randomUUID().toString(), Optional.empty(), Submission.Kind.CHANGES),
+        List.of(batch.toString()));
     service.run(Mode.AUTO, status -> {});
   }
 
   /** Syncs as a process of its own would, which shares no lock with any other. */
   ConnectorStatus sync(String sink, boolean reload, String password) {
     var sinks = new Sinks(store, service::runner, () -> job, /* largeBytes= */ 100_000);
-    try (var connectors = new Connectors(store, Map.of(ConnectorSpec.Kind.SINK, sinks), variable -> password)) {
+    try (var connectors =
+        new Connectors(store, Map.of(ConnectorSpec.Kind.SINK, sinks), variable -> password)) {
       return connectors.sync(ConnectorSpec.Kind.SINK, sink, reload);
     }
   }

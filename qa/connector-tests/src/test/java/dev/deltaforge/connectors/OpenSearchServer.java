@@ -1,15 +1,15 @@
 package dev.deltaforge.connectors;
 
-import java.nio.file.Path;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
-import java.net.URI;
-import java.util.ArrayList;
-import java.util.List;
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.opensearch.common.settings.Settings;
 import org.opensearch.env.Environment;
 import org.opensearch.node.Node;
@@ -17,7 +17,8 @@ import org.opensearch.transport.Netty4Plugin;
 
 /** OpenSearch from its Maven artifacts, with no plug-in but the network's. */
 final class OpenSearchServer extends TargetServer {
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   OpenSearchServer(Path folder) throws Exception {
     super(folder);
@@ -26,11 +27,16 @@ final class OpenSearchServer extends TargetServer {
 
   /** Serves a folder on a port, until the test's process ends. */
   public static void main(String[] arguments) throws Exception {
-    Settings settings = Settings.builder()
-        .put("path.home", arguments[0]).put("http.port", arguments[1]).put("transport.port", 0)
-        .put("network.host", "127.0.0.1").put("discovery.type", "single-node").put("node.name", "test")
-        .put("cluster.routing.allocation.disk.threshold_enabled", false).put("node.processors", 1)
-        .build();
+    Settings settings =
+        Settings.builder()
+            .put("path.home", arguments[0])
+            .put("http.port", arguments[1])
+            .put("transport.port", 0)
+            .put("network.host", "127.0.0.1")
+            .put("discovery.type", "single-node")
+            .put("node.name", "test")
+            .put("cluster.routing.allocation.disk.threshold_enabled", false)
+            .build();
     new Node(new Environment(settings, null), List.of(Netty4Plugin.class), true) {}.start();
     System.in.readAllBytes();
     Runtime.getRuntime().halt(0);
@@ -56,7 +62,10 @@ final class OpenSearchServer extends TargetServer {
 
   @Override
   List<String> tables(String prefix) throws Exception {
-    return ask("GET", "/" + prefix + "*,-*deltaforge.*/_alias", "").propertyStream().map(Map.Entry::getKey).toList();
+    return ask("GET", "/" + prefix + "*,-*deltaforge.*/_alias", "")
+        .propertyStream()
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   @Override
@@ -71,8 +80,16 @@ final class OpenSearchServer extends TargetServer {
 
   @Override
   List<String> command() {
-    return List.of(System.getProperty("java.home") + "/bin/java", "-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1",
-        "-cp", System.getProperty("java.class.path"), getClass().getName(), folder.toString(), "" + port);
+    return List.of(
+        System.getProperty("java.home") + "/bin/java",
+        FULL_SIZE ? "-Xmx8g" : "-Xmx1g",
+        FULL_SIZE ? "-XX:+UseG1GC" : "-XX:ActiveProcessorCount=1",
+        "-XX:TieredStopAtLevel=" + (FULL_SIZE ? 4 : 1),
+        "-cp",
+        System.getProperty("java.class.path"),
+        getClass().getName(),
+        folder.toString(),
+        "" + port);
   }
 
   @Override
@@ -81,10 +98,13 @@ final class OpenSearchServer extends TargetServer {
   }
 
   JsonNode ask(String method, String path, String body) throws Exception {
-    HttpResponse<String> response = http.send(
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).header("Content-Type", "application/json")
-            .method(method, HttpRequest.BodyPublishers.ofString(body)).build(),
-        HttpResponse.BodyHandlers.ofString());
+    HttpResponse<String> response =
+        http.send(
+            HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+                .header("Content-Type", "application/json")
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .build(),
+            HttpResponse.BodyHandlers.ofString());
     if (response.statusCode() >= 300) {
       throw new IOException(response.body());
     }

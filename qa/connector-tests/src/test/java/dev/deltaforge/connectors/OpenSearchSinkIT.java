@@ -1,21 +1,26 @@
 package dev.deltaforge.connectors;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 
 class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
   /** The server forgets deletes at once, so only a tombstone can stop a late write. */
   @Override
   OpenSearchServer start(Path home) throws Exception {
     var started = new OpenSearchServer(home);
-    started.ask("PUT", "/_template/all", """
+    started.ask(
+        "PUT",
+        "/_template/all",
+        """
         {"index_patterns": ["*"], "settings": {"gc_deletes": "0s"}}""");
     return started;
   }
 
   @Override
   int messagesUntilRowsAreSent() {
-    return 7;
+    return 5;
   }
 
   @Override
@@ -32,13 +37,19 @@ class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
 
   @Test
   void aDocumentHasItsKeyAsItsIdAndTheUsersTemplateWins() throws Exception {
-    server.ask("PUT", "/_template/mine", """
+    server.ask(
+        "PUT",
+        "/_template/mine",
+        """
         {"index_patterns": ["%sbooks.*"],
-         "mappings": {"properties": {"text": {"type": "text", "analyzer": "whitespace"}}}}""".formatted(name));
+         "mappings": {"properties": {"text": {"type": "text", "analyzer": "whitespace"}}}}"""
+            .formatted(name));
     add();
     library.publish("https://a.com/", "Red hen", "b", "red fox");
     sync(false);
 
-    assertThat(server.ask("GET", "/" + name + "books/_search?q=text:Red", "").findValuesAsText("_id")).containsExactly("https://a.com/");
+    assertThat(
+            server.ask("GET", "/" + name + "books/_search?q=text:Red", "").findValuesAsText("_id"))
+        .containsExactly("https://a.com/");
   }
 }

@@ -1,20 +1,21 @@
 package dev.deltaforge.connectors;
 
-import java.sql.Statement;
-import java.sql.SQLException;
-import java.nio.file.Path;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.util.List;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /** Debian's PostgreSQL, which asks for a password. */
 final class PostgresServer extends TargetServer {
@@ -25,12 +26,27 @@ final class PostgresServer extends TargetServer {
   /** Skips the test if PostgreSQL is not installed. */
   PostgresServer(Path folder) throws Exception {
     super(folder);
-    File[] releases = new File("/usr/lib/postgresql").listFiles(it -> new File(it, "bin/initdb").exists());
+    File[] releases =
+        new File("/usr/lib/postgresql").listFiles(it -> new File(it, "bin/initdb").exists());
     assumeTrue(releases != null && releases.length > 0, "PostgreSQL is not installed");
     programs = Collections.max(List.of(releases)).toPath().resolve("bin");
     Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxrwxrwx"));
     Files.writeString(folder.resolve("password"), PASSWORD);
-    assertThat(finish("initdb", "-D", "data", "-U", "test", "--pwfile=password", "-A", "scram-sha-256", "-E", "UTF8", "--no-locale", "--no-sync")).isZero();
+    assertThat(
+            finish(
+                "initdb",
+                "-D",
+                "data",
+                "-U",
+                "test",
+                "--pwfile=password",
+                "-A",
+                "md5",
+                "-E",
+                "UTF8",
+                "--no-locale",
+                "--no-sync"))
+        .isZero();
     start();
   }
 
@@ -41,14 +57,18 @@ final class PostgresServer extends TargetServer {
 
   @Override
   List<JsonNode> rows(String table) throws SQLException {
-    return sql("SELECT row_to_json(t) FROM " + table + " t").stream().map(TargetServer::parse).toList();
+    return sql("SELECT row_to_json(t) FROM " + table + " t").stream()
+        .map(TargetServer::parse)
+        .toList();
   }
 
   @Override
   List<String> tables(String prefix) throws SQLException {
-    return sql("""
+    return sql(
+        """
         SELECT relname FROM pg_class WHERE relkind = 'r'
-        AND (starts_with(relname, '%1$s') OR obj_description(oid) ~ 'owner %1$s.*staging')""".formatted(prefix));
+        AND (starts_with(relname, '%1$s') OR obj_description(oid) ~ 'owner %1$s.*staging')"""
+            .formatted(prefix));
   }
 
   @Override
@@ -63,7 +83,18 @@ final class PostgresServer extends TargetServer {
 
   @Override
   List<String> command() {
-    return program("postgres", "-D", "data", "-p", "" + port, "-h", "127.0.0.1", "-k", "", "-F");
+    return program(
+        "postgres",
+        "-D",
+        "data",
+        "-p",
+        "" + port,
+        "-h",
+        "127.0.0.1",
+        "-k",
+        "",
+        "-c",
+        FULL_SIZE ? "shared_buffers=4GB" : "fsync=off");
   }
 
   @Override
@@ -93,8 +124,12 @@ final class PostgresServer extends TargetServer {
   }
 
   private int finish(String name, String... arguments) throws Exception {
-    return new ProcessBuilder(program(name, arguments)).directory(folder.toFile()).redirectErrorStream(true)
-        .redirectOutput(folder.resolve(name + ".log").toFile()).start().waitFor();
+    return new ProcessBuilder(program(name, arguments))
+        .directory(folder.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(folder.resolve(name + ".log").toFile())
+        .start()
+        .waitFor();
   }
 
   /** PostgreSQL refuses to run as root. */

@@ -1,10 +1,12 @@
 package dev.deltaforge.connectors;
-import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
-import java.util.Arrays;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 
 class PostgresSinkIT extends SinkContract<PostgresServer> {
   @Override
@@ -20,8 +22,9 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   /** Each book has one word, so both tables are of one version only if they have the same words. */
   @Override
   void whileAStepIsUnfinished() throws SQLException {
-    assertThat(server.sql("SELECT text FROM %sbooks ORDER BY text COLLATE \"C\"".formatted(name)).stream().distinct())
-        .isEqualTo(server.sql("SELECT word FROM %swords ORDER BY 1".formatted(name)));
+    String unmatched =
+        "SELECT 1 FROM %1$sbooks FULL JOIN %1$swords ON text = word WHERE text IS NULL OR word IS NULL";
+    assertThat(server.sql(unmatched.formatted(name))).isEmpty();
   }
 
   @Test
@@ -30,11 +33,15 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     add();
     sync(false);
 
-    assertThat(server.sql("""
+    assertThat(
+            server.sql(
+                """
         SELECT id FROM %styped WHERE flag AND small = -7 AND single = 1.5 AND wide = 'NaN'::float8
         AND scale(exact) = 2 AND day = date '0044-03-15 BC' AND time = timestamptz '2027-01-31 09:30:00.123456Z'
         AND uuid = '00000000-0000-0000-0000-000000000001'::uuid AND bytes = decode('00ff', 'hex') AND colour = 'RED'
-        AND "none" IS NULL AND list -> 0 ->> 'text' = 'x\\"y' AND map = '{"": 1}'::jsonb""".formatted(name))).containsExactly("a");
+        AND "none" IS NULL AND list -> 0 ->> 'text' = 'x\\"y' AND map = '{"": 1}'::jsonb"""
+                    .formatted(name)))
+        .containsExactly("a");
   }
 
   @Test
@@ -55,7 +62,8 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     add();
     for (String password : Arrays.asList("wrong-one", null)) {
       assertThatThrownBy(() -> library.sync(name, false, password))
-          .hasMessageContaining("DELTAFORGE_SINK_").hasMessageNotContaining("wrong-one");
+          .hasMessageContaining("DELTAFORGE_SINK_")
+          .hasMessageNotContaining("wrong-one");
     }
   }
 }

@@ -1,40 +1,43 @@
 package dev.deltaforge.connectors;
 
-import dev.deltaforge.protocol.ConnectorSpec;
-import java.util.Map;
 import static java.util.stream.Collectors.joining;
-import java.io.IOException;
-import java.util.UUID;
-import java.util.Optional;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.api.reduce.Reducers;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AfterAll;
+import dev.deltaforge.connectors.Library.Book;
+import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.store.io.LocalStorage;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.concurrent.CompletableFuture;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
-import java.time.Instant;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.math.BigDecimal;
-import dev.deltaforge.store.io.LocalStorage;
-import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.HashMap;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
-import java.time.LocalDate;
-import dev.deltaforge.connectors.Library.Book;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** What every sink must do, against a real server. The time limit only turns a hang into a failure. */
+/**
+ * What every sink must do, against a real server. The time limit only turns a hang into a failure.
+ */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Tag("ordered")
@@ -49,11 +52,25 @@ abstract class SinkContract<S extends TargetServer> {
 
   record Total(long books) {}
 
-  enum Colour { RED }
+  enum Colour {
+    RED
+  }
 
   record Typed(
-      String id, boolean flag, int small, float single, double wide, BigDecimal exact, LocalDate day, Instant time,
-      UUID uuid, byte[] bytes, Colour colour, Optional<String> none, List<Book> list, Map<String, Long> map) {}
+      String id,
+      boolean flag,
+      int small,
+      float single,
+      double wide,
+      BigDecimal exact,
+      LocalDate day,
+      Instant time,
+      UUID uuid,
+      byte[] bytes,
+      Colour colour,
+      Optional<String> none,
+      List<Book> list,
+      Map<String, Long> map) {}
 
   S server;
   Path folder;
@@ -107,31 +124,27 @@ abstract class SinkContract<S extends TargetServer> {
     syncAndCompare();
   }
 
-  /** The held process writes a version in which keys differ that the next version changes back. */
+  @Test
+  void aProcessThatWakesWithRowsInHandUndoesNothing() throws Exception {
+    add();
+    library.publish("a", "usual", "b", "stays");
+    syncAndCompare();
+
+    assertThat(overtakeAt(messagesUntilRowsAreSent(), /* reloads= */ false, /* wakes= */ true))
+        .isTrue();
+  }
+
   @ParameterizedTest
+  @Tag("long")
   @CsvSource({"false,true", "false,false", "true,true", "true,false"})
-  void aProcessThatFreezesOrDiesAtAnyMessageUndoesNothing(boolean reloads, boolean wakes) throws Exception {
+  void aProcessThatFreezesOrDiesAtAnyMessageUndoesNothing(boolean reloads, boolean wakes)
+      throws Exception {
     add();
     library.publish("a", "usual", "b", "stays");
     syncAndCompare();
     int message = 0;
-    for (boolean wasHeld = true; wasHeld; message++) {
-      library.publish("a", "passing", "b", null, "c", "passing", "n", "first" + message);
-      Gate.Hold hold = gate.holdAfter(message);
-      CompletableFuture<?> old = CompletableFuture.runAsync(() -> sync(reloads), work -> new Thread(work).start());
-      CompletableFuture.anyOf(old, hold.reached()).join();
-      wasHeld = hold.reached().isDone();
-      gate.holdAfter(-1);
-      whileAStepIsUnfinished();
-
-      library.publish("a", "usual", "b", "stays", "c", null, "n", "second" + message);
-      sync(/* reload= */ false);
-      compare();
-      hold.isDelivered().complete(wakes);
-      old.exceptionally(overtaken -> null).join();
-
-      compare();
-      assertThat(library.service.consumers().get(0).lagVersions()).isZero();
+    while (overtakeAt(message, reloads, wakes)) {
+      message++;
     }
     assertThat(message).isGreaterThan(8);
     library.publish("n", "last");
@@ -162,7 +175,11 @@ abstract class SinkContract<S extends TargetServer> {
   void largeChangesAreWrittenByTasks() throws Exception {
     add(Map.of(), Map.of("writers", "4"));
     for (int round = 0; round < 2; round++) {
-      library.publish(IntStream.range(0, 3000).boxed().flatMap(i -> Stream.of("b" + i, noise(2))).toArray(String[]::new));
+      library.publish(
+          IntStream.range(0, 3000)
+              .boxed()
+              .flatMap(i -> Stream.of("b" + i, noise(2)))
+              .toArray(String[]::new));
       syncAndCompare();
     }
   }
@@ -172,11 +189,14 @@ abstract class SinkContract<S extends TargetServer> {
     add();
     library.publish("a", "1.5", "b", "none");
     syncAndCompare();
-    library.deploy("other", (pipeline, books) -> {
-      pipeline.output("books", books.map(Sized.class, SinkContract::sized), "id", "size");
-      pipeline.output("total", books.groupAll().aggregate("all", Total.class, Reducers.count()));
-      pipeline.output("prices", books.map(Priced.class, SinkContract::priced), "price");
-    });
+    library.deploy(
+        "other",
+        (pipeline, books) -> {
+          pipeline.output("books", books.map(Sized.class, SinkContract::sized), "id", "size");
+          pipeline.output(
+              "total", books.groupAll().aggregate("all", Total.class, Reducers.count()));
+          pipeline.output("prices", books.map(Priced.class, SinkContract::priced), "price");
+        });
     library.publish("c", "2");
     syncAndCompare();
     library.publish("a", "1.50", "b", null, "d", "none", "e", "3");
@@ -187,26 +207,35 @@ abstract class SinkContract<S extends TargetServer> {
 
   @Test
   void sendsOnlyTheChosenFields() throws Exception {
-    library.deploy("sized", (pipeline, books) -> pipeline.output("books", books.map(Sized.class, SinkContract::sized), "id"));
+    library.deploy(
+        "sized",
+        (pipeline, books) ->
+            pipeline.output("books", books.map(Sized.class, SinkContract::sized), "id"));
     add(Map.of("books", List.of("size")), Map.of());
     library.publish("a", "red", "b", "hen");
     sync(false);
     library.publish("a", "fox", "b", "goose");
     sync(false);
 
-    assertThat(server.rows(name + "books")).map(JsonNode::toString)
+    assertThat(server.rows(name + "books"))
+        .map(JsonNode::toString)
         .containsExactlyInAnyOrder("{\"id\":\"a\",\"size\":3}", "{\"id\":\"b\",\"size\":5}");
   }
 
   @Test
   void aKeyThatGetsASecondRowStopsTheSinkUntilALaterVersionMendsIt() throws Exception {
-    library.deploy("texts", (pipeline, books) -> pipeline.output("texts", books.map(ByText.class, it -> new ByText(it.text(), it.id())), "text"));
+    library.deploy(
+        "texts",
+        (pipeline, books) ->
+            pipeline.output(
+                "texts", books.map(ByText.class, it -> new ByText(it.text(), it.id())), "text"));
     add();
     library.publish("a", "red");
     syncAndCompare();
     library.publish("b", "red", "c", "blue");
 
-    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("'texts' is not unique", "{\"text\":\"red\"}");
+    assertThatThrownBy(() -> sync(false))
+        .hasMessageContainingAll("'texts' is not unique", "{\"text\":\"red\"}");
 
     library.publish("b", null);
     syncAndCompare();
@@ -266,17 +295,37 @@ abstract class SinkContract<S extends TargetServer> {
     syncAndCompare();
   }
 
-  /** Returns after how many messages of a small step the target has some of its rows. */
+  /** Returns after how many messages a small step sends its rows. */
   abstract int messagesUntilRowsAreSent();
 
   /** Checks what readers see while a process is held. */
   abstract void whileAStepIsUnfinished() throws Exception;
 
   void publishEveryType() throws IOException {
-    library.deploy("typed", (pipeline, books) -> pipeline.output("typed", books.map(Typed.class, book -> new Typed(
-        book.id(), true, -7, 1.5f, Double.NaN, new BigDecimal("1.50"), LocalDate.of(-43, 3, 15),
-        Instant.parse("2027-01-31T09:30:00.123456Z"), new UUID(0, 1), new byte[] {0, -1}, Colour.RED,
-        Optional.empty(), List.of(book), Map.of("", 1L))), "id"));
+    library.deploy(
+        "typed",
+        (pipeline, books) ->
+            pipeline.output(
+                "typed",
+                books.map(
+                    Typed.class,
+                    book ->
+                        new Typed(
+                            book.id(),
+                            true,
+                            -7,
+                            1.5f,
+                            Double.NaN,
+                            new BigDecimal("1.50"),
+                            LocalDate.of(-43, 3, 15),
+                            Instant.parse("2027-01-31T09:30:00.123456Z"),
+                            new UUID(0, 1),
+                            new byte[] {0, -1},
+                            Colour.RED,
+                            Optional.empty(),
+                            List.of(book),
+                            Map.of("", 1L))),
+                "id"));
     library.publish("a", "x\\\"y");
   }
 
@@ -287,7 +336,10 @@ abstract class SinkContract<S extends TargetServer> {
   void add(Map<String, List<String>> fields, Map<String, String> more) {
     Map<String, String> options = new HashMap<>(more);
     options.put("prefix", name);
-    library.service.addConnector(new ConnectorSpec(ConnectorSpec.Kind.SINK, name, server.url(gate.port()), List.of(), fields, options), null);
+    library.service.addConnector(
+        new ConnectorSpec(
+            ConnectorSpec.Kind.SINK, name, server.url(gate.port()), List.of(), fields, options),
+        null);
   }
 
   void sync(boolean reload) {
@@ -301,9 +353,36 @@ abstract class SinkContract<S extends TargetServer> {
     assertThat(server.tables(name)).hasSameSizeAs(library.store.head().tables());
   }
 
+  /**
+   * Holds a process that writes a version which the next version changes back, and lets another
+   * take over. Returns false if the process had fewer messages to send.
+   */
+  private boolean overtakeAt(int message, boolean reloads, boolean wakes) throws Exception {
+    library.publish("a", "passing", "b", null, "c", "passing", "n", "first" + message);
+    Gate.Hold hold = gate.holdAfter(message);
+    CompletableFuture<?> old =
+        CompletableFuture.runAsync(() -> sync(reloads), work -> new Thread(work).start());
+    CompletableFuture.anyOf(old, hold.reached()).join();
+    boolean wasHeld = hold.reached().isDone();
+    gate.holdAfter(-1);
+    whileAStepIsUnfinished();
+
+    library.publish("a", "usual", "b", "stays", "c", null, "n", "second" + message);
+    sync(/* reload= */ false);
+    compare();
+    hold.isDelivered().complete(wakes);
+    old.exceptionally(overtaken -> null).join();
+
+    compare();
+    assertThat(library.service.consumers().get(0).lagVersions()).isZero();
+    return wasHeld;
+  }
+
   private void compare() throws Exception {
     for (var table : library.export().entrySet()) {
-      assertThat(texts(server.rows(name + table.getKey()))).as(table.getKey()).isEqualTo(texts(table.getValue()));
+      assertThat(texts(server.rows(name + table.getKey())))
+          .as(table.getKey())
+          .isEqualTo(texts(table.getValue()));
     }
   }
 
@@ -320,6 +399,8 @@ abstract class SinkContract<S extends TargetServer> {
   }
 
   private static Priced priced(Book book) {
-    return new Priced(Optional.of(book.text()).filter(text -> !text.equals("none")).map(BigDecimal::new), book.id());
+    return new Priced(
+        Optional.of(book.text()).filter(text -> !text.equals("none")).map(BigDecimal::new),
+        book.id());
   }
 }

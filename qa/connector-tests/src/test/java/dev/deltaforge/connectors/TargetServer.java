@@ -1,26 +1,35 @@
 package dev.deltaforge.connectors;
+
 import static dev.deltaforge.protocol.json.Json.WIRE;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import com.fasterxml.jackson.databind.JsonNode;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.net.ServerSocket;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** A real server of a sink's target, as a process on the loopback address. */
 abstract class TargetServer implements AutoCloseable {
+  /** Whether the server is set up as in production, for a benchmark, and not to start quickly. */
+  static final boolean FULL_SIZE = Boolean.getBoolean("fullSize");
+
   final int port;
   final Path folder;
   private Process process;
 
   TargetServer(Path folder) throws IOException {
     this.folder = folder;
+    port = freePort();
+  }
+
+  static int freePort() throws IOException {
     try (var free = new ServerSocket(0)) {
-      port = free.getLocalPort();
+      return free.getLocalPort();
     }
   }
 
@@ -45,7 +54,12 @@ abstract class TargetServer implements AutoCloseable {
 
   final void start() throws Exception {
     Path log = folder.resolve("server.log");
-    process = new ProcessBuilder(command()).directory(folder.toFile()).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    process =
+        new ProcessBuilder(command())
+            .directory(folder.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
     while (true) {
       try {
         probe();
@@ -58,7 +72,8 @@ abstract class TargetServer implements AutoCloseable {
   }
 
   final void kill() {
-    List<ProcessHandle> all = Stream.concat(Stream.of(process.toHandle()), process.descendants()).toList();
+    List<ProcessHandle> all =
+        Stream.concat(Stream.of(process.toHandle()), process.descendants()).toList();
     all.forEach(ProcessHandle::destroyForcibly);
     process.onExit().join();
     // A zombie that nobody reaps counts as alive, but has no command.

@@ -83,6 +83,7 @@ final class Problems {
     if (!"close".equals(request.res().getHeader(Header.CONNECTION)) && DISCARDING.tryAcquire()) {
       discardBody(request);
     }
+    request.res().setHeader(Header.CONTENT_ENCODING, null);
     request.res().resetBuffer();
     if (failure instanceof MethodNotAllowedResponse refused) {
       request.header(Header.ALLOW, String.join(", ", refused.getDetails().values()));

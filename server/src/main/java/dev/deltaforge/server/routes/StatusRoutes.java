@@ -18,6 +18,7 @@ import dev.deltaforge.server.http.AccessRole;
 import dev.deltaforge.server.http.DeferredBody;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
+import dev.deltaforge.server.metrics.ConsumerGauges;
 import dev.deltaforge.server.metrics.Metrics;
 import dev.deltaforge.server.metrics.ProgressGauges;
 import dev.deltaforge.server.schedule.Schedule;
@@ -64,6 +65,7 @@ public final class StatusRoutes {
   private final Election election;
   private final Schedule schedule;
   private final Metrics metrics;
+  private final ConsumerGauges consumerGauges;
   private final Consumer<Map<String, ? extends Number>> tableRows;
   private final Consumer<Map<String, ? extends Number>> batchAges;
 
@@ -75,6 +77,7 @@ public final class StatusRoutes {
     this.election = election;
     this.schedule = schedule;
     this.metrics = metrics;
+    consumerGauges = new ConsumerGauges(metrics);
     gauge("version", "The latest version", position -> position.version().number());
     gauge("accepted.batches", "Batches accepted so far", HeadReader.Position::accepted);
     gauge("pending.batches", "Batches not yet published", StatusRoutes::pending);
@@ -173,6 +176,7 @@ public final class StatusRoutes {
     try {
       HeadReader.Position position = head.position();
       scraped = position;
+      consumerGauges.show(position.consumers(), position.connectors());
       tableRows.accept(
           position.version().tables().stream()
               .collect(Collectors.toMap(Table::name, it -> it.digest().rows())));

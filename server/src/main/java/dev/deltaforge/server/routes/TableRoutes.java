@@ -85,7 +85,7 @@ public final class TableRoutes implements AutoCloseable {
             given.text("from_id").orElse(null),
             given.requiredNumber("to"));
     request.header(Headers.VERSION_ID, changes.target().id());
-    streams.send(request, LINES, changes::writeTo);
+    streams.send(request, LINES, FeedBody.of(request, changes));
   }
 
   private void split(Context request) throws IOException, InterruptedException {

@@ -50,6 +50,7 @@ public final class VersionRoutes {
 
   public List<Route> routes(RequestLimiters limiters) {
     return List.of(
+        new Route(GET, "/v1/tables/{table}/schema", READ, limiters.reads(), this::schema),
         new Route(GET, "/v1/versions", READ, limiters.streams(), this::history),
         new Route(GET, "/v1/versions/{version}", READ, limiters.reads(), this::version),
         new Route(POST, "/v1/versions/{version}/pins", READ, limiters.streams(), this::pin),
@@ -106,5 +107,11 @@ public final class VersionRoutes {
       leases.put(version, new Lease(held.pin(), until));
     }
     return leases.get(version).until();
+  }
+
+  private void schema(Context request) throws IOException {
+    long version =
+        new RequestParameters(request).number("version").orElseGet(() -> store.head().number());
+    Responses.json(request, service.schema(request.pathParam("table"), version));
   }
 }

@@ -51,6 +51,7 @@ import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.protocol.TableSchema;
 import dev.deltaforge.protocol.Verification;
 import dev.deltaforge.store.Pin;
 import dev.deltaforge.store.RetentionOptions;
@@ -60,6 +61,7 @@ import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.read.TableChanges;
 import dev.deltaforge.store.read.TableReader;
 import dev.deltaforge.store.read.TableReader.RowQuery;
+import dev.deltaforge.store.read.TableSchemas;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -276,6 +278,20 @@ public class LocalService implements Service {
     return query.version() == null
         ? store.atHead(read)
         : read.apply(store.version(query.version()));
+  }
+
+  @Override
+  public String upserts(
+      String table, List<String> fields, long from, String fromId, long to, OutputStream out)
+      throws IOException {
+    TableChanges changes = tables().changes(table, from, fromId, to);
+    changes.writeUpsertsTo(out, fields);
+    return changes.target().id();
+  }
+
+  @Override
+  public TableSchema schema(String table, long version) {
+    return TableSchemas.of(store.version(version), table);
   }
 
   @Override

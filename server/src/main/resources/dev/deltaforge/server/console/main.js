@@ -2,6 +2,7 @@
 import { drawActions } from "./actions.js";
 import { address } from "./address.js";
 import { get, useToken } from "./api.js";
+import { drawConsumers } from "./consumers.js";
 import { byId } from "./dom.js";
 import { count, jobName } from "./format.js";
 import { drawGraph } from "./graph.js";
@@ -137,6 +138,7 @@ async function refresh() {
   drawHolds(model);
   drawTiles(model);
   drawMembers(model);
+  drawConsumers(model);
   drawProgress(model);
   if (isNew) {
     drawQuarantine(model);

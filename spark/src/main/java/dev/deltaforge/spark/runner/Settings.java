@@ -19,6 +19,7 @@ import dev.deltaforge.spark.worker.WorkerPlugin;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.StorageProvider;
 import dev.deltaforge.zset.Segment;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
@@ -206,10 +207,15 @@ final class Settings {
     Stream<Class<?>> services =
         ServiceLoader.load(StorageProvider.class, StorageProvider.class.getClassLoader()).stream()
             .map(ServiceLoader.Provider::type);
-    return Stream.of(always, services, plugin.map(Object::getClass).stream())
-        .flatMap(types -> types)
-        .map(type -> type.getProtectionDomain().getCodeSource().getLocation().toString())
-        .distinct()
-        .collect(Collectors.joining(","));
+    Stream<String> jars =
+        Stream.of(always, services, plugin.map(Object::getClass).stream())
+            .flatMap(types -> types)
+            .map(type -> type.getProtectionDomain().getCodeSource().getLocation().toString());
+    // Tasks write to sinks, whose modules and libraries lie in the optional folders.
+    Stream<String> optional =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .filter(entry -> entry.matches(".*/(opt-[^/]+/[^/]+|deltaforge-connect-[^/]+)\\.jar"))
+            .map(entry -> new File(entry).toURI().toString());
+    return Stream.concat(jars, optional).distinct().collect(Collectors.joining(","));
   }
 }

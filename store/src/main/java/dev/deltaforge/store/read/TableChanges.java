@@ -1,6 +1,7 @@
 package dev.deltaforge.store.read;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.read.TableReader.VersionTables;
@@ -8,6 +9,7 @@ import dev.deltaforge.store.text.RowJson;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.SignedSegments;
+import dev.deltaforge.zset.io.FileIO;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -24,15 +26,16 @@ public final class TableChanges {
   private final VersionTables to;
   private final Optional<TableFiles> before;
   private final Optional<TableFiles> after;
-  private final Supplier<SegmentReader> readers;
+  private final Store store;
+  private final FileIO files;
 
-  TableChanges(
-      String table, VersionTables from, VersionTables to, Supplier<SegmentReader> readers) {
+  TableChanges(String table, VersionTables from, VersionTables to, Store store, FileIO files) {
     this.from = from;
     this.to = to;
     this.before = from.find(table);
     this.after = before.isEmpty() ? Optional.of(to.table(table)) : to.find(table);
-    this.readers = readers;
+    this.store = store;
+    this.files = files;
   }
 
   /** Returns the version that the changes lead to. */
@@ -45,15 +48,49 @@ public final class TableChanges {
    * If this throws, the lines so far are only some of them, and whoever reads them must be told.
    */
   public void writeTo(OutputStream lines) throws IOException {
-    try (SegmentReader reader = readers.get();
+    try (SegmentReader reader = new SegmentReader(files);
         JsonGenerator out = RowJson.generator(lines)) {
-      if (before.map(TableChanges::layout).equals(after.map(TableChanges::layout))) {
+      if (keepsItsLayout()) {
         write(before, after, reader, out);
       } else {
         write(before, Optional.empty(), reader, out);
         write(Optional.empty(), after, reader, out);
       }
     }
+  }
+
+  /**
+   * As {@link #writeTo}, with one line for each key: {@code {"op": "upsert", "row": {…}}} or {@code
+   * {"op": "delete", "key": {…}}}.
+   *
+   * @param fields those that a row has besides its key, or none for all
+   */
+  public void writeUpsertsTo(OutputStream lines, List<String> fields) throws IOException {
+    long start = from.version().number();
+    Optional<KeyChanges> upserts =
+        after
+            .map(TableFiles::table)
+            .map(
+                table ->
+                    KeyChanges.of(
+                        store,
+                        table,
+                        Projection.shapeOf(table, fields),
+                        keepsItsLayout() ? start : 0,
+                        to.version().number()));
+    try (JsonGenerator out = RowJson.generator(lines)) {
+      if (before.isPresent() && !keepsItsLayout()) {
+        Table old = before.get().table();
+        UpsertWriter.write(store, files, KeyChanges.of(store, old, old.shape(), start, 0), out);
+      }
+      if (upserts.isPresent()) {
+        UpsertWriter.write(store, files, upserts.get(), out);
+      }
+    }
+  }
+
+  private boolean keepsItsLayout() {
+    return before.map(TableChanges::layout).equals(after.map(TableChanges::layout));
   }
 
   private void write(
@@ -63,7 +100,15 @@ public final class TableChanges {
     if (either.isPresent()) {
       Supplier<SignedSegments> current =
           () -> segments(refreshed(next, to)).minus(segments(refreshed(old, from)));
-      SignedSegments difference = segments(next).minus(segments(old));
+      SignedSegments difference =
+          old.filter(it -> next.isPresent())
+              .flatMap(
+                  it ->
+                      store
+                          .kept()
+                          .deltas(
+                              from.version().number(), to.version().number(), it.table().name()))
+              .orElseGet(() -> segments(next).minus(segments(old)));
       new ChangeWriter(either.get().table(), reader, difference, current, out)
           .write(either.get().partitions(), digest(next).minus(digest(old)));
     }

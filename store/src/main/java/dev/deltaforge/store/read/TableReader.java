@@ -138,7 +138,7 @@ public final class TableReader implements AutoCloseable {
 
   /** Returns a table's changes, unread. Fails at once if the table or a version is not there. */
   public TableChanges changes(String table, long from, long to) {
-    return new TableChanges(table, at(from), at(to), this::reader);
+    return new TableChanges(table, at(from), at(to), store, files);
   }
 
   /**
@@ -156,7 +156,7 @@ public final class TableReader implements AutoCloseable {
           The changes since version %d need that version's id as 'from_id'. The answer that gave you \
           its rows has that id as 'version_id', or in the header %s."""
               .formatted(from, Headers.VERSION_ID));
-    } else if (from != 0 && !hasVersion(from, fromId)) {
+    } else if (from != 0 && !store.kept().has(from, fromId)) {
       throw new DeltaForgeException(
           ErrorCode.EXPIRED,
           """
@@ -180,23 +180,12 @@ public final class TableReader implements AutoCloseable {
     if (query.version().orElse(after.get().version()) != after.get().version()) {
       throw PageToken.foreign();
     }
-    if (!hasVersion(after.get().version(), after.get().versionId())) {
+    if (!store.kept().has(after.get().version(), after.get().versionId())) {
       throw new DeltaForgeException(
           ErrorCode.EXPIRED,
           "The earlier pages are of a version that this store does not have. Start again from the first page.");
     }
     return store.version(after.get().version());
-  }
-
-  private boolean hasVersion(long number, String id) {
-    try {
-      return store.version(number).id().equals(id);
-    } catch (DeltaForgeException e) {
-      if (e.code() != ErrorCode.NOT_FOUND) {
-        throw e;
-      }
-      return false;
-    }
   }
 
   /** Version 0 is empty, so a comparison needs nothing of it that clean-up could take. */
@@ -214,10 +203,6 @@ public final class TableReader implements AutoCloseable {
           blockCache.beginRun(number);
           return new VersionTables(store, version);
         });
-  }
-
-  private SegmentReader reader() {
-    return new SegmentReader(files);
   }
 
   /** The tables of one version, each indexed when it is first read. Thread-safe. */

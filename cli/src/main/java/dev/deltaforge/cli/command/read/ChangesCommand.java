@@ -3,6 +3,8 @@ package dev.deltaforge.cli.command.read;
 import dev.deltaforge.cli.command.TargetCommand;
 import dev.deltaforge.client.Service;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,13 +32,29 @@ public final class ChangesCommand extends TargetCommand {
   @Option(names = "--to", paramLabel = "M", description = "Default: the newest version.")
   Long to;
 
+  @Option(
+      names = "--upserts",
+      description = "Print one line for each key instead: an upsert with its row, or a delete.")
+  boolean upserts;
+
+  @Option(
+      names = "--fields",
+      split = ",",
+      paramLabel = "F",
+      description = "As --upserts, with only the key and these fields.")
+  List<String> fields = new ArrayList<>();
+
   @Override
   protected int call(Service service) throws IOException {
     long end = orNewest(to, service);
     long start = from != null ? from : service.version(end).path("previous").asLong();
     String startId =
         fromId != null || start == 0 ? fromId : service.version(start).path("id").asText();
-    service.changes(table, start, startId, end, out().bytes());
+    if (upserts || !fields.isEmpty()) {
+      service.upserts(table, fields, start, startId, end, out().bytes());
+    } else {
+      service.changes(table, start, startId, end, out().bytes());
+    }
     return DONE;
   }
 }

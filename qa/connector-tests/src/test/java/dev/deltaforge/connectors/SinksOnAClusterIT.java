@@ -1,0 +1,142 @@
+package dev.deltaforge.connectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.faults.product.Cli;
+import dev.deltaforge.faults.product.Cluster;
+import dev.deltaforge.faults.product.Daemon;
+import dev.deltaforge.faults.strike.Cure;
+import dev.deltaforge.faults.strike.Signals;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The packaged product keeps both sinks equal to its export, while each part fails in the middle of
+ * a step.
+ */
+@Tag("long")
+@Timeout(value = 1200, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SinksOnAClusterIT {
+  private static final Map<String, String> ENVIRONMENT =
+      Map.of("DELTAFORGE_SINK_DB_PASSWORD", PostgresServer.PASSWORD);
+  private static final List<String> SEARCHED = List.of("pages", "domains");
+
+  /** A step has begun by then. It is also more than a check of an idle sink sends. */
+  private static final int MESSAGES_INTO_A_STEP = 45;
+
+  private final Cli cli = Cli.in(Path.of("../../dist/target/deltaforge"));
+  @TempDir Path folder;
+  private Cluster cluster;
+  private Gate gate;
+  private String servers;
+
+  @Test
+  void sinksEndEqualToTheExport(@TempDir Path databaseHome, @TempDir Path searchHome)
+      throws Exception {
+    cli.json("generate", "--pages", 30_000, "--out", folder.resolve("crawl"), "--loads", "dayx4");
+    try (var database = new PostgresServer(databaseHome);
+        var search = new OpenSearchServer(searchHome);
+        var opened = new Gate(database.port);
+        var started =
+            new Cluster(
+                cli, folder.resolve("cluster"), new Cluster.Shape(4, 16, "now", 2), List.of())) {
+      gate = opened;
+      cluster = started;
+      cluster.start(ENVIRONMENT);
+      servers = String.join(",", cluster.servers());
+      cli.json("sink", "add", servers, "db", "--to", database.url(gate.port()));
+      cli.json(
+          "sink",
+          "add",
+          servers,
+          "search",
+          "--to",
+          search.url(search.port),
+          "--table",
+          "pages",
+          "--table",
+          "domains");
+
+      Gate.Hold load = holdStepOf("000-build", 200);
+      Signals.kill(daemons("worker").limit(3).toList());
+      load.isDelivered().complete(false);
+      recover();
+
+      Gate.Hold frozen = holdStepOf("001-day", MESSAGES_INTO_A_STEP);
+      Cure wake = Signals.freeze(leader());
+      try {
+        publish("002-day");
+        cli.json("sink", "sync", servers, "db");
+      } finally {
+        wake.apply();
+      }
+      frozen.isDelivered().complete(true);
+      recover();
+
+      Gate.Hold killed = holdStepOf("003-day", MESSAGES_INTO_A_STEP);
+      Signals.kill(leader());
+      database.kill();
+      search.kill();
+      killed.isDelivered().complete(false);
+      publish("004-day");
+      database.start();
+      search.start();
+      while (cli.json("status", servers).findValues("lag_versions").stream()
+          .anyMatch(lag -> lag.asLong() > 0)) {
+        Thread.sleep(500);
+      }
+
+      cli.json("export", servers, "--out", folder.resolve("export"));
+      compare(database, List.of("inlinks", "pages", "domain_terms", "domains"));
+      compare(search, SEARCHED);
+    }
+    Process grep =
+        new ProcessBuilder("grep", "-rl", PostgresServer.PASSWORD, folder.toString()).start();
+    assertThat(grep.getInputStream()).as("files with the password").isEmpty();
+  }
+
+  private Gate.Hold holdStepOf(String batch, int messages) {
+    Gate.Hold hold = gate.holdAfter(messages);
+    publish(batch);
+    hold.reached().join();
+    return hold;
+  }
+
+  private void publish(String batch) {
+    cli.json("submit", servers, folder.resolve("crawl/" + batch), "--id", batch);
+    cli.json("run", servers);
+  }
+
+  private void recover() {
+    cluster.start(ENVIRONMENT);
+    cli.json("sink", "sync", servers, "db");
+  }
+
+  private List<Daemon> leader() {
+    return daemons("server").filter(it -> it.state().equals("leader")).toList();
+  }
+
+  private Stream<Daemon> daemons(String role) {
+    return cluster.daemons().stream().filter(it -> it.role().equals(role));
+  }
+
+  private void compare(TargetServer target, List<String> tables) throws Exception {
+    for (String table : tables) {
+      List<JsonNode> exported = TargetServer.exported(folder.resolve("export/" + table));
+      List<JsonNode> rows = target.rows(table);
+      Set<JsonNode> missing = new HashSet<>(exported);
+      rows.forEach(missing::remove);
+      assertThat(missing).as(table).isEmpty();
+      assertThat(rows.size()).as(table).isPositive().isEqualTo(exported.size());
+    }
+  }
+}
