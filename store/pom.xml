@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-guard</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
       <artifactId>deltaforge-protocol</artifactId>
     </dependency>
     <dependency>

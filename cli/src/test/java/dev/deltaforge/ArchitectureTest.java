@@ -31,7 +31,7 @@ class ArchitectureTest {
           entry("errors", List.of()),
           entry("guard", List.of("errors")),
           entry("zset", List.of("api", "errors")),
-          entry("store", List.of("api", "errors", "zset", "protocol")),
+          entry("store", List.of("api", "errors", "guard", "zset", "protocol")),
           entry("store-hdfs", List.of("errors", "zset", "store")),
           entry("store-s3", List.of("errors", "protocol", "zset", "store")),
           entry("protocol", List.of("errors")),

@@ -63,6 +63,7 @@ final class HookInstaller {
     MethodHandles.lookup().ensureInitialized(PropertyRules.class);
     MethodHandles.lookup().ensureInitialized(DefaultsRules.class);
     MethodHandles.lookup().ensureInitialized(PlugInRules.class);
+    MethodHandles.lookup().ensureInitialized(OwnPaths.class);
     ModuleLayer.boot()
         .findModule("java.desktop")
         .ifPresent(it -> open(jvm, it, "javax.imageio.spi"));

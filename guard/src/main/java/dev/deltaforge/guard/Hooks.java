@@ -57,8 +57,8 @@ final class Hooks {
   }
 
   private void files() {
-    Rule read = forJob((guard, file, unused) -> guard.files.read(file));
-    Rule write = forJob((guard, file, unused) -> guard.files.write(file));
+    Rule read = forJobsFile((guard, file, unused) -> guard.files.read(file));
+    Rule write = forJobsFile((guard, file, unused) -> guard.files.write(file));
     replace("java.io.FileInputStream", "open", STRING, read, 1);
     replace("java.io.FileOutputStream", "open", STRING, write, 1);
     Rule open =
@@ -253,6 +253,11 @@ final class Hooks {
       GuardedLoader job = Callers.job();
       return job == null ? PROCEED : rule.apply(job.guard(), first, second);
     };
+  }
+
+  private static Rule forJobsFile(JobRule rule) {
+    Rule guarded = forJob(rule);
+    return (file, second) -> OwnPaths.isMarked(file) ? PROCEED : guarded.apply(file, second);
   }
 
   private static Rule forJobItself(JobRule rule) {

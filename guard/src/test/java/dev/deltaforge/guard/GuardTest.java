@@ -60,6 +60,14 @@ class GuardTest {
     assertThat(file).hasContent("outside");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"READ", "STREAM", "WRITE"})
+  void soIsOneThatTheStoreHasJustUsed(FileUse use) {
+    OwnPaths.mark(file.resolveSibling(file.getFileName()));
+
+    assertThat(refusalOf(use, file)).contains(file.toString());
+  }
+
   @Test
   void aRefusalNamesTheLineAndTheOption() throws Exception {
     assertThat(refusalOf(FileUse.STREAM, file))

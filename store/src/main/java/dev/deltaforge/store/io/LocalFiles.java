@@ -1,5 +1,6 @@
 package dev.deltaforge.store.io;
 
+import dev.deltaforge.guard.OwnPaths;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
@@ -28,7 +29,7 @@ final class LocalFiles {
 
   /** Makes the names in a folder durable. A folder that is gone has none. */
   static void syncFolder(Path folder) throws IOException {
-    try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(folder)) {
+    try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(OwnPaths.mark(folder))) {
       channel.force(true);
     } catch (NoSuchFileException gone) {
       // Whoever deleted it synced its parent.
@@ -81,7 +82,7 @@ final class LocalFiles {
       try (out) {
         out.getFD().sync();
         syncFolder(path.getParent());
-        if (!Files.exists(path)) {
+        if (!Files.exists(OwnPaths.mark(path))) {
           throw new NoSuchFileException(path.toString(), null, "deleted while it was written");
         }
       } catch (IOException e) {

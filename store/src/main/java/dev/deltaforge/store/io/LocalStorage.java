@@ -1,5 +1,6 @@
 package dev.deltaforge.store.io;
 
+import dev.deltaforge.guard.OwnPaths;
 import static dev.deltaforge.store.io.LocalFiles.failure;
 import static dev.deltaforge.store.io.LocalFiles.syncFolder;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
@@ -398,6 +399,6 @@ public final class LocalStorage implements FolderStorage {
   }
 
   private Path resolve(String path) {
-    return root.resolve(Folders.checkInside(path));
+    return OwnPaths.mark(root.resolve(Folders.checkInside(path)));
   }
 }
