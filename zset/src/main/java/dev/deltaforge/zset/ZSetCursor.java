@@ -39,6 +39,9 @@ public final class ZSetCursor extends MergingCursor {
 
   /** Moves before the rows that are at least {@code from}, and start with its first bytes. */
   public ZSetCursor select(byte[] from, int prefixLength, int fromLength) {
+    if (opened.length == 0) {
+      return this;
+    }
     int kept = advance(from, prefixLength);
     if (kept == BACK) {
       for (SegmentCursor cursor : opened) {

@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.operator;
 
 import dev.deltaforge.engine.operator.PrefetchingCursor.Lookups;
+import dev.deltaforge.engine.shuffle.Channel;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Cursor;
@@ -47,9 +48,14 @@ public interface Operator {
   /** Applies one shard's whole change, which is a sorted Z-set. */
   void run(Cursor delta, OperatorContext context);
 
-  /** As {@link dev.deltaforge.engine.shuffle.Channel#combine}. */
+  /** As {@link Channel#combine}. */
   default Cursor combine(Cursor rows) {
     return rows;
+  }
+
+  /** As {@link Channel#listKey}. Not for one that {@link #savesRowsAsReceived}. */
+  default Optional<Channel.ListKey> listKey() {
+    return Optional.empty();
   }
 
   // Saved state.

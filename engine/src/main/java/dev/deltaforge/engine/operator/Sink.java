@@ -15,6 +15,23 @@ public interface Sink<T> {
     return List.of(this);
   }
 
+  /** Returns false if it drops all rows, so that nobody need make them. */
+  default boolean wantsRows() {
+    return true;
+  }
+
+  static <T> Sink<T> nowhere() {
+    return new Sink<>() {
+      @Override
+      public void accept(T row, long weight) {}
+
+      @Override
+      public boolean wantsRows() {
+        return false;
+      }
+    };
+  }
+
   /** Makes the sink of one task. */
   @FunctionalInterface
   interface Factory<T> {

@@ -126,18 +126,27 @@ final class Flow<T> implements Sink.Factory<T> {
     // This recurses for each map in a row, and a stream would take twice the stack.
     List<Sink<T>> sinks = new ArrayList<>();
     for (Branch<T> branch : consumers) {
-      if (context.scope().needsRowsFor(branch.next::channels)) {
+      if (branch.next.leadsOn() && context.scope().needsRowsFor(branch.next::channels)) {
         sinks.add(branch.consumer.open(context));
       }
     }
     return fork(sinks);
   }
 
+  /** Returns false for copies between modules, if top-k pushdown has taken their only consumer. */
+  private boolean leadsOn() {
+    Flow<?> last = this;
+    while (last.direct.isEmpty() && last.onward.size() == 1) {
+      last = last.onward.get(0);
+    }
+    return !last.direct.isEmpty() || !last.onward.isEmpty();
+  }
+
   private Sink<T> fork(List<Sink<T>> sinks) {
     List<Sink<T>> lanes = new ArrayList<>();
     sinks.forEach(sink -> lanes.addAll(sink.lanes()));
     if (lanes.size() < 2) {
-      return lanes.isEmpty() ? (row, weight) -> {} : lanes.get(0);
+      return lanes.isEmpty() ? Sink.nowhere() : lanes.get(0);
     } else if (carriesAttempts) {
       // One sink takes the results and another the failures, so those two share nothing.
       return lanes.size() > sinks.size()

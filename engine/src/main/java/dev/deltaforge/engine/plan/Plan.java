@@ -14,6 +14,7 @@ import dev.deltaforge.engine.shuffle.Channel;
 import dev.deltaforge.zset.Cursor;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -43,6 +44,11 @@ public record Plan(List<PlanNode> planNodes, List<PlannedStep> steps) {
     @Override
     public Cursor combine(Cursor rows) {
       return operator.combine(rows);
+    }
+
+    @Override
+    public Optional<ListKey> listKey() {
+      return operator.listKey();
     }
   }
 

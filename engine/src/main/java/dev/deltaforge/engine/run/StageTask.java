@@ -4,6 +4,7 @@ import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.job.Dependencies;
 import dev.deltaforge.engine.job.JobLoader;
+import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.OperatorContext.FreshCopy;
 import dev.deltaforge.engine.operator.OperatorStats;
@@ -26,7 +27,6 @@ import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.store.io.RequestMeter;
 import dev.deltaforge.zset.BlockCache;
-import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SegmentReader;
@@ -112,7 +112,12 @@ record StageTask(
           new ShuffleReader(deferredWrites.rowBlocks(), shard(), memory, spool, spills);
       ShuffleWriter shuffleWriter =
           new ShuffleWriter(
-              context, plan.planNodes(), shardInput.shards(), stage, shuffleReader, spills);
+              context,
+              plan.planNodes(),
+              shardInput.shards(),
+              stage,
+              shuffleReader,
+              shardInput.thresholds());
       long[] channelIds = plan.channelIds();
       Function<Plan.PlanNode, OperatorContext> newContext =
           planNode ->
@@ -195,6 +200,8 @@ record StageTask(
       shuffleWriter.flush(planNode.channel());
       boolean takesPart = replays.isEmpty() || replays.containsKey(planNode.channel());
       if ((takesPart && planNode.stage() == stage) || shuffleReader.has(planNode.channel())) {
+        // One receiver would have to sort all rows of a hot key.
+        shuffleWriter.allowLists(planNode.operator().placement() != Operator.Placement.SKEW_PATH);
         steps.add(run(planNode, shuffleReader, newContext.apply(planNode), meter));
       }
     }
@@ -207,9 +214,12 @@ record StageTask(
       OperatorContext context,
       RowMeter meter) {
     long cpuStart = cpuNanos();
-    Cursor rows = shuffleReader.open(planNode.channel());
     ChannelInput delta =
-        new ChannelInput(PrefetchingCursor.over(rows, planNode.operator(), context));
+        shuffleReader.open(
+            planNode.channel(),
+            planNode,
+            shardInput.thresholds().lists(),
+            rows -> PrefetchingCursor.over(rows, planNode.operator(), context));
     meter.watch(planNode.operator().name(), delta, context);
     Replay replay = replays.get(planNode.channel());
     Map<String, List<Segment>> written;

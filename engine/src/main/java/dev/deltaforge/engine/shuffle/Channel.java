@@ -1,9 +1,12 @@
 package dev.deltaforge.engine.shuffle;
 
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Digest;
 import java.io.Serializable;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
 
 /** The shuffle's input to one step, which any number of tasks may send rows to. */
 public interface Channel {
@@ -17,6 +20,12 @@ public interface Channel {
    * Returns rows, still sorted, that mean the same to the step as {@code rows} and may be fewer.
    */
   Cursor combine(Cursor rows);
+
+  /** Returns the key of its rows, if they may travel in lists. */
+  Optional<ListKey> listKey();
+
+  /** The leading fields that the rows of a list share, and those by which rows can be combined. */
+  record ListKey(Shape prefix, Shape whole) {}
 
   /** How rows get from a task to a step. */
   enum Kind {
@@ -51,8 +60,16 @@ public interface Channel {
     private final Digest.Sum digest = new Digest.Sum();
     private long count;
 
+    /** If some of the rows came in lists, all that came, as it was sent. Otherwise null. */
+    private final List<ChannelInput> asSent;
+
     public ChannelInput(Cursor rows) {
+      this(rows, null);
+    }
+
+    ChannelInput(Cursor rows, List<ChannelInput> asSent) {
       this.rows = rows;
+      this.asSent = asSent;
     }
 
     @Override
@@ -61,13 +78,17 @@ public interface Channel {
         return false;
       }
       standOn(rows);
-      digest.add(row, length, weight);
+      if (asSent == null) {
+        digest.add(row, length, weight);
+      }
       count++;
       return true;
     }
 
     public Digest digest() {
-      return digest.digest();
+      return asSent == null
+          ? digest.digest()
+          : asSent.stream().map(ChannelInput::digest).reduce(Digest.EMPTY, Digest::plus);
     }
 
     public long count() {

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.shuffle;
 
+import dev.deltaforge.engine.shuffle.Channel.ChannelInput;
 import dev.deltaforge.engine.shuffle.ShuffleBlockFormat.ShuffleBlockCursor;
 import dev.deltaforge.engine.shuffle.ShuffleBlockFormat.ShuffleBlockWriter;
 import dev.deltaforge.engine.task.ShuffleBlock;
@@ -15,6 +16,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** Merges the blocks that a task was sent into one sorted Z-set for each channel. */
 public final class ShuffleReader {
@@ -25,6 +27,9 @@ public final class ShuffleReader {
   private static final int SMALL_BLOCKS_AT_ONCE = 256;
 
   private static final int SMALL_BLOCK_BYTES = 64 << 10;
+
+  /** Is added to a channel's number in the blocks that hold its lists. */
+  static final int LISTS = 1 << 15;
 
   private final Map<Integer, Deque<SortedRun>> sortedRuns = new HashMap<>();
   private final long budget;
@@ -54,11 +59,28 @@ public final class ShuffleReader {
 
   /** Returns whether a channel has rows. */
   public boolean has(int channel) {
-    return sortedRuns.containsKey(channel);
+    return sortedRuns.containsKey(channel) || sortedRuns.containsKey(channel + LISTS);
   }
 
-  /** Returns a channel's rows, once. */
-  public Cursor open(int channel) {
+  /** Returns a channel's rows, once, after they have passed through {@code readAhead}. */
+  public ChannelInput open(
+      int number, Channel channel, Thresholds.Lists thresholds, UnaryOperator<Cursor> readAhead) {
+    if (!sortedRuns.containsKey(number + LISTS)) {
+      return new ChannelInput(readAhead.apply(open(number)));
+    }
+    ChannelInput single = new ChannelInput(open(number));
+    ChannelInput lists = new ChannelInput(open(number + LISTS));
+    Cursor unpacked =
+        new ListUnpacker(
+            lists,
+            channel.listKey().orElseThrow().prefix(),
+            Math.min(thresholds.sortBytes(), budget / 8),
+            rows -> SpooledRows.spilled(rows, spool, spills.blockBytes()).cursor());
+    Cursor all = MergingCursor.of(List.of(single, unpacked));
+    return new ChannelInput(readAhead.apply(all), List.of(single, lists));
+  }
+
+  Cursor open(int channel) {
     return sum(narrow(sortedRuns.getOrDefault(channel, new ArrayDeque<>())));
   }
 

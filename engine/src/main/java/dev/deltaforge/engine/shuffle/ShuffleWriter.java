@@ -35,11 +35,18 @@ public final class ShuffleWriter {
   private final ShuffleReader reader;
   private final long budget;
   private final int blockBytes;
+  private final Thresholds.Lists listThresholds;
   private final SortBuffer[] buffers;
+
+  // Both have null for a channel that takes no lists.
+  private final ListPacker[] packers;
+  private final SortBuffer[] lists;
+
   private final RowSorter sorter = new RowSorter();
   private final ShuffleBlockWriter block = new ShuffleBlockWriter();
   private final Map<Integer, ChannelOutput> sent = new HashMap<>();
   private long bufferedBytes;
+  private boolean packsLists;
 
   public ShuffleWriter(
       TaskContext context,
@@ -47,7 +54,9 @@ public final class ShuffleWriter {
       Shards shards,
       int stage,
       ShuffleReader reader,
-      Thresholds.Spills spills) {
+      Thresholds thresholds) {
+    Thresholds.Spills spills = thresholds.spills();
+    this.listThresholds = thresholds.lists();
     this.context = context;
     this.stage = stage;
     this.reader = reader;
@@ -60,16 +69,39 @@ public final class ShuffleWriter {
             Math.max(usual, usual / SHARDS_OF_USUAL_BUFFER * shards.count()),
             context.memoryBytes() / 4);
     this.buffers = new SortBuffer[channels.size()];
+    this.packers = new ListPacker[channels.size()];
+    this.lists = new SortBuffer[channels.size()];
+  }
+
+  /** Says whether the rows to come may travel in lists, which leaves their sorting to receivers. */
+  public void allowLists(boolean allowed) {
+    packsLists = allowed;
   }
 
   /** Adds a row that is routed to its partition. */
   public void add(int channel, byte[] row, int length, long weight) {
     if (buffers[channel] == null) {
-      buffers[channel] = new SortBuffer(shards.partitions());
+      open(channel);
     }
-    bufferedBytes += buffers[channel].add(row, length, weight);
+    if (packers[channel] == null || !packsLists || !packers[channel].offer(row, length, weight)) {
+      bufferedBytes += buffers[channel].add(row, length, weight);
+    }
     if (bufferedBytes > budget) {
       TaskMonitor.current().flush(this::flush);
+    }
+  }
+
+  private void open(int channel) {
+    buffers[channel] = new SortBuffer(shards.partitions());
+    Channel.ListKey key = channels.get(channel).listKey().orElse(null);
+    if (key != null && channels.get(channel).kindFrom(stage) == Kind.SHUFFLE) {
+      SortBuffer buffer = new SortBuffer(shards.partitions());
+      lists[channel] = buffer;
+      packers[channel] =
+          new ListPacker(
+              key,
+              listThresholds,
+              (list, weight) -> bufferedBytes += buffer.add(list.bytes(), list.length(), weight));
     }
   }
 
@@ -94,7 +126,19 @@ public final class ShuffleWriter {
   public void flush(int channel) {
     SortBuffer rows = buffers[channel];
     if (rows != null) {
-      send(channel, channels.get(channel).combine(rows.drain(sorter)), stays(channel, rows));
+      send(
+          channel,
+          channel,
+          channels.get(channel).combine(rows.drain(sorter)),
+          stays(channel, rows));
+    }
+    if (packers[channel] != null) {
+      packers[channel].flush();
+      send(channel, channel + ShuffleReader.LISTS, lists[channel].drain(sorter), false);
+      // A list's weight counts once for each of its rows.
+      long weight = packers[channel].takeGrossWeight();
+      sent.merge(
+          channel, new ChannelOutput(Digest.EMPTY, weight, new BitSet()), ChannelOutput::plus);
     }
   }
 
@@ -123,7 +167,7 @@ public final class ShuffleWriter {
   }
 
   /** Cuts sorted rows into blocks for their shards, and takes the audit's digest. */
-  private void send(int channel, Cursor rows, boolean stays) {
+  private void send(int channel, int label, Cursor rows, boolean stays) {
     Digest.Sum digest = new Digest.Sum();
     BitSet reached = new BitSet();
     long grossWeight = 0;
@@ -137,9 +181,9 @@ public final class ShuffleWriter {
         more = rows.next();
       } while (more && Partitions.of(rows.row()) <= last && !block.hasReached(blockBytes));
       if (stays) {
-        reader.keep(block.finish(channel, shard));
+        reader.keep(block.finish(label, shard));
       } else {
-        context.send(channels.get(channel).stage(), shard, block.finish(channel, shard));
+        context.send(channels.get(channel).stage(), shard, block.finish(label, shard));
         reached.set(shard);
       }
     }

@@ -160,6 +160,10 @@ final class SortBuffer {
       return rows;
     }
 
+    int bytes() {
+      return used;
+    }
+
     /** Appends a row, and returns its offset, which is positive. */
     int add(byte[] bytes, int from, int length, long weight) {
       int offset = used + HEADER;

@@ -7,6 +7,7 @@ import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.zset.Cursor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** A copy of a cursor's rows, however many, that can be read again and again. */
 public final class SpooledRows {
@@ -20,6 +21,16 @@ public final class SpooledRows {
    * Copies the rest of {@code rows}. Only whole blocks go to the spool, so a few rows are cheap.
    */
   public static SpooledRows of(Cursor rows, Spool spool, int blockBytes) {
+    return copy(rows, spool, blockBytes, ShuffleBlock::of);
+  }
+
+  /** As {@link #of}, for one of many copies, none of which may keep a block outside the spool. */
+  static SpooledRows spilled(Cursor rows, Spool spool, int blockBytes) {
+    return copy(rows, spool, blockBytes, spool::add);
+  }
+
+  private static SpooledRows copy(
+      Cursor rows, Spool spool, int blockBytes, Function<byte[], ShuffleBlock> keepLast) {
     List<ShuffleBlock> blocks = new ArrayList<>();
     ShuffleBlockWriter writer = new ShuffleBlockWriter();
     while (rows.next()) {
@@ -29,7 +40,7 @@ public final class SpooledRows {
       }
     }
     if (!writer.isEmpty()) {
-      blocks.add(ShuffleBlock.of(writer.finish(0, 0)));
+      blocks.add(keepLast.apply(writer.finish(0, 0)));
     }
     return new SpooledRows(blocks);
   }

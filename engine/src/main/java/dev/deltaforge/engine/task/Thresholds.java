@@ -17,7 +17,8 @@ public record Thresholds(
     Spills spills,
     Compaction compaction,
     Blobs blobs,
-    FanOut fanOut)
+    FanOut fanOut,
+    Lists lists)
     implements Serializable {
 
   public static final Thresholds DEFAULT =
@@ -28,7 +29,8 @@ public record Thresholds(
           Spills.DEFAULT,
           Compaction.DEFAULT,
           Blobs.DEFAULT,
-          FanOut.DEFAULT);
+          FanOut.DEFAULT,
+          Lists.DEFAULT);
 
   /**
    * The sizes that saved state depends on, which must stay the same until the next full run.
@@ -105,6 +107,21 @@ public record Thresholds(
     public long forecastBatchBytes() {
       return 32 * smallRunBytes;
     }
+  }
+
+  /**
+   * When consecutive rows with one key prefix are sent as a list.
+   *
+   * @param sampleRows a sender decides by this many rows
+   * @param fewestRows it packs lists if they would have this many rows on average
+   * @param mostRepeats and if at most this share of the rows repeat a key, and so could be combined
+   * @param listBytes a list of this size takes no more rows
+   * @param sortBytes the receiver spills beyond this many bytes of one prefix
+   */
+  public record Lists(
+      int sampleRows, int fewestRows, double mostRepeats, int listBytes, long sortBytes)
+      implements Serializable {
+    public static final Lists DEFAULT = new Lists(1 << 13, 6, 0.6, 16 << 10, 24 << 20);
   }
 
   /**

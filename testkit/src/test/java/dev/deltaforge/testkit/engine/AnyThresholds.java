@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 final class AnyThresholds implements Supplier<Thresholds> {
   private final Random random;
   private final Random forBlobs;
+  private final Random forLists;
   private final Thresholds.Layout layout;
 
   /**
@@ -24,6 +25,7 @@ final class AnyThresholds implements Supplier<Thresholds> {
 
   AnyThresholds(long seed) {
     this.random = new Random(seed);
+    this.forLists = new Random(41 * ~seed);
     this.forBlobs = new Random(~seed);
     this.forDifferences = new Random(37 * ~seed);
     this.layout = new Thresholds.Layout(upTo(256), upTo(32));
@@ -61,7 +63,13 @@ final class AnyThresholds implements Supplier<Thresholds> {
             random.nextDouble() / 2,
             random.nextDouble()),
         blobs(),
-        Thresholds.FanOut.DEFAULT);
+        Thresholds.FanOut.DEFAULT,
+        new Thresholds.Lists(
+            upTo(forLists, 16),
+            upTo(forLists, 3),
+            2 * forLists.nextDouble(),
+            upTo(forLists, 256),
+            upTo(forLists, 1 << 14)));
   }
 
   /**

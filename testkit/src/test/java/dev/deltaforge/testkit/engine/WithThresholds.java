@@ -27,7 +27,8 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
             0),
         Thresholds.Compaction.DEFAULT,
         Thresholds.Blobs.DEFAULT,
-        Thresholds.FanOut.DEFAULT);
+        Thresholds.FanOut.DEFAULT,
+        Thresholds.Lists.DEFAULT);
   }
 
   /** Returns these thresholds, and the usual others. */
@@ -40,7 +41,8 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
         usual.spills(),
         usual.compaction(),
         blobs,
-        usual.fanOut());
+        usual.fanOut(),
+        usual.lists());
   }
 
   static Thresholds of(Thresholds others, Thresholds.FanOut fanOut) {
@@ -51,7 +53,8 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
         others.spills(),
         others.compaction(),
         others.blobs(),
-        fanOut);
+        fanOut,
+        others.lists());
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.deltaforge.engine.operator.OperatorFailures;
 import dev.deltaforge.engine.operator.PrefetchingCursor.Lookups;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.topk.TopKFilter;
+import dev.deltaforge.engine.shuffle.Channel;
 import dev.deltaforge.engine.shuffle.Weights;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.zset.Cursor;
@@ -112,6 +113,13 @@ public record Totals<T>(
     return format.combine(rows);
   }
 
+  @Override
+  public Optional<Channel.ListKey> listKey() {
+    return partitionKey.equals(format.key())
+        ? Optional.empty()
+        : Optional.of(new Channel.ListKey(partitionKey, format.key()));
+  }
+
   /** Passes on the results that changed, and takes their digest for the audit. */
   private final class Output {
     private final Sink<T> sink;
@@ -152,11 +160,12 @@ public record Totals<T>(
     void add(RowWriter row, int weight) {
       if (row.length() > 0) {
         digest.add(row.bytes(), row.length(), weight);
-        // Each gets a row of its own, since a function may change an array in it.
-        sink.accept(results.read(in.reset(row.bytes(), Partitions.PREFIX)), weight);
-        for (TopKFilter.Update<T> filter : filters) {
-          filter.accept(
-              results.read(in.reset(row.bytes(), Partitions.PREFIX)), row.length(), weight);
+        if (sink.wantsRows()) {
+          sink.accept(results.read(in.reset(row.bytes(), Partitions.PREFIX)), weight);
+        }
+        for (int i = 0; i < filters.size(); i++) {
+          T result = results.read(in.reset(row.bytes(), Partitions.PREFIX));
+          filters.get(i).accept(result, row.length(), weight);
         }
       }
     }

@@ -1,0 +1,132 @@
+package dev.deltaforge.engine.shuffle;
+
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.shuffle.SortBuffer.RowBuffer;
+import dev.deltaforge.engine.watch.TaskMonitor;
+import dev.deltaforge.zset.Cursor;
+import dev.deltaforge.zset.MergingCursor;
+import dev.deltaforge.zset.Partitions;
+import dev.deltaforge.zset.Varints;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * Gives the sum of the rows in a {@link ListPacker}'s lists, in order. Sorted lists bring all rows
+ * of a key prefix together, so only the suffixes are sorted here, mostly within the processor's
+ * cache. Those of a prefix that outgrows its memory are spilled in sorted runs.
+ */
+final class ListUnpacker extends Cursor {
+  private final TaskMonitor monitor = TaskMonitor.current();
+  private final Cursor lists;
+  private final Shape prefix;
+  private final long memoryBytes;
+  private final UnaryOperator<Cursor> spill;
+  private final RowReader fields = new RowReader();
+  private final Suffixes suffixes = new Suffixes();
+  private Cursor ofPrefix = suffixes;
+  private boolean hasList;
+
+  /** {@code spill} reads a cursor to its end, and returns another on a copy of its rows. */
+  ListUnpacker(Cursor lists, Shape prefix, long memoryBytes, UnaryOperator<Cursor> spill) {
+    this.lists = lists;
+    this.prefix = prefix;
+    this.memoryBytes = memoryBytes;
+    this.spill = spill;
+    hasList = lists.next();
+  }
+
+  @Override
+  public boolean next() {
+    if (ofPrefix.next()) {
+      standOn(ofPrefix);
+      return true;
+    }
+    // All rows of a prefix may cancel, and the next row must not seem to share bytes with those.
+    for (int sharedByPrefixes = length; hasList; ) {
+      sharedByPrefixes = Math.min(sharedByPrefixes, lists.shared());
+      ofPrefix = readPrefix();
+      if (ofPrefix.next()) {
+        standOn(ofPrefix);
+        shared = sharedByPrefixes;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Cursor readPrefix() {
+    prefix.skip(fields.reset(lists.row(), Partitions.PREFIX));
+    int prefixEnd = fields.position();
+    suffixes.begin(lists.row(), prefixEnd);
+    List<Cursor> spilled = new ArrayList<>();
+    do {
+      if (suffixes.buffer.bytes() > memoryBytes) {
+        spilled.add(spill.apply(suffixes.sort()));
+      }
+      suffixes.addAllOf(lists);
+      monitor.step();
+      hasList = lists.next();
+    } while (hasList && lists.shared() >= prefixEnd);
+    if (spilled.isEmpty()) {
+      return suffixes.sort();
+    }
+    spilled.add(suffixes.sort());
+    return MergingCursor.of(spilled);
+  }
+
+  /** Collects the suffixes of one prefix, and then gives them as whole rows. */
+  private static final class Suffixes extends Cursor {
+    private final RowBuffer buffer = new RowBuffer();
+    private final RowSorter sorter = new RowSorter();
+    private final Varints in = new Varints();
+    private int prefixEnd;
+    private int[] offsets;
+    private int count;
+    private int next;
+
+    void begin(byte[] list, int end) {
+      prefixEnd = end;
+      extend(0, list, 0, end);
+    }
+
+    void addAllOf(Cursor list) {
+      in.bytes = list.row();
+      for (in.position = prefixEnd; in.position < list.length(); ) {
+        int size = in.readInt();
+        buffer.add(in.bytes, in.position, size, list.weight());
+        in.position += size;
+      }
+    }
+
+    /** Empties the buffer into this cursor, which must be read to its end before more is added. */
+    Cursor sort() {
+      offsets = sorter.offsetsFor(buffer.rows());
+      count = buffer.drainInto(offsets);
+      sorter.sort(buffer.arena(), count);
+      next = 0;
+      length = prefixEnd;
+      return this;
+    }
+
+    @Override
+    public boolean next() {
+      byte[] arena = buffer.arena();
+      while (next < count) {
+        int offset = offsets[next];
+        weight = RowBuffer.weightAt(arena, offset);
+        for (next++; next < count && offsets[next] < 0; next++) {
+          weight = Weights.plus(weight, RowBuffer.weightAt(arena, ~offsets[next]));
+        }
+        if (weight != 0) {
+          int size = RowBuffer.lengthAt(arena, offset);
+          shared = prefixEnd + common(row, prefixEnd, length, arena, offset, offset + size);
+          extend(prefixEnd, arena, offset, size);
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+}
