@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>org.ow2.asm</groupId>
-      <artifactId>asm</artifactId>
+      <artifactId>asm-tree</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.deltaforge</groupId>

@@ -155,6 +155,7 @@ class WebIndexTest {
     json(deploy.toArray());
 
     assertThat(Cli.run("explain", store).out()).contains("3 of 13 steps are rebuilt");
+    assertThat(json("explain", store).toString()).contains("ranked without being decoded");
     assertThat(json("run", store).get("reason").asText())
         .endsWith("3 of 13 steps are rebuilt ('top pages', 'domains', 'table domains')");
     assertThat(json("verify", store).get("ok").asBoolean()).isTrue();

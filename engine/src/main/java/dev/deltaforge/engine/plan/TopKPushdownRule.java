@@ -3,9 +3,16 @@ package dev.deltaforge.engine.plan;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.api.reduce.BuiltInReducers;
+import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.reduce.Combiner;
 import dev.deltaforge.engine.operator.reduce.FinalAggregate;
+import dev.deltaforge.engine.operator.reduce.TopKCombiner;
+import dev.deltaforge.engine.operator.topk.Projection;
 import dev.deltaforge.engine.operator.topk.TopKFilter;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 
@@ -54,16 +61,33 @@ final class TopKPushdownRule {
     String name = reducer.name();
     BiConsumer<RowWriter, S> key =
         (out, row) -> groups.keys().write(out, ChannelSinks.keyOf(name, groups, row));
-    rows.intoTopKFilter(
-        new TopKFilter<>(set, limit, source.view, key, input.value()::write, input.route()),
-        input.destination());
     Node.Totals<?, ?, ?> totals = (Node.Totals<?, ?, ?>) source.node;
+    Shape.Struct fields = (Shape.Struct) totals.rows().shape();
+    Optional<Projection> onBytes = rankOnBytes(fields, groups, reducer.combiner());
+    rows.intoTopKFilter(
+        new TopKFilter<>(
+            set, limit, source.view, key, input.value()::write, onBytes, input.route()),
+        input.destination());
     step.applied(
         "'%s' is published and stored by its first field, '%s'. Where '%s' groups by that field, it is sent only the rows near the top, and saves no copy of the others.",
-        totals.name(),
-        ((Shape.Struct) totals.rows().shape()).fields().get(0).name(),
-        reducer.name());
+        totals.name(), fields.fields().get(0).name(), reducer.name());
+    if (onBytes.isPresent()) {
+      step.applied(
+          "'%s' only picks fields for its key and its value, so rows are ranked without being decoded.",
+          reducer.name());
+    }
     return true;
+  }
+
+  /** Returns the reducer's value as a projection, if it is one and its key is the first field. */
+  private static Optional<Projection> rankOnBytes(
+      Shape.Struct row, Node.Grouped<?, ?> groups, Combiner<?, ?> combiner) {
+    Reducer.Ordered<?, ?, ?> reducer = ((TopKCombiner<?, ?>) combiner).reducer();
+    return Projections.of(groups.key(), row, groups.keys().shape())
+        .filter(key -> key.columns().equals(List.of(new Projection.Column(0, false))))
+        // A reducer of the job's own may have a codec that writes anything.
+        .flatMap(key -> BuiltInReducers.valueFunctionOf(reducer))
+        .flatMap(value -> Projections.of(value, row, reducer.values().shape()));
   }
 
   /** Says nothing unless the rows come from totals, which is when a small edit may help. */

@@ -1,11 +1,11 @@
 package dev.deltaforge.store.io;
 
-import dev.deltaforge.guard.OwnPaths;
 import static dev.deltaforge.store.io.LocalFiles.failure;
 import static dev.deltaforge.store.io.LocalFiles.syncFolder;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.guard.OwnPaths;
 import dev.deltaforge.protocol.LocalPaths;
 import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.zset.io.NewFile;

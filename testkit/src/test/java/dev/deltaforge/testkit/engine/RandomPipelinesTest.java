@@ -2,16 +2,25 @@ package dev.deltaforge.testkit.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Job;
+import dev.deltaforge.engine.task.ShuffleBlock;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.testkit.JobDriver;
+import java.io.Serializable;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -57,6 +66,64 @@ class RandomPipelinesTest {
   void soDoesEveryVersionOfTheComposedSteps(long seed, @TempDir Path folder) {
     Random random = new Random(~seed);
     checkEveryVersion(Drivers.anyThresholds(new RandomAggregates(seed), folder, random), random);
+  }
+
+  @Test
+  void soDoesEveryVersionWhoseRowsTravelInListsAndAreRankedOnBytes(@TempDir Path folder) {
+    AtomicBoolean sentLists = new AtomicBoolean();
+    List<String> reasons = new ArrayList<>();
+    for (long seed = 0; seed < 6; seed++) {
+      Random random = new Random(~seed);
+      JobDriver driver =
+          withLists(
+              seed,
+              folder.resolve("" + seed),
+              random,
+              () -> {
+                sentLists.set(true);
+                return true;
+              });
+      driver.engine().explain(driver.job()).rules().forEach(rule -> reasons.add(rule.reason()));
+      checkEveryVersion(driver, random);
+    }
+    assertThat(sentLists).isTrue();
+    assertThat(reasons).anyMatch(reason -> reason.contains("without being decoded"));
+  }
+
+  @Test
+  void theAuditNoticesLostLists(@TempDir Path folder) {
+    Random random = new Random(0);
+
+    assertThatThrownBy(() -> checkEveryVersion(withLists(1, folder, random, () -> false), random))
+        .hasMessageContaining("The audit refused the run");
+  }
+
+  /** Each block of lists is delivered only if {@code delivers} says so. */
+  private static JobDriver withLists(
+      long seed, Path folder, Random random, BooleanSupplier delivers) {
+    var interceptor =
+        new InterceptingRunner.Interceptor() {
+          @Override
+          public <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context) {
+            List<ShuffleBlock> inbox = new ArrayList<>(context.inbox());
+            inbox.removeIf(block -> holdsLists(block) && !delivers.getAsBoolean());
+            return task.run(new InterceptingRunner.Context(context, inbox, true));
+          }
+        };
+    return Drivers.anyShape(
+        new RandomTotals(seed),
+        folder,
+        random,
+        runner ->
+            new WithThresholds(
+                new InterceptingRunner(runner, interceptor), new AnyThresholds(seed)));
+  }
+
+  /** A block starts with its channel, whose highest bit marks lists. */
+  private static boolean holdsLists(ShuffleBlock block) {
+    byte[] first = new byte[1];
+    block.read(0, first, 0, 1);
+    return first[0] == Byte.MIN_VALUE;
   }
 
   private static void checkEveryVersion(JobDriver driver, Random random) {

@@ -4,6 +4,7 @@ import dev.deltaforge.api.Groups;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.codec.Descending;
 import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.testkit.engine.RandomJob.Item;
@@ -22,6 +23,30 @@ record RandomTotals(long seed) implements Job {
   record CellCount(long row, long column, long count) {}
 
   record Total(long row, long column, long count, long amount) {}
+
+  record Rank(@Descending long amount, long count, @Descending long column) {}
+
+  // Rows are ranked on bytes for these. Outside a job's loader, the planner cannot read a lambda.
+  record RowOf() implements Function<Total, Long> {
+    @Override
+    public Long apply(Total total) {
+      return total.row();
+    }
+  }
+
+  record AmountOf() implements Function<Total, Long> {
+    @Override
+    public Long apply(Total total) {
+      return total.amount();
+    }
+  }
+
+  record RankOf() implements Function<Total, Rank> {
+    @Override
+    public Rank apply(Total total) {
+      return new Rank(total.amount, total.count, total.column);
+    }
+  }
 
   @Override
   public void define(Pipeline pipeline) {
@@ -75,7 +100,7 @@ record RandomTotals(long seed) implements Job {
   private static Function<Total, Long> anyKey(Random random) {
     int n = 2 + random.nextInt(4);
     return switch (random.nextInt(4)) {
-      case 0 -> Total::row;
+      case 0 -> new RowOf();
       case 1 -> total -> total.column % n;
       case 2 -> total -> (long) Math.floorMod(total.amount, n);
       default -> total -> total.column % n == 0 ? total.row + 1 : total.row;
@@ -84,9 +109,14 @@ record RandomTotals(long seed) implements Job {
 
   private static Reducer<Total, ?> anyOrder(Random random) {
     return switch (random.nextInt(3)) {
-      case 0 -> Reducers.min(Long.class, Total::amount);
+      case 0 -> Reducers.min(Long.class, new AmountOf());
       case 1 -> Reducers.max(Long.class, total -> total.amount * 128 + total.column);
-      default -> Reducers.top(1 + random.nextInt(4), Total.class, total -> total);
+      default -> {
+        int k = 1 + random.nextInt(4);
+        yield k % 2 == 0
+            ? Reducers.top(k, Rank.class, new RankOf())
+            : Reducers.top(k, Total.class, total -> total);
+      }
     };
   }
 }

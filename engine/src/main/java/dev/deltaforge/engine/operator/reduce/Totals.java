@@ -164,8 +164,7 @@ public record Totals<T>(
           sink.accept(results.read(in.reset(row.bytes(), Partitions.PREFIX)), weight);
         }
         for (int i = 0; i < filters.size(); i++) {
-          T result = results.read(in.reset(row.bytes(), Partitions.PREFIX));
-          filters.get(i).accept(result, row.length(), weight);
+          filters.get(i).accept(row, weight);
         }
       }
     }

@@ -54,15 +54,15 @@ final class Cutoff {
     return lastRank == null;
   }
 
-  boolean lists(byte[] rank) {
-    return listsAll() || Arrays.compareUnsigned(rank, lastRank) <= 0;
+  boolean lists(RankedRows ranked, int row) {
+    return listsAll() || !ranked.ranksAfter(row, lastRank);
   }
 
   /** Counts a row that comes or goes, and returns whether it is listed. */
-  boolean count(byte[] rank, long weight) {
-    boolean isListed = lists(rank);
-    rows += weight;
-    listed += isListed ? weight : 0;
+  boolean count(RankedRows ranked, int row) {
+    boolean isListed = lists(ranked, row);
+    rows += ranked.weight(row);
+    listed += isListed ? ranked.weight(row) : 0;
     return isListed;
   }
 

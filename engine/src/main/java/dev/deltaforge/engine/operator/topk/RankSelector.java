@@ -19,11 +19,11 @@ final class RankSelector {
   }
 
   /** Counts a rank. One that is retracted must have been added before. */
-  void add(byte[] rank, long weight) {
-    if (last != null && Arrays.compareUnsigned(rank, last) > 0) {
+  void add(RankedRows ranked, int row) {
+    if (last != null && ranked.ranksAfter(row, last)) {
       return;
     }
-    copies.merge(rank, weight, Long::sum);
+    copies.merge(ranked.rank(row), (long) ranked.weight(row), Long::sum);
     if (copies.size() > room) {
       copies.pollLastEntry();
       last = copies.lastKey();

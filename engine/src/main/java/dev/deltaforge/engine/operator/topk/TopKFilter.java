@@ -9,9 +9,7 @@ import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.ZSetCursor;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
@@ -29,6 +27,8 @@ import java.util.function.UnaryOperator;
  * @param key writes the key that the reducer gives a row. If that is not its prefix, the row always
  *     passes
  * @param rank writes the value that the reducer orders a row by
+ * @param onBytes that value, if the key is known to be the prefix and the value to be some of the
+ *     row's fields. Only the rows that are sent are then decoded
  */
 public record TopKFilter<T>(
     String set,
@@ -36,6 +36,7 @@ public record TopKFilter<T>(
     UnaryOperator<T> view,
     BiConsumer<RowWriter, T> key,
     BiConsumer<RowWriter, T> rank,
+    Optional<Projection> onBytes,
     Sink.Factory<T> output) {
 
   /** Returns how many rows a cutoff lets pass when it is chosen. */
@@ -50,9 +51,6 @@ public record TopKFilter<T>(
    */
   public static final class Update<T> {
 
-    /** About what the objects of a waiting change take, beside their contents. */
-    private static final int CHANGE_BYTES = 192;
-
     private final TopKFilter<T> topKFilter;
     private final Codec<T> codec;
     private final Sink<T> sink;
@@ -63,7 +61,11 @@ public record TopKFilter<T>(
     private final long listLength;
     private final long mostRows;
     private final long mostWaitingBytes;
-    private final List<Change<T>> waiting = new ArrayList<>();
+    private final RankedRows waiting;
+
+    /** Holds one saved row at a time. */
+    private final RankedRows saved;
+
     private final RowWriter keyPrefix = new RowWriter();
     private final RowWriter oldRow = new RowWriter();
     private final RowWriter newRow = new RowWriter();
@@ -72,10 +74,7 @@ public record TopKFilter<T>(
     private Cutoff cutoff;
     private long rowsBefore;
     private long listedBefore;
-    private long waitingBytes;
     private boolean tooBig;
-
-    private record Change<T>(T row, byte[] rank, long weight) {}
 
     /**
      * Reads the rows of prefixes from {@code totalsSet}, and adds all that it saves to {@code
@@ -97,6 +96,9 @@ public record TopKFilter<T>(
       listLength = topKFilter.length(context.thresholds().topK().filterSpares());
       mostRows = context.thresholds().topK().filterPrefixRows();
       mostWaitingBytes = context.memoryBytes() / 8;
+      Ranker ranker = topKFilter.onBytes().map(Projection::ranker).orElse(this::rankDecoded);
+      waiting = new RankedRows(ranker);
+      saved = new RankedRows(ranker);
     }
 
     /** Starts on the prefix whose rows begin with these bytes. */
@@ -107,26 +109,17 @@ public record TopKFilter<T>(
       write(oldRow, -1);
       rowsBefore = cutoff.rows();
       listedBefore = cutoff.listed();
-      waitingBytes = 0;
       tooBig = false;
     }
 
-    /** Takes a change to a row of the prefix, which takes so many bytes when it is encoded. */
-    public void accept(T total, int bytes, long weight) {
-      T row = topKFilter.view().apply(total);
-      byte[] rank = rankOf(row);
-      if (rank == null) {
-        sink.accept(row, weight);
+    /** Takes a change to a row of the prefix. */
+    public void accept(RowWriter row, int weight) {
+      if (!waiting.add(row.bytes(), keyPrefix.length(), row.length(), weight)) {
+        sink.accept(decode(row.bytes()), weight);
         return;
       }
-      cutoff.count(rank, weight);
-      if (tooBig) {
-        sink.accept(row, weight);
-        return;
-      }
-      waiting.add(new Change<>(row, rank, weight));
-      waitingBytes += CHANGE_BYTES + bytes + rank.length;
-      if (cutoff.rows() > mostRows || waitingBytes > mostWaitingBytes) {
+      cutoff.count(waiting, waiting.size() - 1);
+      if (tooBig || cutoff.rows() > mostRows || waiting.memoryBytes() > mostWaitingBytes) {
         tooBig = true;
         if (!cutoff.listsAll()) {
           moveTo(Cutoff.at(Optional.empty()));
@@ -160,61 +153,66 @@ public record TopKFilter<T>(
     private Cutoff choose() {
       long retracted = (waiting.size() - (cutoff.rows() - rowsBefore)) / 2;
       RankSelector ranks = new RankSelector(listLength, retracted);
-      forEachSaved((row, rank) -> ranks.add(rank, 1));
-      waiting.forEach(change -> ranks.add(change.rank(), change.weight()));
+      forEachSaved(() -> ranks.add(saved, 0));
+      for (int row = 0; row < waiting.size(); row++) {
+        ranks.add(waiting, row);
+      }
       return Cutoff.at(ranks.find());
     }
 
     /** Sends or retracts the saved rows between the two cutoffs, and counts all rows anew. */
     private void moveTo(Cutoff next) {
       forEachSaved(
-          (row, rank) -> {
-            boolean listed = next.count(rank, 1);
-            if (listed != cutoff.lists(rank)) {
-              sink.accept(row, listed ? 1 : -1);
+          () -> {
+            boolean listed = next.count(saved, 0);
+            if (listed != cutoff.lists(saved, 0)) {
+              sink.accept(decode(totals.row()), listed ? 1 : -1);
             }
           });
-      waiting.forEach(change -> next.count(change.rank(), change.weight()));
+      for (int row = 0; row < waiting.size(); row++) {
+        next.count(waiting, row);
+      }
       cutoff = next;
     }
 
     private void release() {
-      for (Change<T> change : waiting) {
-        if (cutoff.lists(change.rank())) {
-          sink.accept(change.row(), change.weight());
+      for (int row = 0; row < waiting.size(); row++) {
+        if (cutoff.lists(waiting, row)) {
+          scratch.truncate(0).writeBytes(keyPrefix.bytes(), 0, keyPrefix.length());
+          waiting.appendSuffix(row, scratch);
+          sink.accept(decode(scratch.bytes()), waiting.weight(row));
         }
       }
       waiting.clear();
     }
 
-    /** Goes through the prefix as it was before the run. */
-    private void forEachSaved(BiConsumer<T, byte[]> action) {
+    /** Goes through the prefix as it was before the run, with each ranked row in {@link #saved}. */
+    private void forEachSaved(Runnable action) {
       if (rowsBefore == 0) {
         return;
       }
-      for (totals.select(keyPrefix.bytes(), keyPrefix.length()); totals.next(); ) {
-        T row = topKFilter.view().apply(codec.read(in.reset(totals.row(), Partitions.PREFIX)));
-        byte[] rank = rankOf(row);
-        if (rank != null) {
-          action.accept(row, rank);
+      for (totals.select(keyPrefix.bytes(), keyPrefix.length()); totals.next(); saved.clear()) {
+        if (saved.add(totals.row(), keyPrefix.length(), totals.length(), 1)) {
+          action.run();
         }
       }
     }
 
-    /** Returns null if the reducer's key for the row is not the prefix's. */
-    private byte[] rankOf(T row) {
+    /** Each call gives a row of its own, since a function may change an array in it. */
+    private T decode(byte[] row) {
+      return topKFilter.view().apply(codec.read(in.reset(row, Partitions.PREFIX)));
+    }
+
+    @SuppressWarnings("UnusedVariable") // It is a Ranker.
+    private boolean rankDecoded(byte[] bytes, int prefixEnd, int length, RowWriter out) {
+      T row = decode(bytes);
       topKFilter.key().accept(scratch.truncate(0), row);
       if (!Arrays.equals(
-          scratch.bytes(),
-          0,
-          scratch.length(),
-          keyPrefix.bytes(),
-          Partitions.PREFIX,
-          keyPrefix.length())) {
-        return null;
+          scratch.bytes(), 0, scratch.length(), bytes, Partitions.PREFIX, prefixEnd)) {
+        return false;
       }
-      topKFilter.rank().accept(scratch.truncate(0), row);
-      return scratch.toArray();
+      topKFilter.rank().accept(out, row);
+      return true;
     }
 
     private void write(RowWriter row, int weight) {
