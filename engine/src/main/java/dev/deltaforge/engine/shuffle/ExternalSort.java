@@ -22,7 +22,7 @@ public final class ExternalSort implements AutoCloseable {
 
   public ExternalSort(int partitions, long memoryBytes) {
     this.buffer = new SortBuffer(partitions);
-    this.memoryBytes = Math.min(memoryBytes, SortBuffer.MOST_BYTES);
+    this.memoryBytes = memoryBytes;
   }
 
   public void add(byte[] row, int length) {

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.shuffle;
 
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.shuffle.SortBuffer.RowBuffer;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.MergingCursor;
@@ -77,8 +78,8 @@ final class ListUnpacker extends Cursor {
 
   /** Collects the suffixes of one prefix, and then gives them as whole rows. */
   private static final class Suffixes extends Cursor {
+    private final RowBuffer buffer = new RowBuffer();
     private final RowSorter sorter = new RowSorter();
-    private final RowBuffer buffer = sorter.buffer();
     private final Varints in = new Varints();
     private int prefixEnd;
     private int[] offsets;
@@ -101,8 +102,9 @@ final class ListUnpacker extends Cursor {
 
     /** Empties the buffer into this cursor, which must be read to its end before more is added. */
     Cursor sort() {
-      count = sorter.sort();
-      offsets = buffer.offsets();
+      offsets = sorter.offsetsFor(buffer.rows());
+      count = buffer.drainInto(offsets);
+      sorter.sort(buffer.arena(), count);
       next = 0;
       length = prefixEnd;
       return this;

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.shuffle;
 
+import dev.deltaforge.engine.shuffle.SortBuffer.RowBuffer;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -18,9 +19,8 @@ final class RowSorter {
   private static final int FEW = 24;
   private static final int WIDEST_DIGIT = 11;
 
-  private final RowBuffer buffer = new RowBuffer();
   private byte[] arena;
-  private int[] offsets;
+  private int[] offsets = {};
   private long[] words = {};
   private long[] spareWords = {};
   private int[] spareOffsets = {};
@@ -30,30 +30,25 @@ final class RowSorter {
   private int[] ties = new int[96];
   private int tieCount;
 
-  /** Returns the buffer to fill with the rows to be sorted. */
-  RowBuffer buffer() {
-    return buffer;
+  /** Returns the array to fill with the offsets of {@code count} rows, before they are sorted. */
+  int[] offsetsFor(int count) {
+    if (offsets.length < count) {
+      offsets = new int[count + count / 8];
+      words = new long[offsets.length];
+      spareWords = new long[offsets.length];
+      spareOffsets = new int[offsets.length];
+    }
+    return offsets;
   }
 
-  /**
-   * Sorts the buffer's offsets, and complements each one whose row equals the row before it. Clears the buffer, and returns how many rows it had.
-   */
-  int sort() {
-    int count = buffer.rows();
-    arena = buffer.arena();
-    offsets = buffer.offsets();
-    buffer.clear();
-    if (words.length < count) {
-      words = new long[count + count / 8];
-      spareWords = new long[words.length];
-      spareOffsets = new int[words.length];
-    }
+  /** Sorts the offsets, and complements each one whose row equals the row before it. */
+  void sort(byte[] rows, int count) {
+    arena = rows;
     defer(0, count, 0);
     while (tieCount > 0) {
       tieCount -= 3;
       refine(ties[tieCount], ties[tieCount + 1], ties[tieCount + 2]);
     }
-    return count;
   }
 
   private void refine(int from, int to, int depth) {

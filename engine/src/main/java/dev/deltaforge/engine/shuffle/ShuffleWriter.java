@@ -67,7 +67,7 @@ public final class ShuffleWriter {
     this.budget =
         Math.min(
             Math.max(usual, usual / SHARDS_OF_USUAL_BUFFER * shards.count()),
-            Math.min(context.memoryBytes() / 4, SortBuffer.MOST_BYTES));
+            context.memoryBytes() / 4);
     this.buffers = new SortBuffer[channels.size()];
     this.packers = new ListPacker[channels.size()];
     this.lists = new SortBuffer[channels.size()];
