@@ -3,6 +3,7 @@ package dev.deltaforge.benchmarks;
 import dev.deltaforge.benchmarks.auto.AutoCommand;
 import dev.deltaforge.benchmarks.baseline.BaselineCommand;
 import dev.deltaforge.benchmarks.baseline.DuckDbCommand;
+import dev.deltaforge.benchmarks.cluster.TicksCommand;
 import dev.deltaforge.benchmarks.compare.ChurnCommand;
 import dev.deltaforge.benchmarks.compare.CompareCommand;
 import dev.deltaforge.benchmarks.compare.DailyCommand;
@@ -27,6 +28,7 @@ public final class Main {
             .addSubcommand(new AutoCommand())
             .addSubcommand(new ReadsCommand())
             .addSubcommand(new S3Command())
+            .addSubcommand(new TicksCommand())
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setUsageHelpWidth(100)
             .setExecutionExceptionHandler(Main::explain)

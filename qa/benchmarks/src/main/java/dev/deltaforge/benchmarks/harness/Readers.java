@@ -15,7 +15,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Reads random keys of the table {@code pages}, as fast as the server answers. Each connection asks
@@ -25,11 +28,12 @@ import java.util.stream.IntStream;
 public final class Readers {
   private static final String LENGTH = "\r\nContent-Length: ";
 
-  private final URI server;
+  private final List<URI> servers;
   private final List<String> keys;
   private final int connections;
   private final String moreQuery;
   private volatile boolean stopped;
+  private long gapNanos;
 
   /**
    * What the readers saw.
@@ -50,12 +54,21 @@ public final class Readers {
     this(url, keys, connections, "");
   }
 
-  /** Adds {@code moreQuery}, such as {@code &at_least=1}, to each request. */
-  public Readers(String url, List<String> keys, int connections, String moreQuery) {
+  /**
+   * Adds {@code moreQuery}, such as {@code &at_least=1}, to each request. The connections are
+   * divided among the servers, whose URLs are joined by commas.
+   */
+  public Readers(String urls, List<String> keys, int connections, String moreQuery) {
     this.moreQuery = moreQuery;
-    this.server = URI.create(url);
+    servers = Stream.of(urls.split(",", -1)).map(URI::create).toList();
     this.keys = keys;
     this.connections = connections;
+  }
+
+  /** Reads at a fixed rate instead. A read's wait then counts from when it was due. */
+  public Readers paced(int perSecond) {
+    gapNanos = TimeUnit.SECONDS.toNanos(connections) / perSecond;
+    return this;
   }
 
   /** Reads until {@code work} is done. Fails if any answer is an error, or another key's row. */
@@ -66,7 +79,7 @@ public final class Readers {
     long start = System.nanoTime();
     try {
       for (int i = 0; i < connections; i++) {
-        tallies.add(threads.submit(new Connection()));
+        tallies.add(threads.submit(new Connection(servers.get(i % servers.size()))));
       }
       work.run();
     } finally {
@@ -92,6 +105,11 @@ public final class Readers {
   private final class Connection implements Callable<Tally> {
     private final SplittableRandom random = new SplittableRandom();
     private final byte[] buffer = new byte[1 << 16];
+    private final URI server;
+
+    Connection(URI server) {
+      this.server = server;
+    }
 
     @Override
     public Tally call() throws IOException {
@@ -100,9 +118,12 @@ public final class Readers {
       try (Socket socket = new Socket(server.getHost(), server.getPort())) {
         socket.setTcpNoDelay(true);
         socket.setSoTimeout(60_000);
+        long due = System.nanoTime() + random.nextLong(gapNanos + 1);
         do {
           String key = keys.get(random.nextInt(keys.size()));
-          long start = System.nanoTime();
+          LockSupport.parkNanos(due - System.nanoTime());
+          long start = gapNanos == 0 ? System.nanoTime() : due;
+          due += gapNanos;
           String body = ask(socket, key);
           waits.add((int) ((System.nanoTime() - start) / 1000));
           boolean hasRow = body.contains("\"url\":\"" + key + "\"");

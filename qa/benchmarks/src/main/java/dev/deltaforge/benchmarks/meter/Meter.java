@@ -55,6 +55,14 @@ public final class Meter {
     return new Meter(roles, true);
   }
 
+  /** Counts only until {@code work} returns, for processes that never quite come to rest. */
+  public Cost during(Runnable work) {
+    Totals before = totals();
+    long start = System.nanoTime();
+    work.run();
+    return between(before, totals(), (System.nanoTime() - start) / 1e9);
+  }
+
   /** Times {@code work}, then keeps counting until the processes have come to rest. */
   public Cost measure(Runnable work) {
     return measure(work, () -> {});
