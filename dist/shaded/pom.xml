@@ -116,7 +116,6 @@
                   <!-- Only annotations. -->
                   <exclude>com.google.code.findbugs:*</exclude>
                   <exclude>javax.annotation:*</exclude>
-                  <exclude>org.apache.yetus:*</exclude>
                   <exclude>org.checkerframework:*</exclude>
                   <exclude>org.jetbrains:annotations</exclude>
                   <exclude>org.jspecify:*</exclude>
@@ -152,9 +151,6 @@
                 <relocation><pattern>jakarta.</pattern><shadedPattern>${shade}.jakarta.</shadedPattern></relocation>
                 <relocation><pattern>org.apache.commons.io.</pattern><shadedPattern>${shade}.org.apache.commons.io.</shadedPattern></relocation>
                 <relocation><pattern>org.apache.commons.pool.</pattern><shadedPattern>${shade}.org.apache.commons.pool.</shadedPattern></relocation>
-                <relocation><pattern>org.apache.curator.</pattern><shadedPattern>${shade}.org.apache.curator.</shadedPattern></relocation>
-                <relocation><pattern>org.apache.jute.</pattern><shadedPattern>${shade}.org.apache.jute.</shadedPattern></relocation>
-                <relocation><pattern>org.apache.zookeeper.</pattern><shadedPattern>${shade}.org.apache.zookeeper.</shadedPattern></relocation>
                 <relocation><pattern>org.apache.parquet.</pattern><shadedPattern>${shade}.org.apache.parquet.</shadedPattern></relocation>
                 <relocation><pattern>shaded.parquet.</pattern><shadedPattern>${shade}.shaded.parquet.</shadedPattern></relocation>
                 <relocation><pattern>org.eclipse.jetty.</pattern><shadedPattern>${shade}.org.eclipse.jetty.</shadedPattern></relocation>

@@ -19,6 +19,7 @@ import dev.deltaforge.server.routes.FailedRunRoutes;
 import dev.deltaforge.server.routes.HeadReader;
 import dev.deltaforge.server.routes.LeaderRoutes;
 import dev.deltaforge.server.routes.PageRoutes;
+import dev.deltaforge.server.routes.PeerRoutes;
 import dev.deltaforge.server.routes.QuarantineRoutes;
 import dev.deltaforge.server.routes.RecoveryRoutes;
 import dev.deltaforge.server.routes.RequestLimiters;
@@ -99,6 +100,7 @@ public final class Server implements AutoCloseable {
                 new ConsumerRoutes(service).routes(limiters),
                 new DeploymentRoutes(service).routes(limiters),
                 new FailedRunRoutes(new FailedRuns(store)).routes(limiters),
+                new PeerRoutes(election).routes(),
                 PageRoutes.routes(limiters))
             .flatMap(List::stream)
             .toList();

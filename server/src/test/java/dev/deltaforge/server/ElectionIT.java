@@ -1,6 +1,5 @@
 package dev.deltaforge.server;
 
-import static dev.deltaforge.protocol.json.Json.WIRE;
 import static dev.deltaforge.server.Rig.submit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,41 +16,27 @@ import dev.deltaforge.server.election.Activity;
 import dev.deltaforge.server.election.Candidate;
 import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.election.LeaderRequest;
-import dev.deltaforge.server.election.ZooKeeperElection;
+import dev.deltaforge.server.election.StoreElection;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.curator.framework.CuratorFrameworkFactory;
-import org.apache.curator.retry.RetryOneTime;
-import org.apache.curator.test.InstanceSpec;
-import org.apache.curator.test.TestingServer;
-import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.ZKUtil;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two servers and a real ZooKeeper. The first leads, over a link that can fall silent. */
+/** Two servers of one store. The first leads. */
 class ElectionIT extends ServerCase {
-  private TestingServer zookeeper;
-  private ServerSocket link;
-  private volatile boolean silent;
-  private Election firstElection;
+
+  private StoreElection firstElection;
   private Election secondElection;
   private Server first;
   private Server second;
@@ -59,24 +44,14 @@ class ElectionIT extends ServerCase {
 
   @BeforeEach
   void electTheFirst() throws Exception {
-    zookeeper = new TestingServer(new InstanceSpec(null, -1, -1, -1, true, -1, 500, -1), true);
-    link = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-    inBackground(this::relay);
-    firstElection = election("127.0.0.1:" + link.getLocalPort());
+    firstElection = rig.election();
     first = rig.start(firstElection);
     await(firstElection::leads);
-    secondElection = election(zookeeper.getConnectString());
+    secondElection = rig.election();
     second = rig.start(secondElection);
     await(() -> secondElection.members().size() == 2);
     viaSecond = Rig.client(second);
     submit(viaSecond, "1", "a");
-  }
-
-  @AfterEach
-  void stopZooKeeper() throws IOException {
-    rig.close();
-    link.close();
-    zookeeper.close();
   }
 
   @Test
@@ -88,7 +63,8 @@ class ElectionIT extends ServerCase {
     assertThat(Rig.raw(first, "GET /metrics").body()).contains("deltaforge_runs_seconds");
     assertThat(Rig.raw(second, "GET /metrics").body()).doesNotContain("deltaforge_runs_seconds");
     assertThat(secondElection.members())
-        .containsExactly(new Candidate(first.url(), true), new Candidate(second.url(), false));
+        .containsExactly(
+            new Candidate(first.url(), true, false), new Candidate(second.url(), false, false));
   }
 
   @Test
@@ -190,65 +166,19 @@ class ElectionIT extends ServerCase {
   }
 
   @Test
-  void manyUploadsShareAWriteToZooKeeper() throws Exception {
-    try (Election observer = election(zookeeper.getConnectString())) {
-      var heard = new AtomicInteger();
-      observer.listen(heard::incrementAndGet);
-      long start = System.nanoTime();
-      for (int i = 0; i < 400; i++) {
-        secondElection.countUploads(1);
-        Thread.sleep(5);
-      }
-      await(() -> observer.uploads() == 400);
-
-      // A slower machine only allows more. The constant is for the leader's own announcements.
-      assertThat((long) heard.get()).isLessThan(10 + (System.nanoTime() - start) / 50_000_000);
+  void manyUploadsShareACall() throws Exception {
+    var heard = new AtomicInteger();
+    firstElection.listen(heard::incrementAndGet);
+    long start = System.nanoTime();
+    for (int i = 0; i < 400; i++) {
+      secondElection.countUploads(1);
+      Thread.sleep(5);
     }
-  }
+    await(() -> firstElection.uploads() == 400);
 
-  @Test
-  void uploadsAreAcceptedWithoutZooKeeperAndCountedAgainOnceItIsBack() throws Exception {
-    zookeeper.stop();
-    secondElection.countUploads(1);
-    submit(viaSecond, "2", "b");
-
-    zookeeper.restart();
-
-    await(() -> firstElection.uploads() == 1);
-  }
-
-  /** As when a session expires after its successor has written, or an old write is retried. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aCountThatIsDeletedOrOverwrittenIsWrittenAgain(boolean isDeleted) throws Exception {
-    // A count of 1 may still be that of the set-up's upload, with its 0 on the way.
-    secondElection.countUploads(5);
-    await(() -> firstElection.uploads() == 5);
-
-    try (var client =
-        CuratorFrameworkFactory.newClient(zookeeper.getConnectString(), new RetryOneTime(1))) {
-      client.start();
-      var session = client.getZookeeperClient().getZooKeeper();
-      session.addAuthInfo("digest", "deltaforge:secret".getBytes(UTF_8));
-      for (String path : ZKUtil.listSubTreeBFS(session, "/deltaforge-test/news")) {
-        if (path.contains("/uploads-")
-            && Arrays.equals(client.getData().forPath(path), new byte[] {'5'})) {
-          // Otherwise a write that is still due could put the count back.
-          Thread.sleep(300);
-          if (isDeleted) {
-            client.delete().forPath(path);
-          } else {
-            client.setData().forPath(path, new byte[] {'7'});
-          }
-          while (client.checkExists().forPath(path) == null
-              || client.getData().forPath(path)[0] != '5') {
-            Thread.sleep(10);
-          }
-          return;
-        }
-      }
-    }
-    throw new AssertionError("No node held the count.");
+    // A slower machine only allows more. The constant is for the leader's own announcements and
+    // calls.
+    assertThat((long) heard.get()).isLessThan(10 + (System.nanoTime() - start) / 50_000_000);
   }
 
   @Test
@@ -300,22 +230,23 @@ class ElectionIT extends ServerCase {
   }
 
   @Test
-  void serverThatIsCutOffFromZooKeeperShowsNoWorkUnderWay() throws Exception {
+  void workOfALeaderThatHasGoneIsNotShown() throws Exception {
     viaSecond.run("auto");
     var verified =
-        rig.holdMapsOf(new Thread(() -> firstElection.ask(new LeaderRequest.Verify(1)))::start);
+        rig.holdMapsOf(
+            new Thread(new FutureTask<>(() -> firstElection.ask(new LeaderRequest.Verify(1))))
+                ::start);
     await(() -> !secondElection.activity().verifying().isEmpty());
 
-    zookeeper.stop();
+    first.close();
     verified.complete(null);
 
     await(() -> secondElection.activity().verifying().isEmpty());
-    await(() -> !firstElection.leads() && firstElection.activity().verifying().isEmpty());
+    assertThat(firstElection.activity().verifying()).isEmpty();
   }
 
-  /** A leader posts its activity again for as long as what it reads back differs. */
   @Test
-  void announcementIsEqualAfterItsTripThroughZooKeeper() throws Exception {
+  void announcementIsEqualAfterItsTripToAnotherServer() throws Exception {
     var slow = new Machines.Slow("a", 3, 2, 0.1 + 0.2, new Machines.Straggler("map", 1e7, 0));
     var machines = Machines.of(List.of(slow), List.of(new Machines.Excluded("b", "why", true)));
     var status = new RunStatus(1, Instant.now(), 2, 3, "map", RunStatus.Tasks.NONE, machines);
@@ -354,13 +285,13 @@ class ElectionIT extends ServerCase {
   }
 
   @Test
-  void runOutlivesALeaderThatFreezesInIt() throws Exception {
+  void runOutlivesALeaderThatLosesTheLeadInIt() throws Exception {
     var frozen = new CompletableFuture<Void>();
     var thaw = new CompletableFuture<Void>();
     rig.onMap =
         text -> {
           if (frozen.complete(null)) {
-            silent = true;
+            firstElection.resign();
             thaw.join();
           }
         };
@@ -370,7 +301,7 @@ class ElectionIT extends ServerCase {
     assertThat(frozen).isDone();
     assertThat(report.get("version").asLong()).isEqualTo(1);
     assertThat(secondElection.leads()).isTrue();
-    silent = false;
+
     thaw.complete(null);
     await(() -> !firstElection.leads() && secondElection.members().size() == 2);
     Client viaFirst = Rig.client(first);
@@ -380,53 +311,24 @@ class ElectionIT extends ServerCase {
   }
 
   @Test
-  void leaderCorrectsWhatAFormerOneAnnouncesLate() throws Exception {
-    viaSecond.run("auto");
-    String activityNode = "/deltaforge-test/news/activity";
-    byte[] stale = WIRE.write(new Activity(RunStatus.before("old"), null, List.of(), null, null));
-    try (var formerLeader =
-        CuratorFrameworkFactory.newClient(zookeeper.getConnectString(), new RetryOneTime(1))) {
-      formerLeader.start();
-      formerLeader
-          .getZookeeperClient()
-          .getZooKeeper()
-          .addAuthInfo("digest", "deltaforge:secret".getBytes(UTF_8));
-      await(() -> secondElection.activity().lastFreshnessS() != null);
-
-      formerLeader.setData().forPath(activityNode, stale);
-
-      await(
-          () ->
-              WIRE.read(formerLeader.getData().forPath(activityNode), Activity.class).running()
-                  == null);
-    }
-  }
-
-  /** ZooKeeper would hang up on each leader in turn, for as long as the asker waited. */
-  @Test
-  void answerTooLongForZooKeeperSendsTheClientToTheLeader() throws Exception {
+  void aLongAnswerIsPassedOn() throws Exception {
     first.close();
     rig.step = "count".repeat(300_000);
-    Election thirdCouncil = election(zookeeper.getConnectString());
-    Server third = rig.start(thirdCouncil);
+    Election thirdElection = rig.election();
+    rig.start(thirdElection);
     second.close();
-    await(thirdCouncil::leads);
-    Server fourth = rig.start(election(zookeeper.getConnectString()));
+    await(thirdElection::leads);
 
-    assertThat(Rig.raw(fourth, "GET /v1/explanation").status()).isEqualTo(503);
-    assertThat(Rig.client(fourth, third).explain().toString()).contains(rig.step);
+    assertThat(Rig.client(rig.start(rig.election())).explain().toString()).contains(rig.step);
   }
 
-  @Test
-  void clientsWithoutTheSecretCannotReadOrSendRequests() {
-    try (var anonymous =
-        CuratorFrameworkFactory.newClient(zookeeper.getConnectString(), new RetryOneTime(1))) {
-      anonymous.start();
-
-      assertThatThrownBy(() -> anonymous.create().forPath("/deltaforge-test/orders"))
-          .isInstanceOf(KeeperException.NoAuthException.class);
-      assertThatThrownBy(() -> anonymous.getChildren().forPath("/deltaforge-test/election"))
-          .isInstanceOf(KeeperException.NoAuthException.class);
+  @ParameterizedTest
+  @ValueSource(strings = {Election.STATUS_PATH, Election.REQUESTS_PATH})
+  void clientsCannotMakeTheServersCalls(String path) throws IOException {
+    assertThat(Rig.raw(first, "POST " + path).status()).isEqualTo(403);
+    for (String label : List.of("", "abc", "xy", "ab".repeat(60))) {
+      assertThat(Rig.raw(first, "POST " + path, Election.LABEL + ": " + label).status())
+          .isEqualTo(403);
     }
   }
 
@@ -436,44 +338,5 @@ class ElectionIT extends ServerCase {
       Runnable upload = () -> submit(client, "long", "b".repeat(1_000_000));
       uploads.add(CompletableFuture.runAsync(upload, work -> new Thread(work).start()));
     }
-  }
-
-  private static Election election(String connect) {
-    return new ZooKeeperElection(connect, "test", Optional.of("secret"));
-  }
-
-  private void relay() throws IOException {
-    while (true) {
-      Socket near = link.accept();
-      Socket far = new Socket(InetAddress.getLoopbackAddress(), zookeeper.getPort());
-      inBackground(() -> copy(near, far));
-      inBackground(() -> copy(far, near));
-    }
-  }
-
-  private void copy(Socket from, Socket to) throws IOException {
-    try (to;
-        InputStream in = from.getInputStream()) {
-      byte[] bytes = new byte[8192];
-      for (int count = in.read(bytes); count >= 0; count = in.read(bytes)) {
-        to.getOutputStream().write(bytes, 0, silent ? 0 : count);
-      }
-    }
-  }
-
-  private interface UntilClosed {
-    void run() throws IOException;
-  }
-
-  private static void inBackground(UntilClosed work) {
-    new Thread(
-            () -> {
-              try {
-                work.run();
-              } catch (IOException closed) {
-                // The only way that a relay ends.
-              }
-            })
-        .start();
   }
 }

@@ -19,6 +19,7 @@ import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import dev.deltaforge.protocol.Machines;
 import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.election.SingleServerElection;
+import dev.deltaforge.server.election.StoreElection;
 import dev.deltaforge.server.http.AccessCheck.Tokens;
 import dev.deltaforge.server.http.ListenAddress;
 import dev.deltaforge.server.schedule.Schedule;
@@ -77,6 +78,12 @@ final class Rig implements AutoCloseable {
   Rig(Path folder) {
     this.folder = folder;
     Store.create(new LocalStorage(folder), 4).close();
+  }
+
+  StoreElection election() {
+    Store store = Store.open(new LocalStorage(folder));
+    closers.push(store::close);
+    return new StoreElection(store, Optional.empty());
   }
 
   Server start() {

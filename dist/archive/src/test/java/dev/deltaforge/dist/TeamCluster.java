@@ -168,24 +168,6 @@ final class TeamCluster implements AutoCloseable {
     return URI.create("http://" + HOST + ":" + web + "/ws/v1/cluster/");
   }
 
-  /** Returns the address of a new ZooKeeper. */
-  String startZooKeeper(Path sparkHome) throws Exception {
-    int port = freePort();
-    Path settings = folder.resolve("zoo.cfg");
-    Files.write(
-        settings,
-        List.of("clientPortAddress=" + HOST, "clientPort=" + port, "dataDir=" + work("zookeeper")));
-    Process zooKeeper =
-        java(
-            "zookeeper",
-            sparkHome.resolve("jars/*").toString(),
-            "-Dzookeeper.admin.enableServer=false",
-            "org.apache.zookeeper.server.ZooKeeperServerMain",
-            settings);
-    awaitPort(zooKeeper, port);
-    return HOST + ":" + port;
-  }
-
   /** Starts a process that ends with the cluster. */
   Process start(String name, ProcessBuilder command) throws IOException {
     Process process =

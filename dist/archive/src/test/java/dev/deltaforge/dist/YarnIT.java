@@ -58,7 +58,7 @@ class YarnIT {
     Path spark =
         useSpark(
             "4.0.5", "spark.deltaforge.preferredWorkers 4", "spark.deltaforge.executors.max 4");
-    String election = "--zookeeper=" + team.startZooKeeper(spark);
+    String election = "--elect";
     TeamServer first = TeamServer.start(product, team, STORE, "--spark=yarn", election);
     first.publish(crawl.build());
     await(() -> metric("availableMB") == 0);

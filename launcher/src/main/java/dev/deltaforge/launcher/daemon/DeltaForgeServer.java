@@ -16,7 +16,6 @@ import dev.deltaforge.launcher.process.JavaCommand;
 import dev.deltaforge.launcher.process.Probe;
 import dev.deltaforge.launcher.settings.HadoopSettings;
 import dev.deltaforge.launcher.settings.SparkSettings;
-import dev.deltaforge.launcher.settings.ZooKeeperSettings;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Files;
@@ -53,10 +52,9 @@ public final class DeltaForgeServer extends Program {
             .tuned("-XX:+UseG1GC -XX:MaxGCPauseMillis=50 -XX:+ExplicitGCInvokesConcurrent")
             .tuned("-XX:MaxInlineLevel=8 -XX:InlineSmallCode=600 -XX:FreqInlineSize=80")
             .tuned("-Xms256m -XX:MaxRAMPercentage=40")
-            .options(ZooKeeperSettings.writeLogin(cluster, daemon))
-            .environment("DELTAFORGE_ZOOKEEPER_SECRET", cluster.secret().password("zookeeper"))
+            .environment("DELTAFORGE_ELECTION_SECRET", cluster.secret().password("election"))
             .arguments("--spark", cluster.topology().sparkUrl())
-            .arguments("--zookeeper", cluster.topology().zooKeepers())
+            .arguments("--elect")
             .arguments("--host", daemon.host(), "--port", daemon.port("http"))
             .arguments("--every", cluster.description().every())
             .arguments(cluster.description().serveOptions().toArray());

@@ -6,7 +6,6 @@ import dev.deltaforge.errors.RecordAtFault;
 import dev.deltaforge.protocol.RunStatus;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * What the leader tells everyone. Each part is null where there is none.
@@ -23,11 +22,6 @@ public record Activity(
     Failure lastFailure,
     Double lastFreshnessS) {
   public static final Activity NONE = new Activity(null, null, List.of(), null, null);
-
-  /** What a leader of an earlier release left in ZooKeeper lacks these. */
-  public Activity {
-    verifying = Objects.requireNonNullElse(verifying, List.of());
-  }
 
   Activity withoutWork() {
     return new Activity(null, null, List.of(), lastFailure, lastFreshnessS);

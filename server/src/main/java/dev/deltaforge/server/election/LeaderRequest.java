@@ -17,7 +17,7 @@ import java.util.concurrent.CompletionException;
 
 /**
  * Work that needs the cluster, and so the leader. It is safe to execute one twice. The simple names
- * and the components of these records are stored in ZooKeeper.
+ * and the components of these records travel between servers.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Optional;
@@ -16,7 +15,7 @@ import javax.crypto.spec.SecretKeySpec;
 /** Signs with HMAC-SHA256, or encrypts. What is signed for one purpose is worthless for another. */
 public final class Signer {
   private static final String ALGORITHM = "HmacSHA256";
-  private static final int SIGNATURE_BYTES = 32;
+
   private static final int NONCE_BYTES = 12;
   private static final int TAG_BYTES = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -69,24 +68,5 @@ public final class Signer {
     var own = new SecretKeySpec(sign("key of " + purpose, new byte[0]), "AES");
     cipher.init(mode, own, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
     return cipher;
-  }
-
-  /** Returns the signature followed by the message. */
-  byte[] seal(String purpose, byte[] message) {
-    return ByteBuffer.allocate(SIGNATURE_BYTES + message.length)
-        .put(sign(purpose, message))
-        .put(message)
-        .array();
-  }
-
-  /** Returns the message, if it was sealed for this purpose by a holder of the secret. */
-  Optional<byte[]> open(String purpose, byte[] sealed) {
-    if (sealed == null || sealed.length < SIGNATURE_BYTES) {
-      return Optional.empty();
-    }
-    byte[] message = Arrays.copyOfRange(sealed, SIGNATURE_BYTES, sealed.length);
-    return MessageDigest.isEqual(sign(purpose, message), Arrays.copyOf(sealed, SIGNATURE_BYTES))
-        ? Optional.of(message)
-        : Optional.empty();
   }
 }

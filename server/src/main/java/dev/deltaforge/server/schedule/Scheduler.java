@@ -49,7 +49,7 @@ public final class Scheduler implements Leader {
   /** After so many failures of the storage or the cluster, the fault may be this server's. */
   private static final int FAILURES_TO_RESIGN = 3;
 
-  /** A job's exception may quote a whole page, and ZooKeeper takes less than a megabyte. */
+  /** A job's exception may quote a whole page, and every status between servers repeats it. */
   private static final int LONGEST_MESSAGE = 16_000;
 
   private final LeaderWork work;
@@ -60,7 +60,7 @@ public final class Scheduler implements Leader {
   private final Maintenance maintenance;
   private final ActivityReporter reporter;
   private final DeploymentPoller deploymentPoller;
-  private final StorageWatchdog watchdog;
+
   private final RequestQueue runs = new RequestQueue();
   private final RequestQueue adminTasks = new RequestQueue();
   private final ExecutorService threads =
@@ -96,14 +96,7 @@ public final class Scheduler implements Leader {
       Election election,
       Signal wakeUp,
       CompletableFuture<Void> end) {
-    this(
-        work,
-        schedule,
-        election,
-        wakeUp,
-        end,
-        StorageWatchdog.PERIOD,
-        () -> election.members().size() > 1);
+    this(work, schedule, election, wakeUp, end, () -> election.members().size() > 1);
   }
 
   Scheduler(
@@ -112,13 +105,10 @@ public final class Scheduler implements Leader {
       Election election,
       Signal wakeUp,
       CompletableFuture<Void> end,
-      Duration probePeriod,
       BooleanSupplier hasRivals) {
     this.end = end;
     var unused = end.thenAccept(resignation::complete);
-    watchdog =
-        new StorageWatchdog(
-            probePeriod, hasRivals, work::seemsPending, () -> resignation.complete(null));
+
     this.work = work;
     this.schedule = schedule;
     this.election = election;
@@ -155,7 +145,7 @@ public final class Scheduler implements Leader {
   @Override
   public void close() {
     end.complete(null);
-    watchdog.close();
+
     reporter.close();
     threads.shutdown();
     notes.shutdown();

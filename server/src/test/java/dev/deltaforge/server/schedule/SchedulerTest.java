@@ -83,24 +83,6 @@ class SchedulerTest {
   }
 
   @Test
-  void leaderResignsWhileItsCallsToTheStorageHang() throws Exception {
-    cluster.answers = new CompletableFuture<>();
-    try (Scheduler leader =
-        new Scheduler(
-            cluster,
-            Schedule.OFF,
-            new SingleServerElection(),
-            new Signal(),
-            new CompletableFuture<>(),
-            Duration.ofMillis(1),
-            () -> true)) {
-      leader.resignation().get();
-    } finally {
-      cluster.answers.complete(null);
-    }
-  }
-
-  @Test
   @Timeout(30)
   void leaderThatNoExecutorReachesResignsAfterOneRun() throws Exception {
     cluster.trouble = new NoExecutorException("no executor");
@@ -111,7 +93,6 @@ class SchedulerTest {
             new SingleServerElection(),
             new Signal(),
             new CompletableFuture<>(),
-            Duration.ofHours(1),
             () -> true)) {
       assertFails(leader, new LeaderRequest.Run(Mode.AUTO), "no executor");
 
@@ -138,7 +119,6 @@ class SchedulerTest {
     final BlockingQueue<Byte> seen = new LinkedBlockingQueue<>();
     volatile Store store;
     volatile Exception trouble;
-    volatile CompletableFuture<Void> answers = CompletableFuture.completedFuture(null);
 
     @Override
     public Optional<Instant> connect() {
@@ -148,7 +128,7 @@ class SchedulerTest {
 
     @Override
     public long seemsPending() {
-      answers.join();
+
       return 0;
     }
 

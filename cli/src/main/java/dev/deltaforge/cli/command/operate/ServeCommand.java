@@ -14,7 +14,7 @@ import dev.deltaforge.server.Server;
 import dev.deltaforge.server.ServerSettings;
 import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.election.SingleServerElection;
-import dev.deltaforge.server.election.ZooKeeperElection;
+import dev.deltaforge.server.election.StoreElection;
 import dev.deltaforge.server.http.AccessCheck.Tokens;
 import dev.deltaforge.server.http.ListenAddress;
 import dev.deltaforge.server.schedule.Schedule;
@@ -46,7 +46,7 @@ import sun.misc.Signal;
       "  DELTAFORGE_READ_TOKEN, DELTAFORGE_WRITE_TOKEN, DELTAFORGE_ADMIN_TOKEN",
       "      Bearer tokens; each allows what those before it do. Required off loopback.",
       "  DELTAFORGE_TLS_PASSWORD       The keystore's password.",
-      "  DELTAFORGE_ZOOKEEPER_SECRET   Shuts even readers of the store out of the election."
+      "  DELTAFORGE_ELECTION_SECRET    Shuts even readers of the store out of the election."
     })
 public final class ServeCommand extends Subcommand {
 
@@ -93,11 +93,14 @@ public final class ServeCommand extends Subcommand {
               + " Spark. 0 turns it off. Default: an eighth of the heap.")
   Optional<Integer> lookupCacheMib;
 
+  /**
+   * Off by default, because a leader then lists a folder of the store every second, which a server
+   * that is alone can spare. Turn it on for two or more servers. See journal/store-election.md.
+   */
   @Option(
-      names = "--zookeeper",
-      paramLabel = "HOST:PORT,…",
+      names = "--elect",
       description = "Elect one leader among the store's servers. Without it, this one leads.")
-  Optional<String> zookeeper;
+  boolean elects;
 
   /**
    * Off by default, because it lets a request write files outside the store. Set it when a table is
@@ -180,9 +183,7 @@ public final class ServeCommand extends Subcommand {
   }
 
   private Election election(Store store) {
-    Optional<String> secret = Optional.ofNullable(System.getenv("DELTAFORGE_ZOOKEEPER_SECRET"));
-    return zookeeper.isPresent()
-        ? ZooKeeperElection.of(zookeeper.get(), store, secret)
-        : new SingleServerElection();
+    Optional<String> secret = Optional.ofNullable(System.getenv("DELTAFORGE_ELECTION_SECRET"));
+    return elects ? new StoreElection(store, secret) : new SingleServerElection();
   }
 }

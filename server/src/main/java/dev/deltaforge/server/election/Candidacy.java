@@ -1,0 +1,201 @@
+package dev.deltaforge.server.election;
+
+import dev.deltaforge.server.election.ElectionFolder.Listing;
+import dev.deltaforge.server.election.ElectionFolder.Member;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One server's dealings with the {@link ElectionFolder}: as the leader it answers challenges, and
+ * as a follower it decides when to claim the next term. Its steps are for one thread, which may
+ * hang in the storage.
+ *
+ * <p>A follower claims at once if the leader has ended or resigned. A leader that is only silent,
+ * or lacks the storage, is challenged first. So a broken link between two servers changes nothing,
+ * and nor does an outage of the storage, in which nobody can challenge.
+ */
+final class Candidacy {
+  private static final Logger LOG = LoggerFactory.getLogger(Candidacy.class);
+  private static final Duration LEADERS_LISTING = Duration.ofSeconds(1);
+  private static final Duration FOLLOWERS_LISTING = Duration.ofSeconds(10);
+  private static final Duration SILENCE_TO_CHALLENGE = Duration.ofSeconds(1);
+  private static final Duration TIME_TO_ANSWER = Duration.ofMillis(3200);
+  private static final Duration BETWEEN_CHALLENGES = Duration.ofSeconds(2);
+
+  /** How long each follower lets the one before it go first. */
+  private static final Duration TURN = Duration.ofSeconds(1);
+
+  /** A step that takes longer counts as an outage of the storage. */
+  private static final Duration SLOW_STEP = Duration.ofMillis(700);
+
+  /** A leader's client may need this much longer than ours to find a new NameNode. */
+  private static final Duration RECOVERY = Duration.ofSeconds(10);
+
+  /** A server that has just lost the lead waits this much longer, so that two cannot take turns. */
+  private static final Duration RELUCTANCE = Duration.ofSeconds(10);
+
+  private static final Duration SILENCE_TO_REMOVE = Duration.ofMinutes(1);
+
+  private final ElectionFolder folder;
+  private final Member self;
+  private final Peers peers;
+  private final Terms terms;
+  private final Supplier<Readiness> readiness;
+  private volatile boolean wantsListing = true;
+  private volatile boolean hasFailed;
+  private final Timer inStep = new Timer();
+  private final Timer sinceListing = new Timer();
+  private final Timer sinceOutage = new Timer();
+  private final Timer sinceAnswer = new Timer();
+  private final Timer sinceChallenge = new Timer();
+  private final Timer sinceVacancy = new Timer();
+
+  /** The term that the last two timers are about. */
+  private long watchedTerm;
+
+  private boolean hasSeenOthers;
+
+  Candidacy(
+      ElectionFolder folder, Member self, Peers peers, Terms terms, Supplier<Readiness> readiness) {
+    this.folder = folder;
+    this.self = self;
+    this.peers = peers;
+    this.terms = terms;
+    this.readiness = readiness;
+  }
+
+  /** Has the next step list the folder. Any thread may call it. */
+  void listSoon() {
+    wantsListing = true;
+  }
+
+  /** Any thread may call it. */
+  boolean lacksStorage() {
+    return hasFailed || inStep.exceeds(SLOW_STEP);
+  }
+
+  void step() {
+    inStep.restart();
+    try {
+      if (terms.leads()) {
+        lead();
+      } else {
+        follow();
+      }
+      hasFailed = false;
+    } catch (RuntimeException e) {
+      if (!hasFailed) {
+        LOG.warn("This server cannot take part in the election for now: {}", e.toString());
+      }
+      hasFailed = true;
+      wantsListing = true;
+    } finally {
+      if (lacksStorage()) {
+        sinceOutage.restart();
+      }
+      inStep.stop();
+    }
+  }
+
+  private void lead() {
+    if (wantsListing || sinceListing.exceeds(LEADERS_LISTING)) {
+      Listing listing = list();
+      if (terms.leads()) {
+        listing.challengers().forEach(folder::answer);
+        peers
+            .all()
+            .filter(peer -> peer.isSilentFor(SILENCE_TO_REMOVE))
+            .map(Peer::member)
+            .forEach(folder::remove);
+      }
+    }
+  }
+
+  private void follow() {
+    if (!wantsListing && !sinceListing.exceeds(FOLLOWERS_LISTING) && !needsAttention()) {
+      sinceChallenge.stop();
+      sinceVacancy.stop();
+      return;
+    }
+    // Only a listing that began after the deadline shows that the leader missed it.
+    Duration unansweredFor = sinceChallenge.elapsed();
+    Listing listing = list();
+    if (watchedTerm != terms.current() || !needsAttention()) {
+      watchedTerm = terms.current();
+      sinceChallenge.stop();
+      sinceVacancy.stop();
+    }
+    Duration turn = TURN.multipliedBy(peers.aheadOf(readiness.get()));
+    if (isVacant()) {
+      sinceVacancy.startIfStopped();
+      if (sinceVacancy.elapsed().compareTo(turn) >= 0) {
+        claim();
+      }
+    } else if (!sinceChallenge.isRunning()) {
+      if (needsAttention()) {
+        folder.challenge(self.id());
+        sinceChallenge.restart();
+      }
+    } else if (!listing.challengers().contains(self.id())) {
+      sinceChallenge.stop();
+      sinceAnswer.restart();
+    } else if (unansweredFor.compareTo(timeToAnswer().plus(turn)) > 0) {
+      LOG.warn("The leader has not answered through the store, so this server takes over.");
+      claim();
+    }
+  }
+
+  private boolean isVacant() {
+    long term = terms.current();
+    return term == 0
+        || !hasSeenOthers
+        || terms.lastLed() == term
+        || peers.winnerOf(term).filter(it -> it.isGone() || !it.status().leadsIn(term)).isPresent();
+  }
+
+  private boolean needsAttention() {
+    boolean seemsSound = audibleLeader().filter(it -> !it.status().lacksStorage()).isPresent();
+    return isVacant() || !(seemsSound || sinceAnswer.isWithin(BETWEEN_CHALLENGES));
+  }
+
+  private Optional<Peer> audibleLeader() {
+    return peers.winnerOf(terms.current()).filter(it -> !it.isSilentFor(SILENCE_TO_CHALLENGE));
+  }
+
+  private Duration timeToAnswer() {
+    boolean sharesOutage =
+        audibleLeader().isPresent() && (lacksStorage() || sinceOutage.isWithin(RECOVERY));
+    return TIME_TO_ANSWER
+        .plus(sharesOutage ? RECOVERY : Duration.ZERO)
+        .plus(readiness.get() == Readiness.DOUBTFUL ? RELUCTANCE : Duration.ZERO);
+  }
+
+  private void claim() {
+    long next = watchedTerm + 1;
+    boolean won = folder.claim(next);
+    list();
+    if (won) {
+      terms.begin(next);
+    } else {
+      hasSeenOthers = true;
+    }
+  }
+
+  private Listing list() {
+    wantsListing = false;
+    Listing listing = folder.list();
+    if (!listing.members().contains(self)) {
+      folder.add(self);
+      // Of two servers that start at once, at least one must see the other.
+      listing = folder.list();
+    }
+    sinceListing.restart();
+    hasSeenOthers |= listing.members().size() > 1 || terms.lastLed() > 0;
+    terms.learn(listing.term());
+    peers.update(listing.members(), terms.current());
+    return listing;
+  }
+}

@@ -1,0 +1,37 @@
+package dev.deltaforge.server.election;
+
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A daemon thread that repeats one step, whatever fails. A job may even fill the heap for a while.
+ */
+final class Loop {
+  private static final Duration AFTER_A_FAILURE = Duration.ofMillis(200);
+
+  interface Step {
+    void run() throws InterruptedException;
+  }
+
+  private Loop() {}
+
+  static Thread start(String name, BooleanSupplier goesOn, Step step) {
+    Thread thread = new Thread(() -> repeat(goesOn, step), name);
+    thread.setDaemon(true);
+    thread.start();
+    return thread;
+  }
+
+  private static void repeat(BooleanSupplier goesOn, Step step) {
+    while (goesOn.getAsBoolean()) {
+      try {
+        step.run();
+      } catch (InterruptedException e) {
+        return;
+      } catch (RuntimeException | OutOfMemoryError e) {
+        LockSupport.parkNanos(AFTER_A_FAILURE.toNanos());
+      }
+    }
+  }
+}

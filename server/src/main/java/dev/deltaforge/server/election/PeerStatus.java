@@ -1,0 +1,29 @@
+package dev.deltaforge.server.election;
+
+/**
+ * What one server tells another of itself.
+ *
+ * @param sequence grows with each status, so that a late one is ignored
+ * @param news grows with each upload, arrival and announcement
+ * @param term the highest that it knows of
+ * @param lastLed the last term in which it led, or 0
+ * @param lacksStorage whether its last call to the storage failed, or is overdue
+ * @param queued how many of its uploads wait to be read
+ * @param activity null unless it leads
+ */
+record PeerStatus(
+    long sequence,
+    long news,
+    long term,
+    long lastLed,
+    boolean lacksStorage,
+    Readiness readiness,
+    int uploads,
+    int queued,
+    Activity activity) {
+  static final PeerStatus UNKNOWN = new PeerStatus(0, 0, 0, 0, false, Readiness.COLD, 0, 0, null);
+
+  boolean leadsIn(long current) {
+    return activity != null && lastLed == current;
+  }
+}

@@ -1,0 +1,340 @@
+package dev.deltaforge.server.election;
+
+import static dev.deltaforge.protocol.json.Json.WIRE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.server.election.ElectionFolder.Member;
+import dev.deltaforge.server.election.RequestForwarder.Call;
+import dev.deltaforge.server.election.RequestForwarder.Reply;
+import dev.deltaforge.store.Store;
+import java.io.IOException;
+import java.io.InputStream;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Servers that find each other and elect their leader through their store. */
+public final class StoreElection implements Election {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreElection.class);
+  private static final Duration BETWEEN_STEPS = Duration.ofMillis(250);
+  private static final Duration BETWEEN_ASKS = Duration.ofMillis(50);
+  private static final Duration LONGEST_WITHOUT_LEADER = Duration.ofSeconds(20);
+  private static final Duration LONGEST_ISOLATION = Duration.ofSeconds(15);
+  private static final Duration DOUBTFUL_AFTER_LOSS = Duration.ofSeconds(30);
+  private static final Duration LONGEST_WITHDRAWAL = Duration.ofSeconds(2);
+
+  /** Counts arrive late, so servers that acted on small differences would pass uploads round. */
+  private static final double TOLERATED_FACTOR = 1.25;
+
+  private static final int TOLERATED_UPLOADS = 4;
+
+  /** Sorts by age, so that the follower which has run longest is next in line. */
+  private final String id =
+      "%012x%08x".formatted(System.currentTimeMillis(), new SecureRandom().nextInt());
+
+  private final ElectionFolder folder;
+  private final PeerChannel channel;
+  private final RequestForwarder forwarder;
+  private final Peers peers;
+  private final Terms terms = new Terms(this::newLeader, this::tellOthers);
+  private final Semaphore wakeUp = new Semaphore(0);
+  private final AtomicInteger uploads = new AtomicInteger();
+  private final AtomicInteger queued = new AtomicInteger();
+  private final AtomicLong news = new AtomicLong();
+  private final Timer isolation = new Timer();
+  private long sequence;
+  private volatile Member self;
+  private volatile Candidacy candidacy;
+  private volatile Thread stepping;
+  private volatile Supplier<Leader> leaders;
+  private volatile Runnable listener = () -> {};
+  private volatile Readiness readiness = Readiness.COLD;
+  private volatile Activity announced = Activity.NONE;
+  private volatile boolean closed;
+  private boolean hasWithdrawn;
+
+  /** A {@code secret} shuts even those who can read the store out of the calls between servers. */
+  public StoreElection(Store store, Optional<String> secret) {
+    byte[] key = new Signer(store.secret()).sign("election", secret.orElse("").getBytes(UTF_8));
+    folder = new ElectionFolder(store.storage());
+    channel = new PeerChannel(new Signer(key), id);
+    forwarder = new RequestForwarder(channel);
+    peers = new Peers(channel, id, this::status, this::onNews);
+  }
+
+  @Override
+  public void join(String url, Supplier<Leader> term) {
+    leaders = term;
+    self = new Member(id, url);
+    candidacy = new Candidacy(folder, self, peers, terms, this::readiness);
+    stepping = Loop.start("election", () -> !hasWithdrawn, this::step);
+  }
+
+  @Override
+  public JsonNode ask(LeaderRequest request) {
+    var call = new Call(UUID.randomUUID(), request);
+    var withoutLeader = new Timer();
+    try {
+      while (!closed) {
+        try {
+          Optional<JsonNode> result = askOnce(call);
+          if (result.isPresent()) {
+            return result.get();
+          }
+          withoutLeader.stop();
+        } catch (IOException e) {
+          withoutLeader.startIfStopped();
+          if (withoutLeader.exceeds(LONGEST_WITHOUT_LEADER)) {
+            throw new DeltaForgeException(
+                ErrorCode.UNAVAILABLE,
+                """
+                This server reaches no leader. Accepted batches are safe. Ask again, and check that \
+                the servers reach the store and each other's ports, with the same secret.""",
+                e);
+          }
+        }
+        Thread.sleep(BETWEEN_ASKS.toMillis());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    throw LeaderRequest.serverStopping();
+  }
+
+  private Optional<JsonNode> askOnce(Call call) throws IOException, InterruptedException {
+    Optional<Leader> here = terms.own().leader();
+    return here.isPresent()
+        ? call.request().awaitResultFrom(here.get())
+        : forwarder.ask(
+            otherLeader().orElseThrow(() -> new IOException("no leader is heard")), call);
+  }
+
+  @Override
+  public Optional<byte[]> reply(String path, String label, InputStream body) throws IOException {
+    return channel.reply(
+        path, label, body, (sender, message) -> reply(path, peer(sender), message));
+  }
+
+  private Object reply(String path, Peer sender, byte[] message) {
+    if (path.equals(STATUS_PATH)) {
+      sender.heard(WIRE.read(message, PeerStatus.class));
+      return status();
+    }
+    return terms
+        .own()
+        .leader()
+        .map(leader -> forwarder.answer(WIRE.read(message, Call.class), leader))
+        .orElse(Reply.NOT_YET);
+  }
+
+  /** A server of a copy of the store has the same key, but this store does not list it. */
+  private Peer peer(String sender) {
+    if (closed || candidacy == null) {
+      throw LeaderRequest.serverStopping();
+    }
+    Optional<Peer> known = peers.withId(sender);
+    if (known.isEmpty()) {
+      candidacy.listSoon();
+      wakeUp.release();
+    }
+    return known.orElseThrow(
+        () -> new DeltaForgeException(ErrorCode.NOT_FOUND, "This store lists no such server."));
+  }
+
+  @Override
+  public void announce(Activity activity) {
+    announced = activity;
+    tellOthers();
+  }
+
+  /** Without a leader, nobody would say that the work which was last heard of has ended. */
+  @Override
+  public Activity activity() {
+    return leads()
+        ? announced
+        : otherLeader().map(leader -> leader.status().activity()).orElseGet(announced::withoutWork);
+  }
+
+  @Override
+  public void countUploads(int change) {
+    uploads.addAndGet(change);
+    tellOthers();
+  }
+
+  @Override
+  public int uploads() {
+    return uploads.get() + peers.live().mapToInt(peer -> peer.status().uploads()).sum();
+  }
+
+  @Override
+  public void countQueued(int change) {
+    queued.addAndGet(change);
+    peers.live().forEach(Peer::tell);
+  }
+
+  @Override
+  public boolean hasLongQueue() {
+    int own = queued.get();
+    var all = peers.live().mapToInt(peer -> peer.status().queued()).summaryStatistics();
+    all.accept(own);
+    return own > all.getAverage() * TOLERATED_FACTOR + TOLERATED_UPLOADS;
+  }
+
+  @Override
+  public void listen(Runnable newListener) {
+    listener = newListener;
+  }
+
+  /** Only a command that writes to the store itself is not announced. */
+  @Override
+  public Duration pollInterval() {
+    return Duration.ofMillis(500);
+  }
+
+  @Override
+  public List<Candidate> members() {
+    Map<String, Candidate> byAge = new TreeMap<>();
+    peers.live().forEach(it -> byAge.put(it.member().id(), candidate(it.member(), it.status())));
+    if (self != null) {
+      byAge.put(id, candidate(self, status()));
+    }
+    return List.copyOf(byAge.values());
+  }
+
+  @Override
+  public boolean leads() {
+    return terms.leads();
+  }
+
+  /** Returns whether another server leads, and this one would be the first to take over. */
+  public boolean isNextInLine() {
+    return otherLeader().isPresent() && !isBehindAnother();
+  }
+
+  /** Returns whether another follower would take over sooner. */
+  public boolean isBehindAnother() {
+    return !leads() && peers.aheadOf(readiness()) > 0;
+  }
+
+  /** Ends this server's term, if it leads. */
+  public void resign() {
+    terms.own().leader().ifPresent(leader -> leader.resignation().complete(null));
+  }
+
+  /** Tells all the servers how well this one could take over. */
+  public void declare(Readiness newReadiness) {
+    if (readiness != newReadiness) {
+      readiness = newReadiness;
+      peers.live().forEach(Peer::tell);
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    wakeUp.release();
+    peers.close();
+    terms.close();
+    try {
+      if (stepping != null) {
+        stepping.join(LONGEST_WITHDRAWAL.toMillis());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void step() throws InterruptedException {
+    wakeUp.drainPermits();
+    if (closed) {
+      hasWithdrawn = true;
+      folder.remove(self);
+    } else {
+      candidacy.step();
+      Thread.sleep(BETWEEN_ASKS.toMillis());
+      var unused =
+          wakeUp.tryAcquire(BETWEEN_STEPS.minus(BETWEEN_ASKS).toMillis(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private Leader newLeader() {
+    announced = announced.withoutWork();
+    return leaders.get();
+  }
+
+  private Optional<Peer> otherLeader() {
+    return peers.live().filter(peer -> peer.status().leadsIn(terms.current())).findFirst();
+  }
+
+  private Candidate candidate(Member member, PeerStatus status) {
+    boolean leads = status.leadsIn(terms.current());
+    return new Candidate(member.url(), leads, !leads && status.readiness() == Readiness.WARM);
+  }
+
+  private Readiness readiness() {
+    return terms.hasLostWithin(DOUBTFUL_AFTER_LOSS) ? Readiness.DOUBTFUL : readiness;
+  }
+
+  private PeerStatus status() {
+    boolean lacksStorage = candidacy != null && candidacy.lacksStorage();
+    resignIfIsolated(lacksStorage);
+    synchronized (this) {
+      Terms.Own own = terms.own();
+      return new PeerStatus(
+          ++sequence,
+          news.get(),
+          terms.current(),
+          own.term(),
+          lacksStorage,
+          readiness(),
+          uploads.get(),
+          queued.get(),
+          own.leader().isPresent() ? announced : null);
+    }
+  }
+
+  /** Nobody could tell such a leader of its successor, whose executors it might later take. */
+  private void resignIfIsolated(boolean lacksStorage) {
+    if (lacksStorage && peers.live().findAny().isEmpty() && !peers.all().allMatch(Peer::isGone)) {
+      isolation.startIfStopped();
+    } else {
+      isolation.stop();
+    }
+    if (isolation.exceeds(LONGEST_ISOLATION) && leads()) {
+      LOG.warn("This server reaches neither the store nor another server.");
+      resign();
+    }
+  }
+
+  private void tellOthers() {
+    news.incrementAndGet();
+    peers.live().forEach(Peer::tell);
+    listener.run();
+  }
+
+  private void onNews() {
+    peers.all().forEach(peer -> terms.learn(peer.status().term()));
+    // Kept, so that the last failure outlasts its leader.
+    Optional<Activity> heard = otherLeader().map(leader -> leader.status().activity());
+    if (heard.isPresent()) {
+      announced = heard.get();
+    } else if (!leads()) {
+      wakeUp.release();
+    }
+    listener.run();
+  }
+}

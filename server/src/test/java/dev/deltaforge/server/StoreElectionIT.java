@@ -1,0 +1,247 @@
+package dev.deltaforge.server;
+
+import static dev.deltaforge.server.ServerCase.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.deltaforge.server.election.Activity;
+import dev.deltaforge.server.election.Election;
+import dev.deltaforge.server.election.Leader;
+import dev.deltaforge.server.election.LeaderRequest;
+import dev.deltaforge.server.election.Readiness;
+import dev.deltaforge.server.election.StoreElection;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.faults.Intercepted;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.Storage;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Who leads, when links and the storage fail. Each server is an election behind a bare port. */
+@Timeout(120)
+class StoreElectionIT {
+  /** Longer than a follower takes to depose a leader that does not answer. */
+  private static final int A_CHALLENGE_MILLIS = 7000;
+
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<String> terms = new CopyOnWriteArrayList<>();
+  private final List<LeaderRequest> executed = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Void> end = new CompletableFuture<>();
+  @TempDir Path folder;
+  private Node first;
+  private Node second;
+
+  @BeforeEach
+  void electTheFirst() throws Exception {
+    Store.create(new LocalStorage(folder.resolve("store")), 2).close();
+    first = new Node("first", "store", "secret");
+    await(first.election::leads);
+    second = new Node("second", "store", "secret");
+    assertThat(second.leader()).isEqualTo("first");
+    await(() -> first.statuses.get() > 1);
+  }
+
+  @AfterEach
+  void stop() {
+    end.complete(null);
+    nodes.forEach(Node::close);
+  }
+
+  @Test
+  void aLeaderWhosePortClosesIsReplacedWithoutAChallenge() throws Exception {
+    // It would still answer a challenge.
+    first.port.stop(0);
+
+    await(() -> second.election.leads() && !first.election.leads());
+    assertThat(first.leader()).isEqualTo("second");
+  }
+
+  @Test
+  void aFrozenLeaderIsReplacedAndFollowsWhenItWakes() throws Exception {
+    var thaw = new CompletableFuture<Void>();
+    first.storageWorks = thaw;
+    first.linkWorks = thaw;
+    second.linkWorks = thaw;
+    assertThat(second.leader()).isEqualTo("second");
+
+    thaw.complete(null);
+    await(() -> !first.election.leads());
+    assertThat(first.leader()).isEqualTo("second");
+    assertThat(terms).containsExactly("first", "second");
+  }
+
+  @Test
+  void aLeaderWhoseCallsToTheStorageHangGivesWay() throws Exception {
+    first.storageWorks = end;
+
+    await(() -> second.election.leads() && !first.election.leads());
+  }
+
+  @Test
+  void aLeaderThatReachesNothingStepsDown() throws Exception {
+    first.storageWorks = end;
+    first.linkWorks = end;
+    second.linkWorks = end;
+
+    await(() -> !first.election.leads());
+  }
+
+  @Test
+  void aBrokenLinkBetweenServersChangesNothing() throws Exception {
+    first.linkWorks = end;
+    second.linkWorks = end;
+    Thread.sleep(A_CHALLENGE_MILLIS);
+
+    assertThat(terms).containsExactly("first");
+  }
+
+  @Test
+  void anOutageOfTheStorageChangesNothingEvenIfTheLeaderRecoversLast() throws Exception {
+    first.storageWorks = new CompletableFuture<>();
+    second.storageWorks = new CompletableFuture<>();
+    Thread.sleep(A_CHALLENGE_MILLIS);
+    second.storageWorks.complete(null);
+    Thread.sleep(A_CHALLENGE_MILLIS);
+    first.storageWorks.complete(null);
+
+    assertThat(second.leader()).isEqualTo("first");
+    assertThat(terms).containsExactly("first");
+  }
+
+  @Test
+  void theReadiestFollowerTakesOverFromALeaderThatResigns() throws Exception {
+    Node third = new Node("third", "store", "secret");
+    await(third.election::isBehindAnother);
+    third.election.declare(Readiness.WARM);
+    await(() -> third.election.isNextInLine() && second.election.isBehindAnother());
+
+    first.election.resign();
+
+    await(third.election::leads);
+    assertThat(terms).containsExactly("first", "third");
+  }
+
+  @Test
+  void aLoneLeaderThatResignsLeadsAgainAndLeavesFewFiles() throws Exception {
+    second.close();
+    for (int term = 1; term < 6; term++) {
+      first.election.resign();
+      await(first.election::leads);
+    }
+    first.close();
+
+    assertThat(folder.resolve("store/servers").toFile().list()).containsOnly("term-5", "term-6");
+  }
+
+  /** The copy has the original's key, and lists its servers. */
+  @Test
+  void aCopyHasItsOwnLeaderAndALinkDoesNot() throws Exception {
+    Path store = folder.resolve("store");
+    try (Stream<Path> files = Files.walk(store)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, folder.resolve("copy").resolve(store.relativize(file)));
+      }
+    }
+    Files.createSymbolicLink(folder.resolve("link"), store);
+
+    assertThat(new Node("copy", "copy", "secret").leader()).isEqualTo("copy");
+    assertThat(new Node("link", "link", "secret").leader()).isEqualTo("first");
+    assertThat(terms).containsExactly("first", "copy");
+  }
+
+  @Test
+  void aServerWithAnotherSecretCanNeitherGiveOrdersNorReadTheStatus() throws Exception {
+    executed.clear();
+    first.election.announce(new Activity(null, null, List.of(), null, 1.5));
+    Node stranger = new Node("stranger", "store", "another");
+
+    assertThatThrownBy(stranger::leader).hasMessageContaining("with the same secret");
+    assertThat(executed).isEmpty();
+    assertThat(stranger.election.activity()).isEqualTo(Activity.NONE);
+    assertThat(second.election.activity().lastFreshnessS()).isEqualTo(1.5);
+    assertThat(terms).containsExactly("first");
+  }
+
+  private final class Node {
+    final AtomicInteger statuses = new AtomicInteger();
+    final HttpServer port =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    final StoreElection election;
+    volatile CompletableFuture<Void> storageWorks = CompletableFuture.completedFuture(null);
+    volatile CompletableFuture<Void> linkWorks = CompletableFuture.completedFuture(null);
+
+    Node(String name, String store, String secret) throws IOException {
+      Storage real = new LocalStorage(folder.resolve(store));
+      Storage hanging =
+          Intercepted.storage(
+              (proxy, method, arguments) -> {
+                CompletableFuture.anyOf(storageWorks, end).join();
+                return method.invoke(real, arguments);
+              });
+      election = new StoreElection(Store.open(hanging), Optional.of(secret));
+      port.setExecutor(Executors.newCachedThreadPool());
+      port.createContext("/", this::reply);
+      port.start();
+      election.join(
+          "http://127.0.0.1:" + port.getAddress().getPort(),
+          () -> {
+            terms.add(name);
+            return new NamedLeader(name, executed, new CompletableFuture<>());
+          });
+    }
+
+    String leader() {
+      return election.ask(new LeaderRequest.Explain()).asText();
+    }
+
+    void close() {
+      election.close();
+      port.stop(0);
+    }
+
+    private void reply(HttpExchange call) throws IOException {
+      CompletableFuture.anyOf(linkWorks, end).join();
+      String path = call.getRequestURI().getPath();
+      String label = call.getRequestHeaders().getFirst(Election.LABEL);
+      try (call) {
+        Optional<byte[]> reply = election.reply(path, label, call.getRequestBody());
+        call.sendResponseHeaders(reply.isPresent() ? 200 : 403, 0);
+        call.getResponseBody().write(reply.orElse(new byte[0]));
+        statuses.addAndGet(path.equals(Election.STATUS_PATH) ? 1 : 0);
+      }
+    }
+  }
+
+  private record NamedLeader(
+      String name, List<LeaderRequest> executed, CompletableFuture<Void> resignation)
+      implements Leader {
+    @Override
+    public CompletableFuture<JsonNode> handle(LeaderRequest request) {
+      executed.add(request);
+      return CompletableFuture.completedFuture(new TextNode(name));
+    }
+
+    @Override
+    public void close() {}
+  }
+}
