@@ -2,6 +2,7 @@ package dev.deltaforge.standalone;
 
 import dev.deltaforge.spark.spi.ClusterManager;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
 final class Registration {
   private static final Logger LOG = LoggerFactory.getLogger(Registration.class);
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
-  private static final Duration BETWEEN_LOOKS_WITHOUT_EXECUTORS = Duration.ofMillis(500);
+  private static final Duration BETWEEN_URGENT_LOOKS = Duration.ofMillis(500);
 
   /** A deposed master may claim to lead for a moment. */
   private static final int MISSES_TO_STOP = 5;
@@ -34,6 +35,10 @@ final class Registration {
   private final SparkContext spark;
   private final ClusterManager.Listener runner;
   private volatile boolean hasBeenListed;
+  private volatile boolean hasLed;
+
+  /** The standbys' applications that this one has seen as the leader, the newest last. */
+  private final List<String> standbys = new ArrayList<>();
 
   Registration(SparkContext spark, ClusterManager.Listener runner) {
     this.spark = spark;
@@ -49,9 +54,18 @@ final class Registration {
         LOG.warn("The Spark master at {} has forgotten {}", url, spark.applicationId());
         spark.stop();
       }
-      LockSupport.parkNanos(
-          (runner.hasExecutors() ? BETWEEN_LOOKS : BETWEEN_LOOKS_WITHOUT_EXECUTORS).toNanos());
+      pause();
     }
+  }
+
+  /** Ends early if the application has no executor, or has just come to lead. */
+  private void pause() {
+    long start = System.nanoTime();
+    do {
+      LockSupport.parkNanos(BETWEEN_URGENT_LOOKS.toNanos());
+    } while (runner.hasExecutors()
+        && (hasLed || !runner.leads())
+        && System.nanoTime() - start < BETWEEN_LOOKS.toNanos());
   }
 
   /** Returns whether that master leads, and does not know the application. */
@@ -65,16 +79,15 @@ final class Registration {
       if (Arrays.stream(state.activeApps()).noneMatch(this::isOwn)) {
         return true;
       }
-      if (!hasBeenListed || !runner.hasExecutors()) {
+      if (runner.leads()) {
         endOtherApplications(master, state);
+      }
+      if (!hasBeenListed || !runner.hasExecutors()) {
         announceWorkers(state);
       }
       hasBeenListed = true;
       runner.clusterHas(
-          Arrays.stream(state.workers())
-              .filter(WorkerInfo::isAlive)
-              .mapToInt(WorkerInfo::cores)
-              .sum());
+          Arrays.stream(state.workers()).filter(WorkerInfo::isAlive).mapToInt(this::coresOn).sum());
     } catch (Exception e) {
       LOG.debug("The Spark master at {} does not answer", url, e);
     }
@@ -84,27 +97,56 @@ final class Registration {
   /**
    * The master ends them, so their drivers need not answer. Their ages do not count, since those
    * come from several masters' clocks. An application that was ended ends no other.
+   *
+   * <p>A new leader ends them all. Later it spares the newest standby, and guests too while it has
+   * executors.
    */
-  private void endOtherApplications(RpcEndpointRef master, MasterStateResponse state) {
-    for (ApplicationInfo other : state.activeApps()) {
-      if (displaces(other) && !isOwn(other)) {
-        LOG.info("Ending {}, another application of this store", other.id());
-        master.send(new UnregisterApplication(other.id()));
-      }
+  private synchronized void endOtherApplications(RpcEndpointRef master, MasterStateResponse state) {
+    List<ApplicationInfo> others =
+        Arrays.stream(state.activeApps()).filter(it -> displaces(it) && !isOwn(it)).toList();
+    List<String> standing =
+        others.stream()
+            .filter(it -> it.desc().name().equals(ClusterManager.standbyOf(spark.appName())))
+            .map(ApplicationInfo::id)
+            .toList();
+    standbys.retainAll(standing);
+    standing.stream().filter(id -> !standbys.contains(id)).forEach(standbys::add);
+    List<String> ending =
+        new ArrayList<>(
+            hasLed && runner.hasExecutors()
+                ? standbys
+                : others.stream().map(ApplicationInfo::id).toList());
+    if (hasLed && !standbys.isEmpty()) {
+      ending.remove(standbys.get(standbys.size() - 1));
     }
+    for (String id : ending) {
+      LOG.info("Ending {}, another application of this store", id);
+      master.send(new UnregisterApplication(id));
+    }
+    hasLed = true;
   }
 
   /** Tells the runner which workers will come, unless that depends on the master's choice. */
   private void announceWorkers(MasterStateResponse state) {
     List<WorkerInfo> alive = Arrays.stream(state.workers()).filter(WorkerInfo::isAlive).toList();
     Map<String, Integer> coresByHost =
-        alive.stream().collect(Collectors.toMap(WorkerInfo::host, WorkerInfo::cores, Integer::sum));
+        alive.stream().collect(Collectors.toMap(WorkerInfo::host, this::coresOn, Integer::sum));
     boolean allWillCome =
         coresByHost.size() == alive.size()
             && !spark.conf().contains("spark.cores.max")
-            && !spark.conf().contains("spark.executor.cores")
+            && (hasOneExecutorPerWorker() || !spark.conf().contains("spark.executor.cores"))
             && Arrays.stream(state.activeApps()).allMatch(this::displaces);
     runner.expect(allWillCome ? coresByHost : Map.of());
+  }
+
+  private int coresOn(WorkerInfo worker) {
+    return hasOneExecutorPerWorker()
+        ? spark.conf().getInt("spark.executor.cores", worker.cores())
+        : worker.cores();
+  }
+
+  private boolean hasOneExecutorPerWorker() {
+    return spark.conf().getBoolean("spark.deltaforge.oneExecutorPerWorker", false);
   }
 
   private boolean displaces(ApplicationInfo other) {

@@ -2,7 +2,7 @@ package dev.deltaforge.engine.task;
 
 import java.time.Duration;
 
-/** Lets a runner's owner end the wait for a new application's executors early. */
+/** Tells a runner what its owner wants of it. It can end the wait for executors early. */
 @FunctionalInterface
 public interface ExecutorWait {
   /** Waits for as long as the runner itself would. */
@@ -14,4 +14,9 @@ public interface ExecutorWait {
    * @param inVain for how long the cluster is known to have had workers, of which none has come
    */
   boolean goesOn(Duration inVain);
+
+  /** Returns whether the owner does not lead yet. Until it does, its runner displaces nobody. */
+  default boolean standsBy() {
+    return false;
+  }
 }

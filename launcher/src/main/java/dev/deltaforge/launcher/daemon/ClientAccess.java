@@ -28,7 +28,7 @@ public final class ClientAccess {
     Topology topology = cluster.topology();
     Path conf = cluster.folder().resolve("scratch/operator/conf");
     HadoopSettings.writeForServer(cluster, conf);
-    SparkSettings.writeForDriver(cluster, conf, host, topology.operatorPort());
+    SparkSettings.writeForOperator(cluster, conf, host);
     Map<String, String> variables = new LinkedHashMap<>();
     variables.put("DELTAFORGE_SERVERS", String.join(",", servers(cluster)));
     variables.put("DELTAFORGE_STORE", topology.storeUrl());

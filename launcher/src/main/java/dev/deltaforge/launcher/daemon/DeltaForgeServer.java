@@ -15,6 +15,7 @@ import dev.deltaforge.launcher.description.Topology;
 import dev.deltaforge.launcher.process.JavaCommand;
 import dev.deltaforge.launcher.process.Probe;
 import dev.deltaforge.launcher.settings.HadoopSettings;
+import dev.deltaforge.launcher.settings.Seats;
 import dev.deltaforge.launcher.settings.SparkSettings;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -25,6 +26,7 @@ import java.util.Optional;
 /** DeltaForge's own server. The first of them also makes the store. */
 public final class DeltaForgeServer extends Program {
   public static final String ACTIVE = "leader";
+  public static final String FOLLOWER = "follower";
 
   private static final String DRAFT = ".draft";
   private static final int BAD_USAGE = 2;
@@ -40,7 +42,7 @@ public final class DeltaForgeServer extends Program {
     Path conf = cluster.conf(daemon);
     DiskFiles.write(conf.resolve("RELEASE"), Product.RELEASE);
     HadoopSettings.writeForFencedServer(cluster, conf);
-    SparkSettings.writeForDriver(cluster, conf, daemon.host(), daemon.port("driver"));
+    SparkSettings.writeForServer(cluster, conf, daemon);
     if (!hasStore(nameNode)) {
       makeStore(nameNode);
     }
@@ -58,6 +60,11 @@ public final class DeltaForgeServer extends Program {
             .arguments("--host", daemon.host(), "--port", daemon.port("http"))
             .arguments("--every", cluster.description().every())
             .arguments(cluster.description().serveOptions().toArray());
+    if (new Seats(cluster.description()).areUsed()
+        && cluster.description().serveOptions().stream()
+            .noneMatch(it -> it.startsWith("--standby"))) {
+      serve.arguments("--standby");
+    }
     if (cluster.description().onPoison() != null) {
       serve.arguments("--on-poison", cluster.description().onPoison());
     }
@@ -84,7 +91,7 @@ public final class DeltaForgeServer extends Program {
     HttpURLConnection status = Probe.request(daemon, "GET", "/v1/status");
     status.setRequestProperty("Authorization", "Bearer " + ClientAccess.token(cluster, "READ"));
     Probe.answer(status);
-    return Probe.get(daemon, "/healthz").path("leader").asBoolean() ? ACTIVE : "follower";
+    return Probe.get(daemon, "/healthz").path("leader").asBoolean() ? ACTIVE : FOLLOWER;
   }
 
   @Override

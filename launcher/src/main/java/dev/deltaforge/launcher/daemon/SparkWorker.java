@@ -11,6 +11,7 @@ import dev.deltaforge.launcher.process.JavaCommand;
 import dev.deltaforge.launcher.process.Probe;
 import dev.deltaforge.launcher.process.Processes;
 import dev.deltaforge.launcher.settings.HadoopSettings;
+import dev.deltaforge.launcher.settings.Seats;
 import dev.deltaforge.launcher.settings.SparkSettings;
 import java.io.File;
 import java.io.IOException;
@@ -18,7 +19,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 
-/** Starts an executor for the leading server. The executor inherits its environment. */
+/**
+ * Starts an executor for the leading server, and one for its standby. They inherit its environment.
+ */
 final class SparkWorker extends Program {
   SparkWorker(ClusterFolder cluster, Daemon daemon) {
     super(cluster, daemon);
@@ -55,8 +58,8 @@ final class SparkWorker extends Program {
         .environment("DELTAFORGE_FILES_DIR", scratch)
         .environment("DELTAFORGE_CACHE_DIR", scratch.resolve("cache"))
         .environment(SparkSettings.EXECUTOR_PORT, daemon.port("executor"))
-        // One executor takes all the cores, so memory need not limit their number.
-        .arguments("--cores", cluster.description().workerCores(), "--memory", "1t")
+        // Seats limit the number of executors, so memory need not.
+        .arguments("--cores", new Seats(cluster.description()).coresOnOffer(), "--memory", "1t")
         .arguments("--work-dir", scratch.resolve("executors"), cluster.topology().sparkUrl());
   }
 

@@ -27,6 +27,11 @@ public enum Role {
     this.ports = List.of(ports);
   }
 
+  /** Returns where its ports start in a set. Two executors need the master's spare ports too. */
+  int firstPort() {
+    return (1 + ordinal()) * PORTS_EACH - (this == WORKER ? 2 : 0);
+  }
+
   List<String> ports() {
     return ports;
   }

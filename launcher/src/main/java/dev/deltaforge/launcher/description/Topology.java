@@ -145,7 +145,7 @@ public final class Topology {
     for (String host : hosts) {
       String machine = LOOPBACK.matcher(host).matches() ? "localhost" : host;
       int set = onMachine.merge(machine, 1, Integer::sum) - 1;
-      int port = firstPort + set * PORTS_A_SET + (1 + role.ordinal()) * Role.PORTS_EACH;
+      int port = firstPort + set * PORTS_A_SET + role.firstPort();
       placed.add(new Daemon(role, placed.size() + 1, host, port));
     }
     return List.copyOf(placed);

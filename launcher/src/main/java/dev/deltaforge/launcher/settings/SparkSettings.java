@@ -1,11 +1,14 @@
 package dev.deltaforge.launcher.settings;
 
 import dev.deltaforge.launcher.description.ClusterFolder;
+import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Description;
 import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.process.JavaCommand;
+import dev.deltaforge.launcher.process.Processes;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** Writes {@code spark-defaults.conf}. */
 public final class SparkSettings {
@@ -32,20 +35,33 @@ public final class SparkSettings {
 
   public static void writeForDaemon(ClusterFolder cluster, Path conf) throws IOException {
     SettingsFile.defaults("spark-daemon")
+        .setAll(new Seats(cluster.description()).offer(conf))
         .set("spark.authenticate.secret", cluster.secret().password("spark"))
         .set("spark.deploy.zookeeper.url", cluster.topology().zooKeepers())
         .described(cluster, "spark")
         .writeProperties(conf.resolve(FILE));
   }
 
+  public static void writeForServer(ClusterFolder cluster, Path conf, Daemon server)
+      throws IOException {
+    writeForDriver(cluster, conf, server.host(), server.port("driver"), Optional.of(server));
+  }
+
+  public static void writeForOperator(ClusterFolder cluster, Path conf, String host)
+      throws IOException {
+    writeForDriver(cluster, conf, host, cluster.topology().operatorPort(), Optional.empty());
+  }
+
   /** For a driver that listens on {@code port} and the next. It passes these on to executors. */
-  public static void writeForDriver(ClusterFolder cluster, Path conf, String host, int port)
+  private static void writeForDriver(
+      ClusterFolder cluster, Path conf, String host, int port, Optional<Daemon> server)
       throws IOException {
     Description description = cluster.description();
     int cores = description.workerCores();
     String executorOptions =
         String.join(
             " ",
+            server.map(Processes::driverMark).orElse(""),
             cores == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
             JavaCommand.FIXED_LOCALE,
             JavaCommand.FEW_WAKE_UPS,
@@ -54,6 +70,7 @@ public final class SparkSettings {
             archivesClasses(cluster) ? "-XX:SharedArchiveFile=../../../" + CLASS_ARCHIVE : "",
             description.jvm().getOrDefault("executor", ""));
     SettingsFile.defaults("spark-driver")
+        .setAll(new Seats(description).request(server))
         .set("spark.authenticate.secret", cluster.secret().password("spark"))
         .set("spark.driver.host", host)
         .set("spark.driver.port", port)

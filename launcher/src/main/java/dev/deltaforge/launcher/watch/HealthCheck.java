@@ -187,9 +187,15 @@ final class HealthCheck {
   }
 
   private Entry executor(Daemon worker, ProcessHandle process) {
+    boolean standsBy =
+        topology.of(Role.SERVER).stream()
+            .anyMatch(
+                it ->
+                    DeltaForgeServer.FOLLOWER.equals(states.get(it))
+                        && processes.isExecutorFor(it, process));
     return new Entry(
-        "executor-" + worker.number(),
-        "executor",
+        "executor-" + worker.number() + (standsBy ? "-standby" : ""),
+        standsBy ? "standby-executor" : "executor",
         process.pid(),
         "running",
         worker.host(),

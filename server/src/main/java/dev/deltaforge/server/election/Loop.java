@@ -7,16 +7,16 @@ import java.util.function.BooleanSupplier;
 /**
  * A daemon thread that repeats one step, whatever fails. A job may even fill the heap for a while.
  */
-final class Loop {
+public final class Loop {
   private static final Duration AFTER_A_FAILURE = Duration.ofMillis(200);
 
-  interface Step {
+  public interface Step {
     void run() throws InterruptedException;
   }
 
   private Loop() {}
 
-  static Thread start(String name, BooleanSupplier goesOn, Step step) {
+  public static Thread start(String name, BooleanSupplier goesOn, Step step) {
     Thread thread = new Thread(() -> repeat(goesOn, step), name);
     thread.setDaemon(true);
     thread.start();

@@ -29,9 +29,15 @@ public final class FailureDetector {
 
   /**
    * How much longer than usual they may take if all are silent. The driver is then likely to be cut
-   * off, and it lets another server lead only once it has given them up.
+   * off, and without a standby it lets another server lead only once it has given them up.
    */
   private static final Duration GRACE_FOR_ALL = Duration.ofSeconds(15);
+
+  /** A heartbeat is due every second. */
+  private static final Duration SUSPICIOUS = Duration.ofMillis(1750);
+
+  /** In longer work heartbeats are often late, and a few seconds matter little. */
+  private static final Duration SMALL_RUN = Duration.ofSeconds(15);
 
   /** The timeout grows by the age of the work in progress, divided by this. */
   private static final int WORK_PER_TIMEOUT = 4;
@@ -77,8 +83,7 @@ public final class FailureDetector {
   public synchronized List<String> overdue(Duration work) {
     // If most are silent, the fault is likelier the driver's than theirs. Those that back off are
     // no evidence either way.
-    long silent =
-        silentFor(LEAST_TIMEOUT.dividedBy(2)).stream().filter(not(backingOff::contains)).count();
+    long silent = dueAndSilentFor(LEAST_TIMEOUT.dividedBy(2)).size();
     boolean hurried = 2 * silent <= byExecutor.size() - backingOff.size();
     boolean cutOff = silent == byExecutor.size() - backingOff.size();
     return byExecutor.keySet().stream()
@@ -90,6 +95,34 @@ public final class FailureDetector {
                   || (cutOff && silence.compareTo(usual.plus(GRACE_FOR_ALL)) > 0);
             })
         .toList();
+  }
+
+  /**
+   * Returns the executors that are to get no new tasks, so that each stage of a run does not wait
+   * for them in turn. A wrong suspicion ends nothing, so it comes much sooner than a verdict.
+   */
+  public synchronized List<String> suspects(Duration work) {
+    List<String> silent = dueAndSilentFor(SUSPICIOUS);
+    return work.isZero()
+            || work.compareTo(SMALL_RUN) > 0
+            || 2 * silent.size() > byExecutor.size() - backingOff.size()
+        ? List.of()
+        : silent;
+  }
+
+  /** Returns whether every executor is silent, each for so long that it alone would be given up. */
+  public synchronized boolean isCutOff(Duration work) {
+    int due = byExecutor.size() - backingOff.size();
+    return due > 1
+        && due
+            == dueAndSilentFor(LEAST_TIMEOUT).stream()
+                .map(byExecutor::get)
+                .filter(silence -> silence.compareTo(timeout(work.minus(silence))) > 0)
+                .count();
+  }
+
+  private List<String> dueAndSilentFor(Duration time) {
+    return silentFor(time).stream().filter(not(backingOff::contains)).toList();
   }
 
   /** Returns the executors that have been silent for longer than {@code time}. */

@@ -3,6 +3,7 @@ package dev.deltaforge.shuffle.health;
 import dev.deltaforge.shuffle.fetch.ReplicaLocations;
 import dev.deltaforge.spark.spi.RunnerState;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
@@ -28,6 +29,9 @@ import scala.jdk.javaapi.CollectionConverters;
 public final class Supervisor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
   private static final Duration ROUND = Duration.ofMillis(250);
+
+  /** A suspicion is renewed in every round, and so ends soon after the next heartbeat. */
+  private static final Duration SUSPICION = ROUND.multipliedBy(3);
 
   private final FailureDetector detector;
   private final RunnerState runner;
@@ -76,6 +80,10 @@ public final class Supervisor implements AutoCloseable {
       detector.forget(executor);
       replace(executor, backend);
     }
+    for (String executor : detector.suspects(runner.oldestWorkflow())) {
+      runner.exclude(executor, "its heartbeat is late", Instant.now().plus(SUSPICION));
+    }
+    runner.setCutOff(detector.isCutOff(runner.oldestWorkflow()));
     applyExclusions(backend);
   }
 
@@ -83,7 +91,7 @@ public final class Supervisor implements AutoCloseable {
   private synchronized void applyExclusions(CoarseGrainedSchedulerBackend backend) {
     Set<String> now = runner.excluded();
     if (!now.equals(excluded)) {
-      LOG.warn("Executors that get no tasks for a while, as theirs failed or stalled: {}", now);
+      LOG.warn("Executors that get no tasks for a while, as they fail or stall: {}", now);
       synchronized (backend) {
         excluded.forEach(backend.executorsPendingLossReason()::remove);
         now.forEach(backend.executorsPendingLossReason()::add);

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.scheduler.SparkListener;
@@ -37,6 +38,8 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
   private final WorkerMembership membership;
   private final Exclusions exclusions;
   private final Map<String, Instant> excludedUntil = new HashMap<>();
+  private volatile boolean isCutOff;
+  private volatile BooleanSupplier standsBy = () -> false;
   private int preferredWorkers = Integer.MAX_VALUE;
   private long smallRunBytes = Long.MAX_VALUE;
 
@@ -159,9 +162,24 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
     }
   }
 
+  /** While that holds no run depends on any executor, so they all call the driver seldom. */
+  public void standByWhile(BooleanSupplier condition) {
+    standsBy = condition;
+  }
+
   /** Returns whether an executor caches state, or may have to before long. */
   public synchronized boolean cachesState(String executor) {
-    return cacheAssignment.isEmpty() || assignment().dependOn(executor);
+    return !standsBy.getAsBoolean()
+        && (cacheAssignment.isEmpty() || assignment().dependOn(executor));
+  }
+
+  @Override
+  public void setCutOff(boolean isCutOff) {
+    this.isCutOff = isCutOff;
+  }
+
+  public boolean isCutOff() {
+    return isCutOff;
   }
 
   @Override
@@ -171,12 +189,14 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
 
   @Override
   public synchronized boolean needs(String executor) {
-    return workInProgress.usesAnyWorker() || assignment().dependOn(executor);
+    return workInProgress.usesAnyWorker()
+        || (!standsBy.getAsBoolean() && assignment().dependOn(executor));
   }
 
   @Override
   public synchronized void exclude(String executor, String reason, Instant until) {
-    if (membership.executors().contains(executor)) {
+    if (membership.executors().contains(executor)
+        && until.isAfter(excludedUntil.getOrDefault(executor, Instant.MIN))) {
       excludedUntil.put(executor, until);
       // The only executor goes on getting tasks.
       if (membership.executors().size() > 1) {

@@ -57,6 +57,9 @@ final class Application implements AutoCloseable {
 
   static Application start(SparkConf settings, int preferredWorkers, ExecutorWait wait) {
     SparkConf conf = settings.clone();
+    if (wait.standsBy()) {
+      conf.setAppName(ClusterManager.standbyOf(conf.get("spark.app.name")));
+    }
     SharedCluster.of(conf)
         .map(shared -> Math.min(preferredWorkers, shared.mostExecutors()))
         .ifPresent(kept -> conf.set("spark.executor.instances", "" + kept));
@@ -71,7 +74,8 @@ final class Application implements AutoCloseable {
     try {
       spark = connect(conf, manager);
       application = new Application(spark, preferredWorkers);
-      ClusterOffer offer = new ClusterOffer(application.registry);
+      application.registry.standByWhile(wait::standsBy);
+      ClusterOffer offer = new ClusterOffer(application.registry, wait);
       if (manager.isPresent()) {
         manager.get().watch(spark, offer);
       }

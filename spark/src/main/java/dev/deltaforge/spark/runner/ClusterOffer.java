@@ -1,16 +1,20 @@
 package dev.deltaforge.spark.runner;
 
+import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.spark.placement.ExecutorRegistry;
 import dev.deltaforge.spark.spi.ClusterManager;
+import java.time.Duration;
 import java.util.Map;
 
 /** What the cluster manager has said so far of the workers that will come. Thread-safe. */
 final class ClusterOffer implements ClusterManager.Listener {
   private final ExecutorRegistry registry;
+  private final ExecutorWait owner;
   private volatile int cores = Integer.MAX_VALUE;
   private volatile boolean namesWorkers;
 
-  ClusterOffer(ExecutorRegistry registry) {
+  ClusterOffer(ExecutorRegistry registry, ExecutorWait owner) {
+    this.owner = owner;
     this.registry = registry;
   }
 
@@ -31,6 +35,11 @@ final class ClusterOffer implements ClusterManager.Listener {
    */
   boolean namesWorkers() {
     return namesWorkers;
+  }
+
+  @Override
+  public boolean leads() {
+    return !owner.standsBy() && owner.goesOn(Duration.ZERO);
   }
 
   @Override

@@ -127,6 +127,12 @@ final class SparkRunner implements Runner {
   }
 
   @Override
+  public boolean isCutOff() {
+    Application current = application;
+    return !current.spark().isStopped() && current.registry().isCutOff();
+  }
+
+  @Override
   public synchronized void close() {
     closed = true;
     application.close();
@@ -143,8 +149,9 @@ final class SparkRunner implements Runner {
   }
 
   private synchronized Application application() {
-    // A new application would take the cluster from the next leader.
-    if (closed || (application.spark().isStopped() && !wait.goesOn(Duration.ZERO))) {
+    // A new application would take the cluster from the next leader, or a standby's place.
+    if (closed
+        || (application.spark().isStopped() && (wait.standsBy() || !wait.goesOn(Duration.ZERO)))) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE, "This server no longer runs tasks on Spark. Ask the leader.");
     }

@@ -12,6 +12,9 @@ import org.apache.spark.SparkContext;
 public interface ClusterManager {
   /** The runner's side of {@link #watch}. Thread-safe. */
   interface Listener {
+    /** Returns false for a standby, and for a leader whose term has ended. */
+    boolean leads();
+
     /** Returns whether the application has an executor now. */
     boolean hasExecutors();
 
@@ -30,8 +33,8 @@ public interface ClusterManager {
 
   /**
    * Is called once the application has started, and must not block. Until that stops, the adapter
-   * ends the other applications that this one {@linkplain #displaces displaces}, and stops this one
-   * if the cluster has forgotten it.
+   * ends the other applications that this one {@linkplain #displaces displaces} if it leads, and
+   * stops this one if the cluster has forgotten it.
    */
   void watch(SparkContext spark, Listener listener);
 
@@ -42,11 +45,20 @@ public interface ClusterManager {
     return leader + "-guest-" + UUID.randomUUID();
   }
 
+  /** Returns the name of a standby's application, which it keeps when it comes to lead. */
+  static String standbyOf(String leader) {
+    return storeIn(leader) + "-standby";
+  }
+
   /**
-   * Returns, by their names, whether one application ends another: an earlier leader's, or a
-   * guest's.
+   * Returns, by their names, whether one application ends another: an earlier leader's, its
+   * standby's or a guest's.
    */
   static boolean displaces(String own, String other) {
-    return other.equals(own) || other.startsWith(own + "-guest-");
+    return storeIn(other).equals(storeIn(own)) || other.startsWith(storeIn(own) + "-guest-");
+  }
+
+  private static String storeIn(String name) {
+    return name.replaceFirst("-standby$", "");
   }
 }

@@ -24,6 +24,9 @@ public interface RunnerState {
   /** Gives the executor's shards to others until then, and tells operators why. */
   void exclude(String executor, String reason, Instant until);
 
+  /** Notes whether all executors are silent. */
+  void setCutOff(boolean isCutOff);
+
   /** Returns the executors that are to get no tasks for now. It is never all of them. */
   Set<String> excluded();
 }

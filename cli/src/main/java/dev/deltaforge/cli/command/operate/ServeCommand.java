@@ -18,6 +18,7 @@ import dev.deltaforge.server.election.StoreElection;
 import dev.deltaforge.server.http.AccessCheck.Tokens;
 import dev.deltaforge.server.http.ListenAddress;
 import dev.deltaforge.server.schedule.Schedule;
+import dev.deltaforge.server.standby.Standby;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.cache.DiskCache;
 import dev.deltaforge.store.io.Storage;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -103,6 +105,17 @@ public final class ServeCommand extends Subcommand {
   boolean elects;
 
   /**
+   * Cuts what a lost leader adds to a tick from about 11 s to 2. It is off by default because each
+   * worker needs room for a second executor. Our launcher makes that room, and turns it on. See
+   * journal/standby.md.
+   */
+  @Option(
+      names = "--standby",
+      description =
+          "As the next in line, hold warm executors. Needs --elect and --spark spark://….")
+  boolean standsBy;
+
+  /**
    * Off by default, because it lets a request write files outside the store. Set it when a table is
    * too large to export through one client, so that the cluster writes it in parallel. See
    * docs/operations/security.md.
@@ -122,6 +135,9 @@ public final class ServeCommand extends Subcommand {
   @Override
   public Integer call() throws InterruptedException {
     require(threads >= 1, "--threads must be at least 1.");
+    require(
+        !standsBy || (elects && spark.orElse("").startsWith("spark://")),
+        "--standby needs --elect, and a standalone master as --spark.");
     Map<String, String> environment = System.getenv();
     String password = environment.getOrDefault("DELTAFORGE_TLS_PASSWORD", "");
     Optional<ListenAddress.Tls> tls = keystore.map(file -> new ListenAddress.Tls(file, password));
@@ -137,22 +153,34 @@ public final class ServeCommand extends Subcommand {
     NativeCode.load();
     // The store is left open: the end of the process is a safe way to stop at any moment.
     Store store = Store.open(Storage.at(location));
+    Election election = election(store);
+    Function<ExecutorWait, Runner> fresh = wait -> runner(store, budget, cache, wait);
+    Optional<Standby> standby =
+        standsBy && election instanceof StoreElection shared
+            ? Optional.of(new Standby(shared, store, () -> Jobs.accepting(store), fresh))
+            : Optional.empty();
     var backend =
         new Server.Backend(
             store,
             files(store),
             Jobs.ingest(store, threads),
             () -> Jobs.accepting(store),
-            wait -> runner(store, budget, cache, wait));
+            term -> {
+              // Only as the server begins to lead, so that no other server changes the leader's
+              // job.
+              Jobs.followUpgrade(store);
+              return standby.isPresent() ? standby.get().runnerFor(term) : fresh.apply(term);
+            });
     // Not a shutdown hook, which would race with those by which Spark and HDFS shut down.
     var stop = new CountDownLatch(1);
     List.of("TERM", "INT")
         .forEach(name -> Signal.handle(new Signal(name), any -> stop.countDown()));
-    try (var server = new Server(backend, election(store), settings)) {
+    try (var server = new Server(backend, election, settings)) {
       report(
           Map.of("url", server.url()), () -> "Serving %s at %s".formatted(location, server.url()));
 
       stop.await();
+      standby.ifPresent(Standby::close);
     }
     return DONE;
   }
@@ -172,10 +200,8 @@ public final class ServeCommand extends Subcommand {
         : DiskCache.fromEnvironment().wrap(store.storage(), store.id());
   }
 
-  /** Is called as the server begins to lead, so no other server changes the leader's job. */
   private Runner runner(
       Store store, Optional<Duration> budget, BlockCache cache, ExecutorWait wait) {
-    Jobs.followUpgrade(store);
     return spark.isPresent()
         ? RunnerProvider.find().connect(spark.get(), store, budget, wait)
         : ThreadRunner.of(store, threads, cache)

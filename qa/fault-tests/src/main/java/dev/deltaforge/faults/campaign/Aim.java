@@ -15,7 +15,8 @@ public enum Aim {
   DATANODE("datanode", Rank.ANY),
   ACTIVE_MASTER("master", Rank.IN_CHARGE),
   WORKER("worker", Rank.ANY),
-  EXECUTOR("executor", Rank.ANY);
+  EXECUTOR("executor", Rank.ANY),
+  STANDBY_EXECUTOR("standby-executor", Rank.ANY);
 
   private enum Rank {
     IN_CHARGE,
@@ -29,6 +30,10 @@ public enum Aim {
   Aim(String role, Rank rank) {
     this.role = role;
     this.rank = rank;
+  }
+
+  boolean isExecutor() {
+    return this == EXECUTOR || this == STANDBY_EXECUTOR;
   }
 
   boolean isSingle() {

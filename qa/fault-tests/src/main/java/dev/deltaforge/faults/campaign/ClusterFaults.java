@@ -48,7 +48,7 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
     List<Fault> faults = new ArrayList<>(common.ofWhole());
     for (Aim aim : Aim.values()) {
       faults.addAll(common.ofAny(aim));
-      if (aim != Aim.EXECUTOR) {
+      if (!aim.isExecutor()) {
         List.of(Harm.values()).forEach(harm -> faults.add(onNetwork(harm, aim)));
       }
     }

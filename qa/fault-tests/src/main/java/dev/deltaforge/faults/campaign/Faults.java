@@ -48,7 +48,7 @@ record Faults(Deployment deployment, Load load, Disks disks, Random random) {
             List.of(
                 Fault.of("kill", aim, Signals::kill), Fault.of("freeze", aim, Signals::freeze)));
     // An executor has the clock of its worker.
-    if (aim != Aim.EXECUTOR) {
+    if (!aim.isExecutor()) {
       faults.add(Fault.of("skewed clock", aim, this::skew).with(Company.FIRST));
     }
     return faults;

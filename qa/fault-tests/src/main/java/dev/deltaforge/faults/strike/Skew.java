@@ -27,7 +27,7 @@ public final class Skew {
             "0"));
     List<Daemon> skewed =
         deployment.daemons().stream()
-            .filter(daemon -> !daemon.role().equals("executor"))
+            .filter(daemon -> !daemon.role().endsWith("executor"))
             .filter(Skew::isSkewed)
             .toList();
     Missed.unless(!skewed.isEmpty(), "libfaketime was not loaded");
