@@ -11,6 +11,7 @@ import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.http.Listener;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.server.metrics.Metrics;
+import dev.deltaforge.server.peer.Peers;
 import dev.deltaforge.server.routes.BatchRoutes;
 import dev.deltaforge.server.routes.ConnectorRoutes;
 import dev.deltaforge.server.routes.ConsumerRoutes;
@@ -19,7 +20,6 @@ import dev.deltaforge.server.routes.FailedRunRoutes;
 import dev.deltaforge.server.routes.HeadReader;
 import dev.deltaforge.server.routes.LeaderRoutes;
 import dev.deltaforge.server.routes.PageRoutes;
-import dev.deltaforge.server.routes.PeerRoutes;
 import dev.deltaforge.server.routes.QuarantineRoutes;
 import dev.deltaforge.server.routes.RecoveryRoutes;
 import dev.deltaforge.server.routes.RequestLimiters;
@@ -84,6 +84,7 @@ public final class Server implements AutoCloseable {
     repairs = new RepairRequester(store, election);
     tables = new TableRoutes(store, backend.files(), head, limiters, repairs::onDamage);
     LocalService service = LocalService.withoutRunner(store, backend.job());
+    var peers = new Peers(store, settings.address().tokens());
     routes =
         Stream.of(
                 new BatchRoutes(backend.ingest(), backend.job(), store.secret(), election)
@@ -100,7 +101,7 @@ public final class Server implements AutoCloseable {
                 new ConsumerRoutes(service).routes(limiters),
                 new DeploymentRoutes(service).routes(limiters),
                 new FailedRunRoutes(new FailedRuns(store)).routes(limiters),
-                new PeerRoutes(election).routes(),
+                List.of(peers.route()),
                 PageRoutes.routes(limiters))
             .flatMap(List::stream)
             .toList();
@@ -110,6 +111,7 @@ public final class Server implements AutoCloseable {
     var watchdog = new ExecutorWatchdog(() -> election.members().size() > 1, System::nanoTime);
     election.join(
         listener.url(),
+        peers,
         () -> {
           var end = new CompletableFuture<Void>();
           Supplier<Runner> runners = () -> runner(backend, watchdog.during(end));

@@ -81,9 +81,9 @@ final class Rig implements AutoCloseable {
   }
 
   StoreElection election() {
-    Store store = Store.open(new LocalStorage(folder));
-    closers.push(store::close);
-    return new StoreElection(store, Optional.empty());
+    Storage storage = new LocalStorage(folder);
+    closers.push(storage::close);
+    return new StoreElection(storage);
   }
 
   Server start() {

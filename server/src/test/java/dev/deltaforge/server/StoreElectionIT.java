@@ -6,29 +6,29 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import dev.deltaforge.server.election.Activity;
-import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.election.Leader;
 import dev.deltaforge.server.election.LeaderRequest;
 import dev.deltaforge.server.election.Readiness;
 import dev.deltaforge.server.election.StoreElection;
+import dev.deltaforge.server.http.AccessRole;
+import dev.deltaforge.server.http.ListenAddress;
+import dev.deltaforge.server.http.Listener;
+import dev.deltaforge.server.http.Route;
+import dev.deltaforge.server.metrics.Metrics;
+import dev.deltaforge.server.peer.Peers;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -58,7 +58,8 @@ class StoreElectionIT {
     await(first.election::leads);
     second = new Node("second", "store", "secret");
     assertThat(second.leader()).isEqualTo("first");
-    await(() -> first.statuses.get() > 1);
+    int before = first.statuses.get();
+    await(() -> first.statuses.get() > before + 1);
   }
 
   @AfterEach
@@ -70,7 +71,7 @@ class StoreElectionIT {
   @Test
   void aLeaderWhosePortClosesIsReplacedWithoutAChallenge() throws Exception {
     // It would still answer a challenge.
-    first.port.stop(0);
+    first.port.close();
 
     await(() -> second.election.leads() && !first.election.leads());
     assertThat(first.leader()).isEqualTo("second");
@@ -170,12 +171,12 @@ class StoreElectionIT {
   }
 
   @Test
-  void aServerWithAnotherSecretCanNeitherGiveOrdersNorReadTheStatus() throws Exception {
+  void aServerWithAnotherTokenCanNeitherGiveOrdersNorReadTheStatus() throws Exception {
     executed.clear();
     first.election.announce(new Activity(null, null, List.of(), null, 1.5));
     Node stranger = new Node("stranger", "store", "another");
 
-    assertThatThrownBy(stranger::leader).hasMessageContaining("with the same secret");
+    assertThatThrownBy(stranger::leader).hasMessageContaining("with the same tokens");
     assertThat(executed).isEmpty();
     assertThat(stranger.election.activity()).isEqualTo(Activity.NONE);
     assertThat(second.election.activity().lastFreshnessS()).isEqualTo(1.5);
@@ -184,13 +185,12 @@ class StoreElectionIT {
 
   private final class Node {
     final AtomicInteger statuses = new AtomicInteger();
-    final HttpServer port =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    final Listener port;
     final StoreElection election;
     volatile CompletableFuture<Void> storageWorks = CompletableFuture.completedFuture(null);
     volatile CompletableFuture<Void> linkWorks = CompletableFuture.completedFuture(null);
 
-    Node(String name, String store, String secret) throws IOException {
+    Node(String name, String store, String token) {
       Storage real = new LocalStorage(folder.resolve(store));
       Storage hanging =
           Intercepted.storage(
@@ -198,12 +198,17 @@ class StoreElectionIT {
                 CompletableFuture.anyOf(storageWorks, end).join();
                 return method.invoke(real, arguments);
               });
-      election = new StoreElection(Store.open(hanging), Optional.of(secret));
-      port.setExecutor(Executors.newCachedThreadPool());
-      port.createContext("/", this::reply);
-      port.start();
+      election = new StoreElection(hanging);
+      var tokens = new Tokens(Map.of(AccessRole.WRITE.variable(), token));
+      var peers = new Peers(Store.open(real), tokens);
+      port =
+          new Listener(
+              new ListenAddress("127.0.0.1", 0, tokens, Optional.empty()),
+              List.of(overTheLink(peers.route())),
+              new Metrics());
       election.join(
-          "http://127.0.0.1:" + port.getAddress().getPort(),
+          port.url(),
+          peers,
           () -> {
             terms.add(name);
             return new NamedLeader(name, executed, new CompletableFuture<>());
@@ -216,19 +221,20 @@ class StoreElectionIT {
 
     void close() {
       election.close();
-      port.stop(0);
+      port.close();
     }
 
-    private void reply(HttpExchange call) throws IOException {
-      CompletableFuture.anyOf(linkWorks, end).join();
-      String path = call.getRequestURI().getPath();
-      String label = call.getRequestHeaders().getFirst(Election.LABEL);
-      try (call) {
-        Optional<byte[]> reply = election.reply(path, label, call.getRequestBody());
-        call.sendResponseHeaders(reply.isPresent() ? 200 : 403, 0);
-        call.getResponseBody().write(reply.orElse(new byte[0]));
-        statuses.addAndGet(path.equals(Election.STATUS_PATH) ? 1 : 0);
-      }
+    private Route overTheLink(Route route) {
+      return new Route(
+          route.method(),
+          route.path(),
+          route.role(),
+          route.limiter(),
+          call -> {
+            CompletableFuture.anyOf(linkWorks, end).join();
+            route.handler().handle(call);
+            statuses.addAndGet(call.path().endsWith("/status") ? 1 : 0);
+          });
     }
   }
 

@@ -54,7 +54,6 @@ public final class DeltaForgeServer extends Program {
             .tuned("-XX:+UseG1GC -XX:MaxGCPauseMillis=50 -XX:+ExplicitGCInvokesConcurrent")
             .tuned("-XX:MaxInlineLevel=8 -XX:InlineSmallCode=600 -XX:FreqInlineSize=80")
             .tuned("-Xms256m -XX:MaxRAMPercentage=40")
-            .environment("DELTAFORGE_ELECTION_SECRET", cluster.secret().password("election"))
             .arguments("--spark", cluster.topology().sparkUrl())
             .arguments("--elect")
             .arguments("--host", daemon.host(), "--port", daemon.port("http"))

@@ -41,7 +41,7 @@ final class Candidacy {
 
   private final ElectionFolder folder;
   private final Member self;
-  private final Peers peers;
+  private final OtherServers peers;
   private final Terms terms;
   private final Supplier<Readiness> readiness;
   private volatile boolean wantsListing = true;
@@ -59,7 +59,11 @@ final class Candidacy {
   private boolean hasSeenOthers;
 
   Candidacy(
-      ElectionFolder folder, Member self, Peers peers, Terms terms, Supplier<Readiness> readiness) {
+      ElectionFolder folder,
+      Member self,
+      OtherServers peers,
+      Terms terms,
+      Supplier<Readiness> readiness) {
     this.folder = folder;
     this.self = self;
     this.peers = peers;

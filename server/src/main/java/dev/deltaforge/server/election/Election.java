@@ -1,11 +1,9 @@
 package dev.deltaforge.server.election;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.io.InputStream;
+import dev.deltaforge.server.peer.Peers;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -13,25 +11,12 @@ import java.util.function.Supplier;
  * the leader, and broadcasts the leader's activity and each server's upload counts. Thread-safe.
  */
 public interface Election extends AutoCloseable {
-  /** Where servers exchange their statuses. */
-  String STATUS_PATH = "/peers/status";
-
-  /** Where a server passes a request on to the leader. */
-  String REQUESTS_PATH = "/peers/requests";
-
-  /** The header that shows such a call to come from one of the store's servers. */
-  String LABEL = "DeltaForge-Peer";
 
   /** Joins the election, and calls {@code term} each time that this server wins. */
-  void join(String url, Supplier<Leader> term);
+  void join(String url, Peers peers, Supplier<Leader> term);
 
   /** Has the current leader execute the request, and waits for its result or throws its failure. */
   JsonNode ask(LeaderRequest request);
-
-  /** Returns the reply to another server's call, or nothing if the caller is a stranger. */
-  default Optional<byte[]> reply(String path, String label, InputStream body) throws IOException {
-    return Optional.empty();
-  }
 
   /** Tells all the servers what the leader is doing, without waiting. */
   void announce(Activity activity);

@@ -11,6 +11,8 @@ import org.slf4j.LoggerFactory;
 
 /** Another server, with which a thread of its own keeps exchanging statuses. Thread-safe. */
 final class Peer implements AutoCloseable {
+  static final String TOPIC = "status";
+
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration PERIOD_FOR_LEADER = Duration.ofMillis(300);
@@ -98,7 +100,7 @@ final class Peer implements AutoCloseable {
 
   private void exchange(PeerChannel channel, PeerStatus own) throws InterruptedException {
     try {
-      heard(channel.call(member, Election.STATUS_PATH, own, PeerStatus.class));
+      heard(channel.call(member, TOPIC, own, PeerStatus.class));
       wasReached = true;
     } catch (PeerChannel.GoneException e) {
       if (wasReached) {

@@ -21,7 +21,7 @@ import java.util.concurrent.TimeoutException;
  * and a frozen leader holds nobody for long.
  */
 final class RequestForwarder {
-  static final int LONGEST_CALL_BYTES = 64 << 20;
+  static final String TOPIC = "request";
 
   private static final Duration LONGEST_CALL = Duration.ofSeconds(1);
 
@@ -42,7 +42,7 @@ final class RequestForwarder {
 
   /** Returns the result if the leader has it within a second, or throws the request's failure. */
   Optional<JsonNode> ask(Peer leader, Call call) throws IOException, InterruptedException {
-    Reply reply = channel.call(leader.member(), Election.REQUESTS_PATH, call, Reply.class);
+    Reply reply = channel.call(leader.member(), TOPIC, call, Reply.class);
     if (reply.code() != null) {
       throw new DeltaForgeException(reply.code(), reply.message());
     }

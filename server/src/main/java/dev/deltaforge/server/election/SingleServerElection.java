@@ -1,6 +1,7 @@
 package dev.deltaforge.server.election;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.server.peer.Peers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +17,7 @@ public final class SingleServerElection implements Election {
   private volatile Activity activity = Activity.NONE;
 
   @Override
-  public void join(String ownUrl, Supplier<Leader> term) {
+  public void join(String ownUrl, Peers peers, Supplier<Leader> term) {
     url = ownUrl;
     leader.complete(term.get());
   }

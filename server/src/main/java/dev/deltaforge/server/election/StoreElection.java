@@ -1,17 +1,14 @@
 package dev.deltaforge.server.election;
 
-import static dev.deltaforge.protocol.json.Json.WIRE;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.server.election.ElectionFolder.Member;
 import dev.deltaforge.server.election.RequestForwarder.Call;
 import dev.deltaforge.server.election.RequestForwarder.Reply;
-import dev.deltaforge.store.Store;
+import dev.deltaforge.server.peer.Peers;
+import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
-import java.io.InputStream;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +46,7 @@ public final class StoreElection implements Election {
   private final ElectionFolder folder;
   private final PeerChannel channel;
   private final RequestForwarder forwarder;
-  private final Peers peers;
+  private final OtherServers peers;
   private final Terms terms = new Terms(this::newLeader, this::tellOthers);
   private final Semaphore wakeUp = new Semaphore(0);
   private final AtomicInteger uploads = new AtomicInteger();
@@ -67,20 +64,21 @@ public final class StoreElection implements Election {
   private volatile boolean closed;
   private boolean hasWithdrawn;
 
-  /** A {@code secret} shuts even those who can read the store out of the calls between servers. */
-  public StoreElection(Store store, Optional<String> secret) {
-    byte[] key = new Signer(store.secret()).sign("election", secret.orElse("").getBytes(UTF_8));
-    folder = new ElectionFolder(store.storage());
-    channel = new PeerChannel(new Signer(key), id);
+  public StoreElection(Storage storage) {
+    folder = new ElectionFolder(storage);
+    channel = new PeerChannel(id);
     forwarder = new RequestForwarder(channel);
-    peers = new Peers(channel, id, this::status, this::onNews);
+    peers = new OtherServers(channel, id, this::status, this::onNews);
   }
 
   @Override
-  public void join(String url, Supplier<Leader> term) {
+  public void join(String url, Peers transport, Supplier<Leader> term) {
     leaders = term;
     self = new Member(id, url);
     candidacy = new Candidacy(folder, self, peers, terms, this::readiness);
+    channel.open(transport);
+    channel.serve(Peer.TOPIC, PeerStatus.class, this::exchange);
+    channel.serve(RequestForwarder.TOPIC, Call.class, this::execute);
     stepping = Loop.start("election", () -> !hasWithdrawn, this::step);
   }
 
@@ -103,7 +101,7 @@ public final class StoreElection implements Election {
                 ErrorCode.UNAVAILABLE,
                 """
                 This server reaches no leader. Accepted batches are safe. Ask again, and check that \
-                the servers reach the store and each other's ports, with the same secret.""",
+                the servers reach the store and each other's ports, with the same tokens.""",
                 e);
           }
         }
@@ -123,27 +121,19 @@ public final class StoreElection implements Election {
             otherLeader().orElseThrow(() -> new IOException("no leader is heard")), call);
   }
 
-  @Override
-  public Optional<byte[]> reply(String path, String label, InputStream body) throws IOException {
-    return channel.reply(
-        path, label, body, (sender, message) -> reply(path, peer(sender), message));
+  private PeerStatus exchange(String sender, PeerStatus theirs) {
+    requireListed(sender).heard(theirs);
+    return status();
   }
 
-  private Object reply(String path, Peer sender, byte[] message) {
-    if (path.equals(STATUS_PATH)) {
-      sender.heard(WIRE.read(message, PeerStatus.class));
-      return status();
-    }
-    return terms
-        .own()
-        .leader()
-        .map(leader -> forwarder.answer(WIRE.read(message, Call.class), leader))
-        .orElse(Reply.NOT_YET);
+  private Reply execute(String sender, Call call) {
+    requireListed(sender);
+    return terms.own().leader().map(leader -> forwarder.answer(call, leader)).orElse(Reply.NOT_YET);
   }
 
   /** A server of a copy of the store has the same key, but this store does not list it. */
-  private Peer peer(String sender) {
-    if (closed || candidacy == null) {
+  private Peer requireListed(String sender) {
+    if (closed) {
       throw LeaderRequest.serverStopping();
     }
     Optional<Peer> known = peers.withId(sender);

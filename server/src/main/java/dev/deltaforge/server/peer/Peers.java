@@ -18,6 +18,7 @@ import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.NotFoundResponse;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -68,10 +69,22 @@ public final class Peers {
   public static final class NoReplyException extends DeltaForgeException {
     private static final long serialVersionUID = 1;
 
+    private final boolean isRefused;
+
     NoReplyException(String url, String why) {
+      this(url, why, false);
+    }
+
+    private NoReplyException(String url, String why, boolean isRefused) {
       super(
           ErrorCode.UNAVAILABLE,
           "There is no reply from %s: %s. Send the request again.".formatted(url, why));
+      this.isRefused = isRefused;
+    }
+
+    /** Returns whether nothing listens there, or only a process that is stopping. */
+    public boolean isRefused() {
+      return isRefused;
     }
   }
 
@@ -113,7 +126,10 @@ public final class Peers {
         .handle(
             (response, failure) -> {
               if (failure != null) {
-                throw new NoReplyException(url, String.valueOf(failure.getCause()));
+                throw new NoReplyException(
+                    url,
+                    String.valueOf(failure.getCause()),
+                    failure.getCause() instanceof ConnectException);
               }
               return resultIn(url, response, sealed);
             });
@@ -143,7 +159,8 @@ public final class Peers {
                         url,
                         response.statusCode() == 403
                             ? "it has another store, or other tokens"
-                            : "its status is " + response.statusCode()));
+                            : "its status is " + response.statusCode(),
+                        response.statusCode() == 503));
     byte[] content = Arrays.copyOfRange(reply, 1, reply.length);
     if (reply[0] == RESULT) {
       return content;

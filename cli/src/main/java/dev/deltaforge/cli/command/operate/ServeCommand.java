@@ -47,8 +47,7 @@ import sun.misc.Signal;
       "%nEnvironment:",
       "  DELTAFORGE_READ_TOKEN, DELTAFORGE_WRITE_TOKEN, DELTAFORGE_ADMIN_TOKEN",
       "      Bearer tokens; each allows what those before it do. Required off loopback.",
-      "  DELTAFORGE_TLS_PASSWORD       The keystore's password.",
-      "  DELTAFORGE_ELECTION_SECRET    Shuts even readers of the store out of the election."
+      "  DELTAFORGE_TLS_PASSWORD       The keystore's password."
     })
 public final class ServeCommand extends Subcommand {
 
@@ -153,7 +152,7 @@ public final class ServeCommand extends Subcommand {
     NativeCode.load();
     // The store is left open: the end of the process is a safe way to stop at any moment.
     Store store = Store.open(Storage.at(location));
-    Election election = election(store);
+    Election election = elects ? new StoreElection(store.storage()) : new SingleServerElection();
     Function<ExecutorWait, Runner> fresh = wait -> runner(store, budget, cache, wait);
     Optional<Standby> standby =
         standsBy && election instanceof StoreElection shared
@@ -206,10 +205,5 @@ public final class ServeCommand extends Subcommand {
         ? RunnerProvider.find().connect(spark.get(), store, budget, wait)
         : ThreadRunner.of(store, threads, cache)
             .withRecordBudget(budget.orElse(TaskSupervisor.DEFAULT_RECORD_BUDGET));
-  }
-
-  private Election election(Store store) {
-    Optional<String> secret = Optional.ofNullable(System.getenv("DELTAFORGE_ELECTION_SECRET"));
-    return elects ? new StoreElection(store, secret) : new SingleServerElection();
   }
 }

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The other servers that the store lists, and what they last said. Thread-safe. */
-final class Peers implements AutoCloseable {
+final class OtherServers implements AutoCloseable {
   private final Map<String, Peer> byId = new ConcurrentSkipListMap<>();
   private final PeerChannel channel;
   private final String self;
@@ -17,7 +17,7 @@ final class Peers implements AutoCloseable {
   private final Runnable onNews;
   private boolean closed;
 
-  Peers(PeerChannel channel, String self, Supplier<PeerStatus> own, Runnable onNews) {
+  OtherServers(PeerChannel channel, String self, Supplier<PeerStatus> own, Runnable onNews) {
     this.channel = channel;
     this.self = self;
     this.own = own;
