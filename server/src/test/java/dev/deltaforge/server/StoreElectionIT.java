@@ -11,6 +11,7 @@ import dev.deltaforge.server.election.Leader;
 import dev.deltaforge.server.election.LeaderRequest;
 import dev.deltaforge.server.election.Readiness;
 import dev.deltaforge.server.election.StoreElection;
+import dev.deltaforge.server.http.AccessCheck.Tokens;
 import dev.deltaforge.server.http.AccessRole;
 import dev.deltaforge.server.http.ListenAddress;
 import dev.deltaforge.server.http.Listener;
