@@ -40,7 +40,7 @@ groups:
         expr: sum by (job) (deltaforge_leader) == 0
         for: 1m
         annotations:
-          summary: No server leads, so nothing is published. Check ZooKeeper.
+          summary: No server leads, so nothing is published. Check that the servers can write to the store.
       - alert: DeltaForgeCannotReachItsStorage
         expr: deltaforge_storage_up == 0
         for: 1m

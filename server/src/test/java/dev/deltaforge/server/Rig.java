@@ -46,6 +46,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Real servers in this process, on one store whose job counts words, with hooks for faults. */
 final class Rig implements AutoCloseable {
@@ -91,12 +92,18 @@ final class Rig implements AutoCloseable {
   }
 
   Server start(Election election) {
+    return start(election, backend -> backend);
+  }
+
+  Server start(Election election, UnaryOperator<Server.Backend> change) {
     Store store = Store.open(hooked(new LocalStorage(folder)));
     JobCode job = JobCode.of("words", this::define);
     var ingest = new Ingest(store, job, 2);
     var server =
         new Server(
-            new Server.Backend(store, store.storage(), ingest, () -> job, wait -> runner(store)),
+            change.apply(
+                new Server.Backend(
+                    store, store.storage(), ingest, () -> job, wait -> runner(store))),
             election,
             new ServerSettings(
                 new ListenAddress("127.0.0.1", 0, new Tokens(environment), tls),

@@ -13,6 +13,7 @@ import dev.deltaforge.faults.campaign.Campaign;
 import dev.deltaforge.faults.campaign.Fault;
 import dev.deltaforge.faults.campaign.Runs;
 import dev.deltaforge.faults.check.Report;
+import dev.deltaforge.faults.history.Clock;
 import dev.deltaforge.faults.history.Event.Acknowledged;
 import dev.deltaforge.faults.history.Event.Description;
 import dev.deltaforge.faults.history.Event.Sent;
@@ -45,6 +46,7 @@ class ClusterIT {
     try (Cluster cluster = new Cluster(CLI, folder.resolve("cluster"))) {
       cluster.start(Map.of());
       try (Campaign campaign = new Campaign(cluster, 1, folder.resolve("history.jsonl"))) {
+        standbysExecutorsOutliveTheLeader(cluster, campaign);
         for (Aim aim : List.of(WORKER, LEADING_SERVER, ACTIVE_NAMENODE)) {
           publishesDespite(campaign, Fault.of("kill", aim, midRun(cluster, Signals::kill)));
           publishesDespite(campaign, Fault.of("freeze", aim, midRun(cluster, Signals::freeze)));
@@ -65,6 +67,27 @@ class ClusterIT {
         .allSatisfy(version -> assertThat(version.run().reason()).doesNotContain("damaged"));
     assertThat(report.versions()).anyMatch(version -> version.run().mode().equals("incremental"));
     assertSameDigestsOnOneMachine(report);
+  }
+
+  private static void standbysExecutorsOutliveTheLeader(Cluster cluster, Campaign campaign) {
+    Clock.await(
+        "the standby's executors",
+        () -> {
+          cluster.start(Map.of());
+          return pidsOf(cluster, "standby-executor").size() == Cluster.WORKERS;
+        });
+    List<Long> spare = pidsOf(cluster, "standby-executor");
+
+    publishesDespite(campaign, Fault.of("kill", LEADING_SERVER, Signals::kill));
+
+    assertThat(pidsOf(cluster, "executor")).containsAll(spare);
+  }
+
+  private static List<Long> pidsOf(Cluster cluster, String role) {
+    return cluster.daemons().stream()
+        .filter(it -> it.role().equals(role))
+        .map(Daemon::pid)
+        .toList();
   }
 
   /** The fault stays until a later batch is published, so the system must get round it alone. */

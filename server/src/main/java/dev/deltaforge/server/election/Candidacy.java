@@ -22,7 +22,7 @@ final class Candidacy {
   private static final Duration LEADERS_LISTING = Duration.ofSeconds(1);
   private static final Duration FOLLOWERS_LISTING = Duration.ofSeconds(10);
   private static final Duration SILENCE_TO_CHALLENGE = Duration.ofSeconds(1);
-  private static final Duration TIME_TO_ANSWER = Duration.ofMillis(3200);
+  private static final Duration TIME_TO_ANSWER = Duration.ofSeconds(3);
   private static final Duration BETWEEN_CHALLENGES = Duration.ofSeconds(2);
 
   /** How long each follower lets the one before it go first. */

@@ -299,11 +299,8 @@ public final class StoreElection implements Election {
 
   /** Nobody could tell such a leader of its successor, whose executors it might later take. */
   private void resignIfIsolated(boolean lacksStorage) {
-    if (lacksStorage && peers.live().findAny().isEmpty() && !peers.all().allMatch(Peer::isGone)) {
-      isolation.startIfStopped();
-    } else {
-      isolation.stop();
-    }
+    isolation.runWhile(
+        lacksStorage && peers.live().findAny().isEmpty() && !peers.all().allMatch(Peer::isGone));
     if (isolation.exceeds(LONGEST_ISOLATION) && leads()) {
       LOG.warn("This server reaches neither the store nor another server.");
       resign();

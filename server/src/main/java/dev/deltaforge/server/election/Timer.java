@@ -19,6 +19,15 @@ public final class Timer {
     }
   }
 
+  /** Counts for how long the condition has held, at every call. */
+  public void runWhile(boolean condition) {
+    if (condition) {
+      startIfStopped();
+    } else {
+      stop();
+    }
+  }
+
   public void stop() {
     startNanos = OptionalLong.empty();
   }

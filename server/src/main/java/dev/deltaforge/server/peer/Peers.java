@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.SendAgainException;
-import dev.deltaforge.server.election.Signer;
 import dev.deltaforge.server.http.AccessCheck.Tokens;
 import dev.deltaforge.server.http.DeferredBody;
 import dev.deltaforge.server.http.RequestLimiter;

@@ -11,6 +11,7 @@ import dev.deltaforge.server.election.Timer;
 import dev.deltaforge.server.schedule.DaemonThreads;
 import dev.deltaforge.store.Store;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -27,6 +28,10 @@ final class Rehearser {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
   private static final Duration LONGEST_WAIT_FOR_A_PAUSE = Duration.ofSeconds(10);
   private static final Duration BETWEEN_SERIES = Duration.ofMinutes(10);
+  private static final Duration BETWEEN_CHECKS = Duration.ofMillis(100);
+
+  /** A leader that has paused for a second cleans up, and deletes a draft that it has overtaken. */
+  private static final Duration BEFORE_CLEAN_UP = Duration.ofMillis(400);
 
   private final Election election;
   private final Store store;
@@ -45,24 +50,20 @@ final class Rehearser {
    */
   void keepWarm(Runner runner, BooleanSupplier wanted, Runnable onWarm)
       throws InterruptedException {
-    var series = new Series(runner);
+    var series = new Series(runner, wanted);
     while (wanted.getAsBoolean()) {
       if (!series.advance()) {
         onWarm.run();
       }
       Thread.sleep(BETWEEN_LOOKS.toMillis());
-      series = series.isOutdated() ? new Series(runner) : series;
+      series = series.isOutdated() ? new Series(runner, wanted) : series;
     }
-  }
-
-  /** Has the rehearsal under way stop soon. Does not wait. */
-  void cancel() {
-    DaemonThreads.named("rehearsal-end").newThread(cancellations::cancelAll).start();
   }
 
   /** The rehearsals for one job and one set of executors. */
   private final class Series {
     private final Runner runner;
+    private final BooleanSupplier wanted;
     private final Timer age = new Timer();
     private final Timer busy = new Timer();
     private int rounds;
@@ -72,7 +73,8 @@ final class Rehearser {
     private int workers;
     private boolean hasNewWorker;
 
-    Series(Runner runner) {
+    Series(Runner runner, BooleanSupplier wanted) {
+      this.wanted = wanted;
       this.runner = cancellations.cancellable(runner);
       workers = runner.workers().size();
       age.restart();
@@ -81,14 +83,15 @@ final class Rehearser {
     /**
      * Rehearses if the leader pauses, or has not for long. Returns whether more can be done now.
      */
-    boolean advance() {
+    boolean advance() throws InterruptedException {
       if (rounds == ROUNDS || failures == MOST_FAILURES) {
         return false;
       }
       try {
+        JobCode code = job.get();
         long head = store.peekHead();
         if (head != unsuitableHead && isGoodMoment()) {
-          rehearse(head);
+          rehearse(code, head);
         }
         return head != unsuitableHead && rounds < ROUNDS;
       } catch (RuntimeException e) {
@@ -119,14 +122,33 @@ final class Rehearser {
           || busy.exceeds(LONGEST_WAIT_FOR_A_PAUSE);
     }
 
-    private void rehearse(long head) {
+    private void rehearse(JobCode code, long head) throws InterruptedException {
       busy.stop();
-      JobCode code = job.get();
-      if (cancellations.during("rehearsal", () -> Rehearsal.run(store, runner, code))) {
+      CompletableFuture<Boolean> rehearsal =
+          CompletableFuture.supplyAsync(
+              () -> cancellations.during("rehearsal", () -> Rehearsal.run(store, runner, code)),
+              work -> DaemonThreads.named("rehearsal").newThread(work).start());
+      var pause = new Timer();
+      while (!rehearsal.isDone()) {
+        Thread.sleep(BETWEEN_CHECKS.toMillis());
+        pause.runWhile(election.activity().running() == null);
+        if (!wanted.getAsBoolean() || (pause.exceeds(BEFORE_CLEAN_UP) && isOvertaken(head))) {
+          cancellations.cancelAll();
+        }
+      }
+      if (rehearsal.join()) {
         rehearsedJob = code.identity();
         LOG.info("Rehearsal {} of {} is done.", ++rounds, ROUNDS);
       } else {
         unsuitableHead = head;
+      }
+    }
+
+    private boolean isOvertaken(long head) {
+      try {
+        return store.peekHead() != head;
+      } catch (DeltaForgeException cannotTell) {
+        return true;
       }
     }
   }

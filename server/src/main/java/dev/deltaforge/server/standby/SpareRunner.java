@@ -56,7 +56,7 @@ final class SpareRunner implements ExecutorWait, AutoCloseable {
   /** Waits for the runner if need be, and makes it the caller's to close. */
   Optional<Runner> promote(ExecutorWait newTerm) {
     term = newTerm;
-    rehearser.cancel();
+
     return connected.join();
   }
 

@@ -91,11 +91,7 @@ public final class Standby implements AutoCloseable {
     if (hasFailed || election.isBehindAnother()) {
       take().ifPresent(SpareRunner::close);
     }
-    if (!hasFailed && election.isNextInLine()) {
-      inLine.startIfStopped();
-    } else {
-      inLine.stop();
-    }
+    inLine.runWhile(!hasFailed && election.isNextInLine());
     boolean isPause = election.activity().running() == null;
     if (spare == null
         && !closed

@@ -20,6 +20,28 @@ class FailureDetectorTest {
   }
 
   @Test
+  void aLateExecutorIsSuspectedInASmallRunLongBeforeItIsGivenUp() {
+    allBut(List.of("a"), ofSeconds(2));
+
+    assertThat(detector.suspects(ofSeconds(1))).containsExactly("a");
+    assertThat(detector.overdue(ofSeconds(1))).isEmpty();
+    assertThat(detector.suspects(Duration.ZERO)).isEmpty();
+    assertThat(detector.suspects(ofMinutes(1))).isEmpty();
+  }
+
+  @Test
+  void ifAllAreSilentNoneIsSuspectedAndTheDriverIsSoonCutOff() {
+    allBut(List.of("a"), ofSeconds(7));
+    assertThat(detector.isCutOff(Duration.ZERO)).isFalse();
+
+    detector.listened(ofSeconds(6));
+
+    assertThat(detector.suspects(ofSeconds(6))).isEmpty();
+    assertThat(detector.isCutOff(ofSeconds(6))).isTrue();
+    assertThat(detector.isCutOff(ofMinutes(2))).isFalse();
+  }
+
+  @Test
   void evenABuildGivesUpWithinAMinute() {
     allBut(List.of("a"), ofSeconds(50));
 

@@ -1,4 +1,4 @@
-package dev.deltaforge.server.election;
+package dev.deltaforge.server.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,7 +13,7 @@ import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /** Signs with HMAC-SHA256, or encrypts. What is signed for one purpose is worthless for another. */
-public final class Signer {
+final class Signer {
   private static final String ALGORITHM = "HmacSHA256";
 
   private static final int NONCE_BYTES = 12;
@@ -22,11 +22,11 @@ public final class Signer {
 
   private final SecretKeySpec key;
 
-  public Signer(byte[] secret) {
+  Signer(byte[] secret) {
     key = new SecretKeySpec(secret, ALGORITHM);
   }
 
-  public byte[] sign(String purpose, byte[] message) {
+  byte[] sign(String purpose, byte[] message) {
     try {
       Mac mac = Mac.getInstance(ALGORITHM);
       mac.init(key);
@@ -38,7 +38,7 @@ public final class Signer {
   }
 
   /** Returns a nonce, and the message so that only a holder of the secret can read or change it. */
-  public byte[] encrypt(String purpose, byte[] message) {
+  byte[] encrypt(String purpose, byte[] message) {
     byte[] nonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(nonce);
     try {
@@ -50,7 +50,7 @@ public final class Signer {
   }
 
   /** Returns the message, if it was encrypted for this purpose by a holder of the secret. */
-  public Optional<byte[]> decrypt(String purpose, byte[] both) {
+  Optional<byte[]> decrypt(String purpose, byte[] both) {
     if (both == null || both.length < NONCE_BYTES + TAG_BYTES) {
       return Optional.empty();
     }

@@ -1,0 +1,1 @@
+# A standby with warm executors
