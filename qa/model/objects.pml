@@ -1,23 +1,23 @@
 /*
- * A log in a bucket (docs/internals/store.md). An epoch has one slot here, and an era two epochs.
+ * A log in a bucket (docs/internals/store.md). An epoch has one slot here.
  *
  * One process commits to a slot, reads it, or misses it in a search for the head. Two cleaners each drop entries again
  * and again, and may stall between any two steps. Other writers append, and fill emptied slots, at any time. They stand
  * for any number of rivals, of writers that slept through a clean-up, and of requests that arrive twice or late.
  *
  * Each slot is the watched one in turn. No step depends on other slots than that and the one before it, or on other
- * markers than its own two, so changes to the rest are not recorded.
+ * markers than its own, so changes to the rest are not recorded.
  *
  * Checked: a win or a read counts only the first entry that the slot ever had, and a miss only if it had none.
  */
-#define LAST 4
+#define LAST 7
 #define EMPTY 0
 #define FIRST 1
 #define STRAY 2
 
 byte watched, head;
 byte slot, previous;
-bool epochMarked, eraMarked;
+bool marked;
 
 inline anyUpTo(n, last) {
   do
@@ -33,13 +33,7 @@ inline append() {
 }
 
 inline look() {
-#ifdef ERA_FIRST
-  dropped = eraMarked;
-  dropped = dropped || epochMarked
-#else
-  dropped = epochMarked;
-  dropped = dropped || eraMarked
-#endif
+  dropped = marked
 }
 
 proctype others() {
@@ -95,8 +89,6 @@ inline deleteSlots() {
   fi
 }
 
-#define IN_EARLIER_ERA (watched / 2 < spared / 2)
-
 proctype cleaner() {
   byte spared;
   do
@@ -104,13 +96,8 @@ proctype cleaner() {
 #ifdef DELETE_BEFORE_MARK
      deleteSlots();
 #endif
-#ifdef UNMARK_BEFORE_ERA
-     epochMarked = epochMarked && !IN_EARLIER_ERA;
-#endif
-     eraMarked = eraMarked || IN_EARLIER_ERA;
-     epochMarked = epochMarked || (watched < spared && !IN_EARLIER_ERA);
-     deleteSlots();
-     epochMarked = epochMarked && !IN_EARLIER_ERA
+     marked = marked || watched < spared;
+     deleteSlots()
   od
 }
 

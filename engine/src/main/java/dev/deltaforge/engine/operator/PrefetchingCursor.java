@@ -37,7 +37,9 @@ public final class PrefetchingCursor extends Cursor {
   /** Fewer misses than this, as for one small new file, are not worth starting threads for. */
   private static final int LEAST_MISSES = 4;
 
-  private static final int THREADS = 16;
+  /** A machine with many cores may have only one task for a small run. */
+  private static final int THREADS =
+      Math.max(16, Math.min(64, 8 * Runtime.getRuntime().availableProcessors()));
 
   /** Limits what must stay in the cache until the operator comes to it. */
   private static final int MOST_KEYS = 2048;

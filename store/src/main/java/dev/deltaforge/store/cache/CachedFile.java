@@ -5,7 +5,11 @@ import static dev.deltaforge.store.cache.CachedCopy.PAGE_BYTES;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.zset.io.OpenFile;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -14,10 +18,14 @@ import java.util.function.Supplier;
  * pays little for it, and many probes soon stop missing.
  */
 final class CachedFile implements OpenFile {
+  /** A fetch that is stuck holds up the other readers of its page for this long. */
+  private static final int MOST_WAIT_MILLIS = 500;
+
   private final CacheFolder folder;
   private final String name;
   private final Supplier<OpenFile> opener;
   private final Runnable onMiss;
+  private final Map<Long, CountDownLatch> fetchesByPage = new ConcurrentHashMap<>();
   private volatile CachedCopy copy;
   private OpenFile original;
 
@@ -33,7 +41,7 @@ final class CachedFile implements OpenFile {
     int done = readCopy(position, into, offset, length);
     if (done < length) {
       onMiss.run();
-      fetch(position + done, into, offset + done, length - done);
+      fetchOrAwait(position + done, into, offset + done, length - done);
     }
   }
 
@@ -72,6 +80,30 @@ final class CachedFile implements OpenFile {
       folder.warnOnce(e);
     }
     return done;
+  }
+
+  /** Threads that look up keys side by side all begin at the same index, and share one fetch. */
+  private void fetchOrAwait(long position, byte[] into, int offset, int length) {
+    CountDownLatch own = new CountDownLatch(1);
+    CountDownLatch other = fetchesByPage.putIfAbsent(position / PAGE_BYTES, own);
+    try {
+      int done = other != null && endsSoon(other) ? readCopy(position, into, offset, length) : 0;
+      if (done < length) {
+        fetch(position + done, into, offset + done, length - done);
+      }
+    } finally {
+      fetchesByPage.remove(position / PAGE_BYTES, own);
+      own.countDown();
+    }
+  }
+
+  private static boolean endsSoon(CountDownLatch fetch) {
+    try {
+      return fetch.await(MOST_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
   }
 
   private void fetch(long position, byte[] into, int offset, int length) {

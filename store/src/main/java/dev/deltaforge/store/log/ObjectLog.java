@@ -1,36 +1,26 @@
 package dev.deltaforge.store.log;
 
-import dev.deltaforge.store.io.ObjectStore;
+import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.store.io.Storage;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A commit log in a bucket, where a file that can be seen is durable, and every read is current.
  * qa/model/objects.pml is its model.
  *
  * <p>A late writer can fill a deleted slot again. So an epoch is dropped by first creating a
- * marker, and whatever a slot shows counts only if no marker is found <em>afterwards</em>. The
- * markers of a whole <em>era</em> of epochs are replaced by one, which stays for ever.
+ * marker, and whatever a slot shows counts only if no marker is found <em>afterwards</em>. Markers
+ * are empty, and stay for ever.
  */
 final class ObjectLog extends SlotLog {
-  private static final int EPOCHS_PER_ERA = 1024;
+  private final Storage objects;
 
-  private final ObjectStore objects;
-  private final String droppedEpochs;
-  private final String droppedEras;
-  private final long slotsPerEra;
-
-  ObjectLog(ObjectStore objects, String prefix, long leastHead) {
-    this(objects, prefix, leastHead, EPOCHS_PER_ERA);
-  }
-
-  ObjectLog(ObjectStore objects, String prefix, long leastHead, int epochsPerEra) {
+  ObjectLog(Storage objects, String prefix, long leastHead) {
     super(new Epochs(objects, prefix), leastHead);
     this.objects = objects;
-    droppedEpochs = prefix + "-dropped/epochs";
-    droppedEras = prefix + "-dropped/eras";
-    slotsPerEra = (long) epochsPerEra * Epochs.SIZE;
   }
 
   @Override
@@ -56,8 +46,9 @@ final class ObjectLog extends SlotLog {
     try (EntryFile entry = new EntryFile(objects, epochs.path(number), number)) {
       found = reader.apply(entry);
     } catch (RuntimeException e) {
-      // A late writer's entry may also be one that the reader cannot make sense of.
-      if (isDropped(number)) {
+      // A late writer's entry may also be one that the reader cannot make sense of. And a backup
+      // has no markers for what its original had dropped.
+      if (isDropped(number) || (e instanceof DamagedFileException && number < first())) {
         return Optional.empty();
       }
       throw e;
@@ -68,12 +59,12 @@ final class ObjectLog extends SlotLog {
   /** Markers are made oldest first, so the dropped entries are always the log's beginning. */
   @Override
   public void dropBefore(long number) {
-    long era = eraOf(number);
-    mark(droppedEras, 0, era, slotsPerEra);
-    List<Long> marked = mark(droppedEpochs, era, Epochs.epochOf(number), Epochs.SIZE);
-    epochs.deleteBefore(number);
-    objects.delete(
-        marked.stream().filter(it -> it < era).map(it -> droppedEpochs + "/" + it).toList());
+    for (long epoch : epochs.numbersIn(epochs.log())) {
+      if (epoch < Epochs.epochOf(number)) {
+        objects.putIfAbsent(markerOf(epoch), new byte[0]);
+        objects.delete(List.of(epochs.prefixOf(epoch)));
+      }
+    }
   }
 
   @Override
@@ -92,42 +83,31 @@ final class ObjectLog extends SlotLog {
       while (exists(epochs.path(slot + 1))) {
         slot++;
       }
-      if (wasLast(slot)) {
+      if (existsWithout(slot, markerOf(slot + 1))) {
         return slot;
       }
     }
     throw epochs.noEntries();
   }
 
+  /** These looks are in no order, so a drop that falls between them is seen only the next time. */
   @Override
   boolean seemsLast(long slot) {
-    return !exists(epochs.path(slot + 1)) && wasLast(slot);
+    return existsWithout(slot, epochs.path(slot + 1), markerOf(slot + 1));
   }
 
-  /** Must follow a look that missed the next slot. Its own look notices a deleted store. */
-  private boolean wasLast(long slot) {
-    return !isDropped(slot + 1) && exists(epochs.path(slot));
+  /** Takes one round trip. The look at the slot itself notices a deleted store. */
+  private boolean existsWithout(long slot, String... others) {
+    List<String> paths = Stream.concat(Stream.of(others), Stream.of(epochs.path(slot))).toList();
+    return objects.each(paths, this::exists).indexOf(true) == others.length;
   }
 
-  /** The epoch's marker comes first, since it is deleted only once its era's exists. */
   private boolean isDropped(long slot) {
-    return exists(droppedEpochs + "/" + Epochs.epochOf(slot))
-        || exists(droppedEras + "/" + eraOf(slot));
+    return exists(markerOf(slot));
   }
 
-  /** Creates the missing markers in a range of slots, and returns all that were there before. */
-  private List<Long> mark(String markers, long from, long before, long step) {
-    List<Long> listed = epochs.numbersIn(markers);
-    for (long slot = from; slot < before; slot += step) {
-      if (!listed.contains(slot)) {
-        objects.putIfAbsent(markers + "/" + slot, new byte[0]);
-      }
-    }
-    return listed;
-  }
-
-  private long eraOf(long slot) {
-    return slot - slot % slotsPerEra;
+  private String markerOf(long slot) {
+    return epochs.log() + "-dropped/" + Epochs.epochOf(slot);
   }
 
   private boolean exists(String path) {

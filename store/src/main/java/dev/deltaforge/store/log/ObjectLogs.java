@@ -6,7 +6,7 @@ import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
-import dev.deltaforge.store.io.ObjectStore;
+import dev.deltaforge.store.io.Storage;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -19,10 +19,10 @@ final class ObjectLogs implements LogStore {
   private static final String POINTER = Folders.LOGS + "/home";
   private static final String MARK = "original-";
 
-  private final ObjectStore objects;
+  private final Storage objects;
   private volatile boolean isMarked;
 
-  ObjectLogs(ObjectStore objects) {
+  ObjectLogs(Storage objects) {
     this.objects = objects;
   }
 

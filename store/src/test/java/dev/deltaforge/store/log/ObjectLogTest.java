@@ -10,7 +10,6 @@ import dev.deltaforge.store.log.CommitLog.Outcome;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** An era has two epochs here. */
 class ObjectLogTest extends CommitLogContract {
   private static final byte[] NOTHING = {};
 
@@ -27,7 +26,7 @@ class ObjectLogTest extends CommitLogContract {
   }
 
   @Test
-  void aDroppedSlotIsNotWonWhileItsMarkerIsReplacedByItsEras() {
+  void aDroppedSlotIsNotWonWhileMoreAreDropped() {
     fillTo(70).dropBefore(32);
     boolean struck = true;
     for (int step = 0; struck; step++) {
@@ -42,7 +41,7 @@ class ObjectLogTest extends CommitLogContract {
   }
 
   @Test
-  void aDropLeavesOneMarkerForEachEraAndTakesLateEntriesAway() {
+  void aDropLeavesOneMarkerForEachEpochAndTakesLateEntriesAway() {
     CommitLog log = fillTo(96);
     log.dropBefore(32);
     log.append(5, NOTHING, NOTHING);
@@ -50,7 +49,7 @@ class ObjectLogTest extends CommitLogContract {
     log.dropBefore(96);
 
     assertThat(bucket.files())
-        .containsOnlyKeys("log-dropped/eras/0", "log-dropped/epochs/64", "log/96/96");
+        .containsOnlyKeys("log-dropped/0", "log-dropped/32", "log-dropped/64", "log/96/96");
   }
 
   @Test
@@ -79,6 +78,6 @@ class ObjectLogTest extends CommitLogContract {
   }
 
   private static CommitLog logOn(Storage storage) {
-    return new ObjectLog(storage, "log", 0, 2);
+    return new ObjectLog(storage, "log", 0);
   }
 }
