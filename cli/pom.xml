@@ -116,6 +116,18 @@
       <dependencies>
         <dependency>
           <groupId>dev.deltaforge</groupId>
+          <artifactId>deltaforge-store-s3</artifactId>
+          <version>${project.version}</version>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>dev.deltaforge</groupId>
+          <artifactId>deltaforge-s3-server</artifactId>
+          <version>${project.version}</version>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>dev.deltaforge</groupId>
           <artifactId>deltaforge-store</artifactId>
           <version>${project.version}</version>
           <type>test-jar</type>

@@ -40,6 +40,13 @@
       <artifactId>picocli</artifactId>
     </dependency>
 
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-s3-server</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+
     <!-- Only to be laid out first. -->
     <dependency>
       <groupId>dev.deltaforge</groupId>

@@ -20,11 +20,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The commands on a provider that has only what S3 has, which is a bucket in memory. */
 class BucketStoreTest {
-  private final String bucket = "bucket://" + UUID.randomUUID();
-  private final String store = bucket + "/store";
+  final String bucket = newPrefix();
+  final String store = bucket + "/store";
 
   @TempDir Path folder;
-  private Notebook book;
+  Notebook book;
+
+  String newPrefix() {
+    return "bucket://" + UUID.randomUUID();
+  }
 
   @BeforeEach
   void publishTheFirstVersion() throws IOException {
@@ -109,7 +113,7 @@ class BucketStoreTest {
     assertThat(out.list("")).contains("_SUCCESS").noneMatch(name -> name.startsWith(".exporting"));
   }
 
-  private static Map<String, Long> wordsIn(String target) {
+  static Map<String, Long> wordsIn(String target) {
     return Notebook.counts(run("get", target, "words").lines());
   }
 }

@@ -6,6 +6,7 @@ import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Description;
 import dev.deltaforge.launcher.description.DescriptionFile;
+import dev.deltaforge.launcher.description.DiskFiles;
 import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.description.Secret;
 import dev.deltaforge.launcher.description.Topology;
@@ -33,6 +34,9 @@ public final class Descriptions {
 
   /** Names the hosts of the NameNodes, which would otherwise move if a control machine is added. */
   public static Description withFixedNameNodes(Description description) {
+    if (!new Topology(description).hasHdfs()) {
+      return description;
+    }
     List<String> hosts =
         new Topology(description).of(Role.NAMENODE).stream().map(Daemon::host).toList();
     return description.with(
@@ -74,11 +78,34 @@ public final class Descriptions {
   }
 
   /**
+   * Only HDFS can fence a store that another has replaced. Servers that went on with the old store
+   * would accept batches that the new one never gets, so a cluster on S3 has one store for good.
+   */
+  private static void keepStorage(Path folder, Topology topology) throws IOException {
+    Path file = folder.resolve("cluster.storage");
+    String before = Files.exists(file) ? Files.readString(file) : "HDFS";
+    String now = topology.hasHdfs() ? "HDFS" : topology.storeUrl();
+    if (before.equals(now)) {
+      return;
+    }
+    if (Files.exists(folder.resolve("logs"))) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          This cluster has run on %s, and cannot move to %s. Nothing was started. To move, stop it \
+          on every machine, copy its store with `backup`, and start a cluster in a new folder."""
+              .formatted(before, now));
+    }
+    Files.createDirectories(folder);
+    DiskFiles.writeDurably(file, now);
+  }
+
+  /**
    * Checks the description, and saves it only if it has changed, since rewriting the file drops its
    * comments.
    */
   static void save(Path folder, Description description, Secret secret) throws IOException {
-    new Topology(description);
+    keepStorage(folder, new Topology(description));
     Path file = ClusterFolder.descriptionIn(folder);
     secret.write(Secret.beside(file));
     if (!Files.exists(file) || !DescriptionFile.read(file).equals(description)) {

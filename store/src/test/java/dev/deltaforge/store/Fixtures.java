@@ -9,6 +9,8 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Upload.Accepted;
 import dev.deltaforge.store.faults.Disk;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.metadata.SpentUploads;
+import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Part;
@@ -170,6 +172,9 @@ public final class Fixtures {
       }
       named.addAll(files);
     }
+    long fence = StoreLogs.open(store.storage()).batches().head().uploadFence();
+    new SpentUploads(store.storage())
+        .tombstones().stream().filter(it -> Folders.numberIn(it) >= fence).forEach(named::add);
     Assertions.assertThat(disk.files().keySet())
         .filteredOn(file -> !file.startsWith(Folders.LOGS) && !file.startsWith(Folders.IDS))
         .containsExactlyInAnyOrderElementsOf(named);

@@ -147,7 +147,7 @@ public final class CommandService extends LocalService {
     if (hasCluster && !out.contains("://")) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
-          "A cluster cannot write to a local folder. Export to hdfs://…, or leave out --spark.");
+          "A cluster cannot write to a local folder. Export to hdfs://… or s3://…, or leave out --spark.");
     }
     return plainExporter();
   }

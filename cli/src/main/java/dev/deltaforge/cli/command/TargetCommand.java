@@ -19,7 +19,8 @@ public abstract class TargetCommand extends Subcommand {
   @Parameters(
       index = "0",
       paramLabel = "TARGET",
-      description = "A store (a folder, or hdfs://...), or servers' URLs joined by commas.")
+      description =
+          "A store (a folder, hdfs://... or s3://...), or servers' URLs joined by commas.")
   String targetName;
 
   @Override

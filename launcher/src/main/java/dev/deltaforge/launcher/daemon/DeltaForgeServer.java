@@ -31,6 +31,7 @@ public final class DeltaForgeServer extends Program {
   private static final String DRAFT = ".draft";
   private static final int BAD_USAGE = 2;
   private static final int LEFT_BEHIND = 3;
+  private static final int NO_JOB = 3;
 
   public DeltaForgeServer(ClusterFolder cluster, Daemon daemon) {
     super(cluster, daemon);
@@ -38,16 +39,15 @@ public final class DeltaForgeServer extends Program {
 
   @Override
   public JavaCommand prepare(Disks disks) throws IOException, InterruptedException {
-    Daemon nameNode = awaitAny(Role.NAMENODE, NameNode.ACTIVE::equals, "an active NameNode");
     Path conf = cluster.conf(daemon);
     DiskFiles.write(conf.resolve("RELEASE"), Product.RELEASE);
     HadoopSettings.writeForFencedServer(cluster, conf);
     SparkSettings.writeForServer(cluster, conf, daemon);
-    if (!hasStore(nameNode)) {
-      makeStore(nameNode);
+    if (cluster.topology().hasHdfs()) {
+      claimStoreOnHdfs();
+    } else {
+      awaitStoreOnS3();
     }
-    new CurrentStore(nameNode).claim(cluster.topology().storePath(), this::refuseIfLeftBehind);
-    DiskFiles.write(servedStoreFile(), cluster.topology().storePath());
     DiskFiles.delete(cluster.scratch(daemon).resolve("shuffle"));
     JavaCommand serve =
         deltaforge("serve", cluster.topology().storeUrl())
@@ -103,7 +103,7 @@ public final class DeltaForgeServer extends Program {
   public Optional<String> reasonToRestart(Disks disks) throws IOException {
     // It reads these again for each term as leader.
     Optional<String> lost = lostSettings(SparkSettings.FILE, "core-site.xml", "hdfs-site.xml");
-    if (lost.isPresent()) {
+    if (lost.isPresent() || !cluster.topology().hasHdfs()) {
       return lost;
     }
     Daemon nameNode = awaitAny(Role.NAMENODE, NameNode.ACTIVE::equals, "an active NameNode");
@@ -120,6 +120,33 @@ public final class DeltaForgeServer extends Program {
 
   private Path servedStoreFile() {
     return cluster.scratch(daemon).resolve("served-store");
+  }
+
+  private void claimStoreOnHdfs() throws IOException, InterruptedException {
+    Daemon nameNode = awaitAny(Role.NAMENODE, NameNode.ACTIVE::equals, "an active NameNode");
+    if (!hasStore(nameNode)) {
+      makeStore(nameNode);
+    }
+    new CurrentStore(nameNode).claim(cluster.topology().storePath(), this::refuseIfLeftBehind);
+    DiskFiles.write(servedStoreFile(), cluster.topology().storePath());
+  }
+
+  /** A machine that has seen the store never makes an empty one in its place. */
+  private void awaitStoreOnS3() throws IOException, InterruptedException {
+    Path seen = cluster.folder().resolve(daemon.name() + ".served");
+    if (Files.exists(seen)) {
+      return;
+    }
+    String url = cluster.topology().storeUrl();
+    int outcome = java().arguments("dev.deltaforge.cli.HasJob", url).run();
+    if (outcome == NO_JOB && daemon.number() == 1) {
+      init(url);
+    } else if (outcome == NO_JOB) {
+      throw new IOException("the first server to make the store");
+    } else if (outcome != 0) {
+      throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "It cannot open %s.".formatted(url));
+    }
+    DiskFiles.writeDurably(seen, url);
   }
 
   private boolean hasStore(Daemon nameNode) throws IOException {
@@ -157,10 +184,14 @@ public final class DeltaForgeServer extends Program {
       throw new IOException(REPLICAS + " DataNodes");
     }
     Probe.answer(hdfs(nameNode, "DELETE", path + DRAFT + "?op=DELETE&recursive=true"));
+    init(cluster.topology().storeUrl() + DRAFT);
+    String rename = "?op=RENAME&renameoptions=NONE&destination=" + path;
+    Probe.answer(hdfs(nameNode, "PUT", path + DRAFT + rename));
+  }
+
+  private void init(String url) throws IOException, InterruptedException {
     Description description = cluster.description();
-    JavaCommand init =
-        deltaforge("init", cluster.topology().storeUrl() + DRAFT)
-            .arguments("--pipeline", description.pipeline());
+    JavaCommand init = deltaforge("init", url).arguments("--pipeline", description.pipeline());
     description.jars().forEach(jar -> init.arguments("--jar", cluster.folder().resolve(jar)));
     description.params().forEach((name, value) -> init.arguments("--param", name + "=" + value));
     description
@@ -179,8 +210,6 @@ public final class DeltaForgeServer extends Program {
     if (outcome != 0) {
       throw new IOException("'init' to succeed");
     }
-    String rename = "?op=RENAME&renameoptions=NONE&destination=" + path;
-    Probe.answer(hdfs(nameNode, "PUT", path + DRAFT + rename));
   }
 
   /** A server that is stopped for a restore is started again, and so may have accepted more. */

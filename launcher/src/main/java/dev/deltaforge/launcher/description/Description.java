@@ -11,7 +11,8 @@ import java.util.TreeMap;
  * What {@code cluster.toml} says. A part that the file leaves out is null, so that descriptions can
  * be laid over each other.
  *
- * @param store the name of the store's folder, at the top of HDFS
+ * @param store the name of the store's folder, at the top of HDFS; or {@code s3://BUCKET/PREFIX},
+ *     for a cluster without HDFS
  * @param params as {@code init --param}
  * @param files as {@code init --file}
  * @param initOptions further arguments of {@code init}, such as {@code --secret=KEY}

@@ -36,6 +36,10 @@ public enum Role {
     return ports;
   }
 
+  boolean isOfHdfs() {
+    return this == JOURNAL || this == NAMENODE || this == FAILOVER || this == DATANODE;
+  }
+
   /** Returns whether the daemon keeps anything that must outlast it. */
   boolean isDurable() {
     return this == ZOOKEEPER || this == JOURNAL || this == NAMENODE || this == DATANODE;

@@ -43,19 +43,27 @@ public final class Topology {
     Description whole = Description.DEFAULTS.with(description);
     firstPort = whole.firstPort();
     store = whole.store();
-    if (!store.matches("[\\w-]+")) {
+    if (!store.matches("[\\w-]+|s3://[\\w.-]+(/.*)?")) {
       throw wrong(
-          "the store's name '%s' may have only letters, digits and dashes".formatted(store));
+          "the store's name may have only letters, digits and dashes, unless it is s3://BUCKET/PREFIX");
     }
     requireRoles("hosts", description.hosts().keySet(), "control");
     requireRoles("jvm", description.jvm().keySet(), "executor");
     for (Role role : Role.values()) {
-      daemons.put(role, place(role, hostsOf(role, description.hosts())));
+      boolean isNeeded = hasHdfs() || !role.isOfHdfs();
+      daemons.put(role, place(role, isNeeded ? hostsOf(role, description.hosts()) : List.of()));
     }
     requireCount(Role.ZOOKEEPER, 3, 7);
-    requireCount(Role.JOURNAL, 3, 7);
-    requireCount(Role.NAMENODE, 2, 5);
-    requireCount(Role.DATANODE, REPLICAS, Integer.MAX_VALUE);
+    if (hasHdfs()) {
+      requireCount(Role.JOURNAL, 3, 7);
+      requireCount(Role.NAMENODE, 2, 5);
+      requireCount(Role.DATANODE, REPLICAS, Integer.MAX_VALUE);
+    }
+  }
+
+  /** Returns false if the store is on S3. */
+  public boolean hasHdfs() {
+    return !store.startsWith("s3://");
   }
 
   /** Returns the store's path within HDFS. */
@@ -69,7 +77,7 @@ public final class Topology {
   }
 
   public String storeUrl() {
-    return "hdfs://" + NAME_SERVICE + storePath();
+    return hasHdfs() ? "hdfs://" + NAME_SERVICE + storePath() : store.replaceFirst("/+$", "");
   }
 
   public List<Daemon> all() {

@@ -70,6 +70,9 @@ public final class HadoopSettings {
   }
 
   private static SettingsFile shared(ClusterFolder cluster) {
+    if (!cluster.topology().hasHdfs()) {
+      return new SettingsFile();
+    }
     List<Daemon> nameNodes = cluster.topology().of(Role.NAMENODE);
     SettingsFile settings =
         new SettingsFile()

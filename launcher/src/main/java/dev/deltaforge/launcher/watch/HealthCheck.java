@@ -52,7 +52,8 @@ final class HealthCheck {
       (process.isPresent() ? running : others).add(entry(daemon, process, state));
       processes.executorsOf(daemon).forEach(executor -> running.add(executor(daemon, executor)));
     }
-    Optional<Daemon> nameNode = find(Role.NAMENODE, NameNode.ACTIVE);
+    Optional<Daemon> nameNode =
+        topology.hasHdfs() ? find(Role.NAMENODE, NameNode.ACTIVE) : Optional.empty();
     Replicas replicas = replicas(nameNode);
     nameNode.ifPresent(this::checkStore);
     int workers =

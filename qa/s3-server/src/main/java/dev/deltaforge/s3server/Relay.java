@@ -3,10 +3,10 @@ package dev.deltaforge.s3server;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
  */
 public final class Relay implements AutoCloseable {
   private static final Pattern LENGTH = Pattern.compile("(?im)^content-length: *(\\d+)");
+  private static final Pattern EXPECT = Pattern.compile("(?i)expect: 100-continue\r\n");
   private static final int END_OF_HEAD = 0x0d0a0d0a;
 
   private final ServerSocket listener;
@@ -69,7 +70,10 @@ public final class Relay implements AutoCloseable {
         });
   }
 
-  /** Asks this about each later request, before the server sees it. It may block for a delay. */
+  /**
+   * Asks this about each later request, before the server sees it. It may block, and the request
+   * then arrives late, even if its client is gone.
+   */
   public void rule(Function<Request, Fate> next) {
     rule = next;
   }
@@ -89,41 +93,57 @@ public final class Relay implements AutoCloseable {
   }
 
   private void serve(Socket client) throws IOException {
-    try (client;
-        Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort)) {
+    Socket server = null;
+    AtomicReference<Fate> fate = new AtomicReference<>();
+    try (client) {
       client.setTcpNoDelay(true);
-      server.setTcpNoDelay(true);
-      AtomicReference<Fate> fate = new AtomicReference<>();
-      inBackground(() -> passReplies(server, client, fate));
-      InputStream in = new BufferedInputStream(client.getInputStream(), 64 << 10);
+      InputStream in = new BufferedInputStream(client.getInputStream());
       while (true) {
         String head = readHead(in);
+        if (head.contains("100-continue")) {
+          client.getOutputStream().write("HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1));
+        }
+        Matcher length = LENGTH.matcher(head);
+        byte[] body = new byte[length.find() ? Integer.parseInt(length.group(1)) : 0];
+        new DataInputStream(in).readFully(body);
         String[] words = head.split(" ", 3);
         Request request = new Request(words[0], words[1]);
-        Matcher length = LENGTH.matcher(head);
-        long bodyBytes = length.find() ? Long.parseLong(length.group(1)) : 0;
         fate.set(rule.apply(request));
-        if (fate.get().status == 0) {
-          server.getOutputStream().write(head.getBytes(ISO_8859_1));
-          copy(in, server.getOutputStream(), bodyBytes);
-        } else {
-          copy(in, OutputStream.nullOutputStream(), head.contains("100-continue") ? 0 : bodyBytes);
+        if (fate.get().status != 0) {
           client.getOutputStream().write(error(request, fate.get()).getBytes(ISO_8859_1));
+          continue;
         }
+        if (server == null || server.isClosed()) {
+          server = connect(client, fate);
+        }
+        server.getOutputStream().write(EXPECT.matcher(head).replaceAll("").getBytes(ISO_8859_1));
+        server.getOutputStream().write(body);
+      }
+    } finally {
+      if (server != null) {
+        server.shutdownOutput();
       }
     }
   }
 
+  private Socket connect(Socket client, AtomicReference<Fate> fate) throws IOException {
+    Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort);
+    server.setTcpNoDelay(true);
+    inBackground(() -> passReplies(server, client, fate));
+    return server;
+  }
+
   private static void passReplies(Socket server, Socket client, AtomicReference<Fate> fate)
       throws IOException {
-    try (client) {
+    try (client;
+        server) {
       byte[] piece = new byte[64 << 10];
       for (int size; (size = server.getInputStream().read(piece)) > 0; ) {
-        if (fate.get() != Fate.PASS) {
+        if (fate.get() == Fate.LOSE_REPLY) {
+          return;
+        } else if (fate.get() == Fate.CUT_REPLY) {
           int head = new String(piece, 0, size, ISO_8859_1).indexOf("\r\n\r\n") + 4;
-          client
-              .getOutputStream()
-              .write(piece, 0, fate.get() == Fate.CUT_REPLY ? (head + size) / 2 : 0);
+          client.getOutputStream().write(piece, 0, (head + size) / 2);
           return;
         }
         client.getOutputStream().write(piece, 0, size);
@@ -148,18 +168,6 @@ public final class Relay implements AutoCloseable {
       lastFour = lastFour << 8 | next;
     }
     return head.toString();
-  }
-
-  private static void copy(InputStream in, OutputStream out, long bytes) throws IOException {
-    byte[] piece = new byte[(int) Math.min(bytes, 64 << 10)];
-    for (long left = bytes; left > 0; ) {
-      int size = in.read(piece, 0, (int) Math.min(left, piece.length));
-      if (size < 0) {
-        throw new EOFException();
-      }
-      out.write(piece, 0, size);
-      left -= size;
-    }
   }
 
   private interface SocketWork {

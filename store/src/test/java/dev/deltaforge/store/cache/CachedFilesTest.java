@@ -59,6 +59,37 @@ class CachedFilesTest {
   }
 
   @Test
+  void aReaderOutlastsAnotherThreadsStuckFetchOfItsPage() {
+    CompletableFuture<Void> stuck = new CompletableFuture<>();
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    OpenFile original =
+        new OpenFile() {
+          @Override
+          public void read(long position, byte[] into, int offset, int length) {
+            if (stuck.complete(null)) {
+              released.join();
+            }
+            System.arraycopy(CONTENT, (int) position, into, offset, length);
+          }
+
+          @Override
+          public void close() {}
+        };
+    OpenFile file = new CachedFile(new CacheFolder(cache, MIB), "a", () -> original, () -> {});
+    CompletableFuture<Void> first =
+        CompletableFuture.runAsync(
+            () -> file.read(0, new byte[1], 0, 1), work -> new Thread(work).start());
+    stuck.join();
+
+    byte[] bytes = new byte[9];
+    file.read(1, bytes, 0, 9);
+
+    assertThat(bytes).isEqualTo(Arrays.copyOfRange(CONTENT, 1, 10));
+    released.complete(null);
+    first.join();
+  }
+
+  @Test
   void probesOnAColdCacheOpenOnceAndFetchOnlyTheirPages() {
     write(remote, "a", CONTENT);
 

@@ -15,6 +15,12 @@ import picocli.CommandLine.Option;
 /** The options that go into a cluster's description. */
 final class DescriptionOptions {
   @Option(
+      names = "--store",
+      paramLabel = "s3://BUCKET/PREFIX",
+      description = "Keep the store there, and start no HDFS. It is made if it is missing.")
+  String store;
+
+  @Option(
       names = "--pipeline",
       paramLabel = "NAME",
       description = "The job of a new store, as for init. Default: webindex.")
@@ -65,7 +71,7 @@ final class DescriptionOptions {
     // Refused here, or else only the servers would say so, after all else has started.
     String schedule = every == null ? null : Schedule.parse(every).text();
     return new Description(
-        null,
+        store,
         pipeline,
         jars.isEmpty() ? null : jars,
         job.parameters().isEmpty() ? null : job.parameters(),

@@ -17,10 +17,10 @@ import picocli.CommandLine.Parameters;
       "It is a store itself, which can be read as it is. See also `restore`."
     })
 public final class BackupCommand extends Subcommand {
-  @Parameters(index = "0", paramLabel = "STORE", description = "A folder, or hdfs://…")
+  @Parameters(index = "0", paramLabel = "STORE", description = "A folder, hdfs://… or s3://…")
   String source;
 
-  @Parameters(index = "1", paramLabel = "COPY", description = "An empty folder, or hdfs://…")
+  @Parameters(index = "1", paramLabel = "COPY", description = "An empty folder, hdfs://… or s3://…")
   String copy;
 
   record Copied(long version, long inputVersion, String copy) {}

@@ -10,7 +10,7 @@ import picocli.CommandLine.Parameters;
 
 /** Names a store, and the bundle of the job to give it. */
 final class JobOptions {
-  @Parameters(index = "0", paramLabel = "STORE", description = "A folder, or hdfs://...")
+  @Parameters(index = "0", paramLabel = "STORE", description = "A folder, hdfs://... or s3://...")
   String store;
 
   @Mixin BundleOptions bundle;
@@ -22,7 +22,7 @@ final class JobOptions {
           ErrorCode.BAD_USAGE,
           """
           A server never takes code, since whoever can reach it could then run anything. Name the \
-          store itself, a folder or hdfs://…, in place of %s. Its servers will find the new job there."""
+          store itself, a folder, hdfs://… or s3://…, in place of %s. Its servers will find the new job there."""
               .formatted(store));
     }
     return Storage.at(store);

@@ -27,10 +27,10 @@ import picocli.CommandLine.Parameters;
       "It is safe to repeat, also after it was killed. Serve the new store only once it has succeeded."
     })
 public final class RestoreCommand extends Subcommand {
-  @Parameters(index = "0", paramLabel = "BACKUP", description = "A folder, or hdfs://…")
+  @Parameters(index = "0", paramLabel = "BACKUP", description = "A folder, hdfs://… or s3://…")
   String backupLocation;
 
-  @Parameters(index = "1", paramLabel = "NEW", description = "An empty folder, or hdfs://…")
+  @Parameters(index = "1", paramLabel = "NEW", description = "An empty folder, hdfs://… or s3://…")
   String location;
 
   @Option(

@@ -51,7 +51,7 @@ import sun.misc.Signal;
     })
 public final class ServeCommand extends Subcommand {
 
-  @Parameters(paramLabel = "STORE", description = "A directory, or hdfs://….")
+  @Parameters(paramLabel = "STORE", description = "A directory, hdfs://… or s3://….")
   String location;
 
   @Option(names = "--port", paramLabel = "P", description = "Default: 8080. 0 takes a free one.")

@@ -33,7 +33,7 @@ public final class SubmitCommand extends WorkCommand {
       paramLabel = "PATH",
       description =
           "JSON Lines (plain, .gz or .zst), WARC or Parquet, or folders of those, here or at "
-              + "hdfs://... Those in the store's inbox are taken over, not copied.")
+              + "hdfs://... or s3://... Those in the store's inbox are taken over, not copied.")
   List<String> paths = List.of();
 
   @Option(

@@ -22,7 +22,8 @@ public final class ExportCommand extends WorkCommand {
       names = "--out",
       paramLabel = "DIR",
       required = true,
-      description = "A local folder, or hdfs://..., which a cluster writes in parallel.")
+      description =
+          "A local folder, or hdfs://... or s3://..., which a cluster writes in parallel.")
   String folder;
 
   @Option(names = "--table", paramLabel = "T", description = "May be repeated. Default: all.")

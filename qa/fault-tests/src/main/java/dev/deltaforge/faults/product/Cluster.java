@@ -21,6 +21,7 @@ public final class Cluster implements Deployment {
   private static final Duration PROBE = Duration.ofSeconds(5);
 
   private List<String> poisonOptions = List.of();
+  private List<String> storeOptions = List.of();
   private final Cli cli;
   private final Path folder;
   private final Shape shape;
@@ -44,6 +45,11 @@ public final class Cluster implements Deployment {
     this.settings = settings;
   }
 
+  /** Keeps the store at this URL, and starts no HDFS. Call it first. */
+  public void storeOnS3(String url) {
+    storeOptions = List.of("--store=" + url);
+  }
+
   /** Has this share of task attempts fail, under each server that starts from now on. */
   public void failTasks(double share) {
     failingShare = share;
@@ -62,6 +68,7 @@ public final class Cluster implements Deployment {
     settings.forEach(setting -> up.add("--set=" + setting));
     up.add("--set=spark.deltaforge.faults.fail=" + failingShare);
     up.addAll(poisonOptions);
+    up.addAll(storeOptions);
     status = cli.with(environment).json(up.toArray());
   }
 
