@@ -50,9 +50,7 @@ record Bucket(S3Client client, String name, String root) {
   }
 
   static <T, R> List<R> each(List<T> items, Function<T, R> request) {
-    return items.size() < 2
-        ? items.stream().map(request).toList()
-        : new ParallelCalls(THREADS, REQUESTS_AT_ONCE).each(items, request);
+    return new ParallelCalls(THREADS, REQUESTS_AT_ONCE).each(items, request);
   }
 
   String location() {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LayoutIT {
   /** Only annotations, so any version will do. */
-  private static final String[] HARMLESS = {"jspecify", "jsr305"};
+  private static final String[] HARMLESS = {"annotations", "jspecify", "jsr305"};
 
   @TempDir Path folder;
 

@@ -15,6 +15,9 @@ public record ParallelCalls(Executor threads, int atOnce) {
 
   /** Returns each item's result, in order. If it throws, no call is under way any more. */
   public <T, R> List<R> each(List<T> items, Function<T, R> call) {
+    if (items.size() < 2) {
+      return items.stream().map(call).toList();
+    }
     List<R> results = new ArrayList<>(Collections.nCopies(items.size(), null));
     AtomicInteger next = new AtomicInteger();
     Runnable caller =

@@ -16,7 +16,6 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SegmentReader;
-import dev.deltaforge.zset.io.FileIO;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /** The accepted batches, in their one order. Input version n is batches 1 to n. Thread-safe. */
 public final class BatchLog implements AutoCloseable {
@@ -315,6 +315,7 @@ public final class BatchLog implements AutoCloseable {
    * between them they know every id up to the last entry.
    */
   static final class BatchTail implements AutoCloseable {
+    private final Storage storage;
     private final CommitLog log;
     private final Register<RetentionState> retentionState;
     private final NavigableMap<Long, BatchEntry> entries = new TreeMap<>();
@@ -324,10 +325,11 @@ public final class BatchLog implements AutoCloseable {
     private ArchivedIds archived = ArchivedIds.NONE;
     private ArchivedIds.Lookup archiveLookup;
 
-    BatchTail(FileIO files, CommitLog log, Register<RetentionState> retentionState) {
+    BatchTail(Storage storage, CommitLog log, Register<RetentionState> retentionState) {
+      this.storage = storage;
       this.log = log;
       this.retentionState = retentionState;
-      this.reader = new SegmentReader(files);
+      this.reader = new SegmentReader(storage);
     }
 
     /** Reads on to a confirmed slot, or beyond, and returns the last entry by its slot. */
@@ -336,17 +338,29 @@ public final class BatchLog implements AutoCloseable {
         if (entries.isEmpty() || nextSlot() == log.firstSpared(nextSlot())) {
           followArchive();
         }
-        long slot = nextSlot();
-        Optional<BatchEntry> entry =
-            log.read(slot, file -> SavedJson.read(file.summary(), BatchEntry.class));
-        if (entry.isPresent()) {
-          add(slot, entry.get());
-        } else if (!followArchive()) {
-          throw new DamagedFileException(
-              Folders.LOGS, "entry " + slot + " of the batch log is gone");
+        for (Optional<BatchEntry> entry : readRestOfEpoch(nextSlot(), head)) {
+          if (entry.isPresent()) {
+            add(nextSlot(), entry.get());
+          } else if (followArchive()) {
+            break;
+          } else {
+            throw new DamagedFileException(
+                Folders.LOGS, "entry " + nextSlot() + " of the batch log is gone");
+          }
         }
       }
       return entries.lastEntry();
+    }
+
+    /** A process that starts has dozens to read, so it reads them side by side. */
+    private List<Optional<BatchEntry>> readRestOfEpoch(long first, long head) {
+      List<Long> slots =
+          LongStream.rangeClosed(first, Math.max(first, head))
+              .takeWhile(slot -> log.firstSpared(slot) <= first)
+              .boxed()
+              .toList();
+      return storage.each(
+          slots, slot -> log.read(slot, file -> SavedJson.read(file.summary(), BatchEntry.class)));
     }
 
     /** Returns the slot before which this process knows the entries to be archived. */
