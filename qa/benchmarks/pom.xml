@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>dev.deltaforge</groupId>
-      <artifactId>deltaforge-store</artifactId>
+      <artifactId>deltaforge-lifecycle</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.deltaforge</groupId>

@@ -4,6 +4,7 @@ import dev.deltaforge.benchmarks.auto.AutoCommand;
 import dev.deltaforge.benchmarks.baseline.BaselineCommand;
 import dev.deltaforge.benchmarks.baseline.DuckDbCommand;
 import dev.deltaforge.benchmarks.cluster.TicksCommand;
+import dev.deltaforge.benchmarks.commit.CommitCommand;
 import dev.deltaforge.benchmarks.compare.ChurnCommand;
 import dev.deltaforge.benchmarks.compare.CompareCommand;
 import dev.deltaforge.benchmarks.compare.DailyCommand;
@@ -29,6 +30,7 @@ public final class Main {
             .addSubcommand(new ReadsCommand())
             .addSubcommand(new S3Command())
             .addSubcommand(new TicksCommand())
+            .addSubcommand(new CommitCommand())
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setUsageHelpWidth(100)
             .setExecutionExceptionHandler(Main::explain)
