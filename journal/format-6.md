@@ -33,6 +33,6 @@ None of these is written or read yet. The rule for each is that its absence mean
 | Checks (built) | deployment log: `holds`; note `lasting/checks`; report: `last_batches` | Without them nothing is held, and only the newest version's sizes count. |
 | Packed uploads | batch summary: `packs` | A segment is already a file and an offset, and an original a file and a range, so parts do not change. Unlike `claimed` uploads, a pack may be named by many entries. It goes once it is behind the upload fence and all those entries are published. |
 | Markers for unchanged bodies | part: `basis`; batch summary: `oldest_basis`, `basis_fence` | The marker is a new kind of line in the part's index, which no reader reaches without knowing `basis`. A cleaner commits the fence, and then keeps the oldest basis of all pending entries. |
-| Split manifests | version's body: section `manifests` | For each range of partitions, the path, size and checksum of an immutable file in the layout of a body. The state is those files plus the inline sets, less the segments that the section lists as removed. Manifests of kept input lie under `input/`, the others under `state/`. |
+| Split manifests | version's body: section `manifests` | Built, [by age and not by range](manifests.md): the path, size and checksum of each immutable file in the layout of a body, and a bitmap of its removed items. All lie under `input/`. The note `dead bytes` became many small ones. |
 | A version names a range of batches | version's summary: `first_batch`, without `batch_ids`; archive: `numbered` | Built. The range ends at `input_version`. The archive of ids has a further Z-set, by number, of all that format 6 archives. |
 | Another kind of log | charter: `log` | It names the protocol and the prefix of the logs. Without it they are folders under `logs/`. |

@@ -8,8 +8,8 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.metadata.RetentionState;
+import dev.deltaforge.store.metadata.SavedState;
 import dev.deltaforge.store.metadata.StoreLogs;
-import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.time.Clock;
 import java.time.Duration;
@@ -140,8 +140,8 @@ public final class Branch implements AutoCloseable {
     releaser.release(name, base.number(), () -> logs.retentionState().update(end));
   }
 
-  State baseState() {
-    return logs.versions().state(base.number()).orElseThrow(Branch::lost);
+  SavedState baseState() {
+    return logs.versions().saved(base.number()).orElseThrow(Branch::lost);
   }
 
   /** Must come before each commit. */

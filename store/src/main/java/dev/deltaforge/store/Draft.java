@@ -5,14 +5,18 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.CommitLog;
+import dev.deltaforge.store.metadata.SavedState;
 import dev.deltaforge.store.metadata.TableDelta;
 import dev.deltaforge.store.metadata.VersionLog;
+import dev.deltaforge.store.model.ListEdit;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.Segment;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -98,11 +102,15 @@ public final class Draft implements AutoCloseable {
    * @param written the segments that the run added, apart from those that compaction wrote
    */
   public synchronized void commit(Version version, State state, Collection<Segment> written) {
-    State before = check(version, state);
+    SavedState before = check(version);
+    SavedState origin = branch == null ? before : branch.baseState();
+    Map<String, List<Segment>> delta = addedTo(origin.state(), state);
     Set<Segment> own = new HashSet<>(written);
     // Clean-up looks for a delta's files in this folder alone.
     own.removeIf(segment -> !folders.holdsDerived(segment.file()));
-    State recorded = TableDelta.recordedIn(state, version, before, own::contains);
+    delta.values().forEach(segments -> segments.retainAll(own));
+    SavedState saved = save(TableDelta.forgottenIn(state), origin);
+    SavedState recorded = TableDelta.recordedIn(saved, version, before.state(), delta);
     offered = true;
     if (branch != null) {
       branch.aimAt(version.number());
@@ -131,7 +139,7 @@ public final class Draft implements AutoCloseable {
    * Refuses a commit that would break what clean-up assumes of every version. Returns the base's
    * state.
    */
-  private State check(Version version, State state) {
+  private SavedState check(Version version) {
     if (offered) {
       throw new IllegalStateException("A draft is committed only once.");
     }
@@ -151,14 +159,38 @@ public final class Draft implements AutoCloseable {
           ErrorCode.EXPIRED,
           "The version numbers changed while this one was built. Nothing is lost: it starts again.");
     }
-    State before = versions.state(base.number()).orElseThrow(this::lostRace);
-    Set<String> inherited = (branch == null ? before : branch.baseState()).files();
-    for (String file : state.files()) {
-      if (!inherited.contains(file) && !folders.holds(file)) {
-        throw new IllegalArgumentException(file + " belongs to neither the draft nor its base.");
-      }
+    return versions.saved(base.number()).orElseThrow(this::lostRace);
+  }
+
+  /** Returns the new segments by set. Refuses a file that is neither the draft's nor inherited. */
+  private Map<String, List<Segment>> addedTo(State origin, State state) {
+    Map<String, List<Segment>> added = new HashMap<>();
+    Set<String> files = new HashSet<>();
+    state
+        .sets()
+        .forEach((set, now) -> added.put(set, ListEdit.between(origin.segments(set), now).added()));
+    added.values().forEach(segments -> segments.forEach(segment -> files.add(segment.file())));
+    for (String set : state.blobs().keySet()) {
+      ListEdit.between(origin.blobFiles(set), state.blobFiles(set))
+          .added()
+          .forEach(blobs -> files.addAll(blobs.paths()));
     }
-    return before;
+    files.removeIf(folders::holds);
+    Set<String> foreign = origin.unusedAmong(files);
+    if (!foreign.isEmpty()) {
+      throw new IllegalArgumentException(
+          foreign.iterator().next() + " belongs to neither the draft nor its base.");
+    }
+    return added;
+  }
+
+  private SavedState save(State state, SavedState before) {
+    try {
+      return versions.manifests().save(state, before, folders::input, limits.manifestItems());
+    } catch (DeltaForgeException e) {
+      checkNotOvertaken();
+      throw e;
+    }
   }
 
   private static DeltaForgeException abandoned() {

@@ -13,7 +13,7 @@ import dev.deltaforge.store.faults.Disk;
 import dev.deltaforge.store.faults.FaultyStorage;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.metadata.StoreLogs;
-import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.metadata.VersionLog;
 import dev.deltaforge.zset.Segment;
 import java.time.Duration;
 import java.util.List;
@@ -93,10 +93,8 @@ class FullVersionsTest extends OnAnyDisk {
   @Test
   void aDeltaThatWasCopiedFromTheVersionBeforeDoesNotCount() {
     advance(store, "b", 1);
-    State copied = store.state(2);
-    StoreLogs.open(disk.connect())
-        .versions()
-        .append(Fixtures.after(store.head(), List.of()), copied);
+    VersionLog versions = StoreLogs.open(disk.connect()).versions();
+    versions.append(Fixtures.after(versions.head(), List.of()), versions.saved(2).orElseThrow());
     advance(store, "c", 3);
 
     store.clean(48);

@@ -70,7 +70,15 @@ public final class Compactor {
    * Does in {@code next} the compactions that were overdue already in {@code kept}, the segments
    * that it inherited. So no run waits for the compaction of what it wrote itself.
    */
-  public State overdue(State kept, State next, long budgetBytes, Destination destination) {
+  public State overdue(
+      State kept, State next, List<Segment> written, long budgetBytes, Destination destination) {
+    return OverdueWindow.of(kept, written, partitions)
+        .map(
+            window -> overdue(window.partOf(kept), window.passedIn(next), budgetBytes, destination))
+        .orElseGet(() -> overdue(kept, next, budgetBytes, destination));
+  }
+
+  private State overdue(State kept, State next, long budgetBytes, Destination destination) {
     List<CompactionJob> jobs = CompactionPolicy.OVERDUE.choose(kept, budgetBytes, thresholds);
     State compacted = run(jobs, next, destination);
     long left = budgetBytes - bytesOf(jobs);

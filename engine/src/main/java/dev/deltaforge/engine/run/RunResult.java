@@ -102,7 +102,8 @@ public final class RunResult {
       Compactor compactor, State before, Destination destination) {
     long written = totals.bytesWritten();
     State noted = DeadBytes.noted(before, state);
-    State compacted = compactor.overdue(kept, noted, Compactor.budgetFor(written), destination);
+    State compacted =
+        compactor.overdue(kept, noted, written(), Compactor.budgetFor(written), destination);
     return new RunResult(State.EMPTY, compacted, choice, totals, tasks, prelude, laterBatches);
   }
 

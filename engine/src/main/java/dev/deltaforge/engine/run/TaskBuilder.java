@@ -69,17 +69,25 @@ record TaskBuilder(
   private Map<Integer, Map<String, List<Segment>>> segmentsByShard(int stage, BitSet busy) {
     Map<Integer, Map<String, List<Segment>>> byShard = new HashMap<>();
     for (String set : setsReadIn(stage)) {
+      List<List<Segment>> ofSet = new ArrayList<>();
+      for (int shard = 0; shard < shards.count(); shard++) {
+        ofSet.add(new ArrayList<>());
+      }
       for (Segment segment : base.segments(set)) {
         int last = shards.of(segment.lastPartition());
         for (int shard = shards.of(segment.firstPartition()); shard <= last; shard++) {
           if (busy.get(shard)) {
-            byShard
-                .computeIfAbsent(shard, number -> new HashMap<>())
-                .computeIfAbsent(set, name -> new ArrayList<>())
-                .add(segment);
+            ofSet.get(shard).add(segment);
           }
         }
       }
+      busy.stream()
+          .filter(shard -> !ofSet.get(shard).isEmpty())
+          .forEach(
+              shard ->
+                  byShard
+                      .computeIfAbsent(shard, none -> new HashMap<>())
+                      .put(set, ofSet.get(shard)));
     }
     return byShard;
   }
@@ -87,6 +95,7 @@ record TaskBuilder(
   private List<String> setsReadIn(int stage) {
     return plan.runBy(stage).stream()
         .flatMap(planNode -> planNode.operator().sets().stream())
+        .distinct()
         .filter(set -> !full || SetNames.isSourceOfTruth(set))
         .toList();
   }

@@ -4,6 +4,7 @@ import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.store.model.State;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -31,11 +32,15 @@ public record Note<T>(String name, Codec<T> codec) {
   }
 
   Map<String, byte[]> savedIn(Map<String, byte[]> notes, T value) {
+    Map<String, byte[]> next = new HashMap<>(notes);
+    putIn(next, value);
+    return Collections.unmodifiableMap(next);
+  }
+
+  void putIn(Map<String, byte[]> notes, T value) {
     RowWriter bytes = new RowWriter();
     codec.write(bytes, value);
-    Map<String, byte[]> next = new HashMap<>(notes);
-    next.put(name, bytes.toArray());
-    return Map.copyOf(next);
+    notes.put(name, bytes.toArray());
   }
 
   static boolean isLasting(String name) {

@@ -1,10 +1,14 @@
 package dev.deltaforge.engine.state;
 
 import dev.deltaforge.store.blob.BlobFile;
+import dev.deltaforge.store.model.SegmentList;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Segment;
 import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +19,12 @@ import java.util.function.UnaryOperator;
 
 /** Makes one state from another, by adding and removing segments. */
 public final class StateEdit {
-  private final Map<String, Set<Segment>> sets = new HashMap<>();
+  private final Map<String, SetEdit> sets = new HashMap<>();
   private Map<String, byte[]> notes;
   private Map<String, List<BlobFile>> blobs;
 
   public StateEdit(State state) {
-    state.sets().forEach(this::add);
+    state.sets().forEach((set, segments) -> sets.put(set, new SetEdit(segments)));
     blobs = state.blobs();
     notes = state.notes();
   }
@@ -35,7 +39,7 @@ public final class StateEdit {
   }
 
   public void add(String set, List<Segment> segments) {
-    sets.computeIfAbsent(set, name -> new LinkedHashSet<>()).addAll(segments);
+    sets.computeIfAbsent(set, name -> new SetEdit(List.of())).added.addAll(segments);
   }
 
   public StateEdit addAll(List<Addition> additions) {
@@ -44,7 +48,9 @@ public final class StateEdit {
   }
 
   public void remove(String set, List<Segment> segments) {
-    segments.forEach(sets.get(set)::remove);
+    SetEdit edit = sets.get(set);
+    segments.forEach(edit.added::remove);
+    edit.removed.addAll(segments);
   }
 
   /** Replaces the blob files, by set, with what the change makes of them. */
@@ -62,9 +68,44 @@ public final class StateEdit {
 
   public State finish() {
     Map<String, List<Segment>> done = new TreeMap<>();
-    sets.forEach((set, segments) -> done.put(set, List.copyOf(segments)));
+    sets.forEach((set, edit) -> done.put(set, edit.finish()));
     done.values().removeIf(List::isEmpty);
     return new State(done, blobs, notes);
+  }
+
+  /** The changes to one set, which has each segment once. */
+  private static final class SetEdit {
+    /** So many bits of the ids tell most segments from the changed ones, without hashing them. */
+    private static final int ID_MASK = (1 << 16) - 1;
+
+    private final List<Segment> base;
+    private final Set<Segment> added = new LinkedHashSet<>();
+    private final Set<Segment> removed = new HashSet<>();
+
+    SetEdit(List<Segment> base) {
+      this.base = base;
+    }
+
+    SegmentList finish() {
+      if (added.isEmpty() && removed.isEmpty()) {
+        return SegmentList.of(base);
+      }
+      BitSet changedIds = new BitSet(ID_MASK + 1);
+      added.forEach(segment -> changedIds.set(segment.id() & ID_MASK));
+      removed.forEach(segment -> changedIds.set(segment.id() & ID_MASK));
+      Set<Segment> fresh = new LinkedHashSet<>(added);
+      List<Segment> all = new ArrayList<>(base.size() + added.size());
+      for (Segment segment : base) {
+        if (!changedIds.get(segment.id() & ID_MASK)) {
+          all.add(segment);
+        } else if (!removed.contains(segment)) {
+          all.add(segment);
+          fresh.remove(segment);
+        }
+      }
+      all.addAll(fresh);
+      return SegmentList.of(all);
+    }
   }
 
   /** A segment that a run adds to a set. */

@@ -171,7 +171,8 @@ public record Restore(Store backup, String location) {
       long head = old.head().number();
       long oldest = old.kept().oldest();
       try {
-        Set<String> needed = old.history().neededFiles();
+        // The manifests that list the files may themselves have to come from the backup.
+        Set<String> needed = old.withFilesFrom(backup, Set.of(), hidden).history().neededFiles();
         needed.addAll(backedUp(Folders.JOBS));
         Store whole = old.withFilesFrom(backup, needed, hidden);
         whole.checkLogs();

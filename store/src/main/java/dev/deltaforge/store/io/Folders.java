@@ -33,6 +33,9 @@ public final class Folders {
   /** The jars of jobs. Never cleaned. */
   public static final String JOBS = "jobs";
 
+  /** Ends the name of a manifest, which lies under {@link #INPUT} whatever it lists. */
+  public static final String MANIFEST = ".manifest";
+
   /** All folders that hold data, which is all but the logs. */
   public static final List<String> DATA = List.of(INBOX, UPLOADS, INPUT, STATE, IDS, JOBS);
 

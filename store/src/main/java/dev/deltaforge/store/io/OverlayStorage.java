@@ -29,7 +29,7 @@ public final class OverlayStorage implements Storage {
   /**
    * Lays a backup over a store.
    *
-   * @param needed the files that may come from the backup
+   * @param needed the files that may come from the backup, besides the manifests that list them
    * @param hidden the folders that are listed as empty
    */
   public OverlayStorage(
@@ -49,7 +49,8 @@ public final class OverlayStorage implements Storage {
   /** A backup may have caught a file half written, so the longer copy counts. */
   private Storage holderOf(String path) {
     boolean isInBackup =
-        neededIn(Folders.parentOf(path)).contains(Folders.nameOf(path))
+        (path.endsWith(Folders.MANIFEST)
+                || neededIn(Folders.parentOf(path)).contains(Folders.nameOf(path)))
             && backup.status(path).isPresent()
             && backup.size(path).orElse(0) >= store.size(path).orElse(0);
     return isInBackup ? backup : store;

@@ -10,6 +10,8 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Segment;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -29,15 +31,26 @@ import java.util.Map;
  * blob    = its file as for a segment, id (8), first and last partition, end, bytes, live bodies,
  *           live bytes, hash of the pointers (8), hash of the records (8), size of its
  *           dictionary and, unless that is 0, the dictionary's file and checksum (4)
+ * section = "manifests", their count, and for each: path, size, CRC32C (4), and the size and
+ *           bytes of a bitmap of its removed items, lowest bit first
  * </pre>
  *
- * <p>A state of format 1 ends after its notes. Further sections may follow the blobs, each starting
- * with its name. This release writes none, and refuses a state that has one.
+ * <p>A state of format 1 ends after its notes. Sections may follow the blobs, and one of an unknown
+ * name is refused. A manifest is a state without sections, compressed with zstd.
  */
 final class StateCodec {
+  private static final String MANIFESTS = "manifests";
+
   private StateCodec() {}
 
+  /** The inline part of a state, and its manifests with their removed items. */
+  record Root(State inline, Map<Manifest.File, BitSet> manifests) {}
+
   static byte[] encode(State state) {
+    return encode(state, List.of());
+  }
+
+  static byte[] encode(State state, List<Manifest> manifests) {
     RowWriter out = new RowWriter();
     Map<String, Integer> files = new HashMap<>();
     out.writeLong(state.sets().size());
@@ -67,10 +80,19 @@ final class StateCodec {
               out.writeLong(blobs.size());
               blobs.forEach(blob -> write(blob, files, out));
             });
+    if (!manifests.isEmpty()) {
+      out.writeString(MANIFESTS);
+      out.writeLong(manifests.size());
+      manifests.forEach(manifest -> write(manifest, out));
+    }
     return out.toArray();
   }
 
   static State decode(byte[] bytes) {
+    return decodeRoot(bytes).inline();
+  }
+
+  static Root decodeRoot(byte[] bytes) {
     RowReader in = new RowReader().reset(bytes, 0);
     List<String> files = new ArrayList<>();
     Map<String, List<Segment>> sets = new LinkedHashMap<>();
@@ -84,11 +106,7 @@ final class StateCodec {
     }
     Map<String, byte[]> notes = new LinkedHashMap<>();
     for (long left = in.readLong(); left > 0; left--) {
-      String name = in.readString();
-      byte[] note = new byte[(int) in.readLong()];
-      System.arraycopy(bytes, in.position(), note, 0, note.length);
-      in.reset(bytes, in.position() + note.length);
-      notes.put(name, note);
+      notes.put(in.readString(), readBytes(in, bytes));
     }
     Map<String, List<BlobFile>> blobs = new LinkedHashMap<>();
     for (long left = in.position() < bytes.length ? in.readLong() : 0; left > 0; left--) {
@@ -99,13 +117,41 @@ final class StateCodec {
       }
       blobs.put(name, List.of(ofSet));
     }
-    if (in.position() < bytes.length) {
-      throw SavedJson.unknown("section", in.readString());
+    Map<Manifest.File, BitSet> manifests = new LinkedHashMap<>();
+    while (in.position() < bytes.length) {
+      String section = in.readString();
+      if (!section.equals(MANIFESTS)) {
+        throw SavedJson.unknown("section", section);
+      }
+      for (long left = in.readLong(); left > 0; left--) {
+        manifests.put(
+            new Manifest.File(
+                in.readString(), (int) in.readLong(), (int) in.readFixed(Integer.BYTES)),
+            BitSet.valueOf(readBytes(in, bytes)));
+      }
     }
-    return new State(
-        Collections.unmodifiableMap(sets),
-        Collections.unmodifiableMap(blobs),
-        Collections.unmodifiableMap(notes));
+    return new Root(
+        new State(
+            Collections.unmodifiableMap(sets),
+            Collections.unmodifiableMap(blobs),
+            Collections.unmodifiableMap(notes)),
+        manifests);
+  }
+
+  private static void write(Manifest manifest, RowWriter out) {
+    out.writeString(manifest.file().path());
+    out.writeLong(manifest.file().size());
+    out.writeFixed(manifest.file().checksum(), Integer.BYTES);
+    byte[] removed = manifest.removed().toByteArray();
+    out.writeLong(removed.length);
+    out.writeBytes(removed, 0, removed.length);
+  }
+
+  private static byte[] readBytes(RowReader in, byte[] all) {
+    int length = (int) in.readLong();
+    int from = in.position();
+    in.reset(all, from + length);
+    return Arrays.copyOfRange(all, from, from + length);
   }
 
   private static void writePath(String path, Map<String, Integer> files, RowWriter out) {

@@ -143,6 +143,7 @@ public record StoreLogs(
           new BatchLog(storage, log.apply(BATCHES), retentionState),
           new VersionLog(
               log.apply(VERSIONS),
+              new Manifests(storage),
               new Origin.Place(storage, logs, home),
               origin,
               new Witness(storage.location(), metadata.summary(), origin.backup()),

@@ -7,13 +7,14 @@ import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.Segment;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,26 +32,31 @@ import java.util.stream.Stream;
 public record TableDelta(Map<String, List<Segment>> sets) {
   private static final String NOTE = "store/table delta";
 
+  /** Returns the state without the delta of the version that it stems from. */
+  public static State forgottenIn(State state) {
+    Map<String, byte[]> notes = new HashMap<>(state.notes());
+    notes.remove(NOTE);
+    return new State(state.sets(), state.blobs(), notes);
+  }
+
   /**
    * Returns the state to publish as {@code version}. It records the written segments of tables as
    * its delta if their digests account for the whole change since {@code before}, which those of a
    * full run do not.
    */
-  public static State recordedIn(
-      State state, Version version, State before, Predicate<Segment> written) {
-    Map<String, byte[]> notes = new HashMap<>(state.notes());
-    notes.remove(NOTE);
+  public static SavedState recordedIn(
+      SavedState saved, Version version, State before, Map<String, List<Segment>> written) {
+    State state = saved.state();
     Map<String, List<Segment>> sets = new TreeMap<>();
     Stream.concat(before.sets().keySet().stream(), state.sets().keySet().stream())
         .filter(Table::isSet)
-        .forEach(set -> sets.put(set, state.segments(set).stream().filter(written).toList()));
+        .forEach(set -> sets.put(set, written.getOrDefault(set, List.of())));
     // An empty table has no set.
     boolean hasTables = !sets.isEmpty() || !version.tables().isEmpty();
     TableDelta delta = new TableDelta(sets);
-    if (version.number() > 1 && hasTables && delta.leads(before, state)) {
-      notes.put(NOTE, delta.encode(version.number(), state));
-    }
-    return new State(state.sets(), state.blobs(), notes);
+    return version.number() > 1 && hasTables && delta.leads(before, state)
+        ? saved.withNote(NOTE, delta.encode(version.number(), state))
+        : saved;
   }
 
   /** Returns the delta that a version's state records, if any. */
@@ -88,13 +94,13 @@ public record TableDelta(Map<String, List<Segment>> sets) {
           out.writeString(set);
           out.writeLong(added.size());
           List<Segment> all = state.segments(set);
-          // Both lists are in the same order.
-          for (int place = 0, found = 0; found < added.size(); place++) {
-            if (all.get(place).equals(added.get(found))) {
-              out.writeLong(place);
-              found++;
-            }
+          Set<Segment> left = new HashSet<>(added);
+          BitSet places = new BitSet();
+          // New segments lie at the end.
+          for (int place = all.size() - 1; !left.isEmpty(); place--) {
+            places.set(place, left.remove(all.get(place)));
           }
+          places.stream().forEach(out::writeLong);
         });
     return out.toArray();
   }

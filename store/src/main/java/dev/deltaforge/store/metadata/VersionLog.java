@@ -13,7 +13,7 @@ import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 
 /** The published versions. An entry's summary is the version, and its body the state. */
@@ -29,7 +29,8 @@ public final class VersionLog {
   private final CommitLog log;
 
   private final Cache<Long, Version> versions;
-  private final Cache<Long, State> states;
+  private final Cache<Long, SavedState> states;
+  private final Manifests manifests;
   private final Cache<Long, Optional<TableDelta>> deltas;
   private final String lineage;
   private final Origin.Place place;
@@ -43,9 +44,15 @@ public final class VersionLog {
   private record Checked(VersionNumbers numbers, long slot) {}
 
   VersionLog(
-      CommitLog log, Origin.Place place, Origin origin, Witness witness, LongSupplier oldestKept) {
+      CommitLog log,
+      Manifests manifests,
+      Origin.Place place,
+      Origin origin,
+      Witness witness,
+      LongSupplier oldestKept) {
     this.oldestKept = oldestKept;
     this.log = log;
+    this.manifests = manifests;
     this.place = place;
     this.witness = witness;
     checked = new AtomicReference<>(new Checked(origin.numbers(), 0));
@@ -200,7 +207,7 @@ public final class VersionLog {
 
   /** Returns a published version, unless its entry is gone. */
   public Optional<Version> version(long number) {
-    return cached(versions, number, VersionLog::versionIn);
+    return cached(versions, number, slot -> log.read(slot, VersionLog::versionIn));
   }
 
   /**
@@ -211,9 +218,26 @@ public final class VersionLog {
     return log.read(slotOf(number), entry -> entry.format() < 4).orElse(false);
   }
 
-  /** Returns a published version's state, unless its entry is gone. */
+  /** Returns a published version's state, unless clean-up has taken it. */
   public Optional<State> state(long number) {
-    return cached(states, number, entry -> StateCodec.decode(entry.body()));
+    return saved(number).map(SavedState::state);
+  }
+
+  /** As {@link #state}, with its layout. */
+  public Optional<SavedState> saved(long number) {
+    try {
+      return cached(states, number, slot -> log.read(slot, EntryFile::body).map(manifests::read));
+    } catch (DamagedFileException e) {
+      // An expired version's manifests go before its entry does.
+      if (number >= oldestKept.getAsLong()) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  public Manifests manifests() {
+    return manifests;
   }
 
   /** Returns what a published version added to the tables, unless it has no delta or no entry. */
@@ -222,15 +246,15 @@ public final class VersionLog {
   }
 
   /** Tries to publish a version. If this throws, the outcome is unknown. */
-  public CommitLog.Outcome append(Version version, State state) {
+  public CommitLog.Outcome append(Version version, SavedState state) {
 
     byte[] summary = SavedJson.write(version);
-    byte[] body = StateCodec.encode(state);
+    byte[] body = state.encode();
     CommitLog.Outcome outcome = log.append(slotOf(version.number()), summary, body);
     if (outcome == CommitLog.Outcome.WON) {
-      // Copies, which the caller cannot change, and which equal what any other process reads.
+      // A copy, which the caller cannot change, and which equals what any other process reads.
       versions.put(version.number(), SavedJson.read(summary, Version.class));
-      states.put(version.number(), StateCodec.decode(body));
+      states.put(version.number(), state);
       witness.note(version.number());
       place.markAsOriginal();
     }
@@ -242,7 +266,8 @@ public final class VersionLog {
     log.dropBefore(slotOf(number));
   }
 
-  private <T> Optional<T> cached(Cache<Long, T> cache, long number, Function<EntryFile, T> reader) {
+  private <T> Optional<T> cached(
+      Cache<Long, T> cache, long number, LongFunction<Optional<T>> readSlot) {
     if (isSkipped(number)) {
       return Optional.empty();
     }
@@ -252,7 +277,7 @@ public final class VersionLog {
         && numberFoundIn(slot, number).filter(found -> found != number).isPresent()) {
       throw VersionNumbers.unknown(number);
     }
-    T found = cache.get(number, absent -> log.read(slot, reader).orElse(null));
+    T found = cache.get(number, absent -> readSlot.apply(slot).orElse(null));
     // Clean-up deletes by what is gone, so a folder that is away for a moment must not pass for
     // that.
     if (found == null && number >= oldestKept.getAsLong()) {

@@ -56,7 +56,7 @@ public final class CommitCommand implements Callable<Integer> {
   public record Counter(long id, long value) {}
 
   /** One run. Its commit is all that it does outside its stages. */
-  private record Sample(double runS, double commitS, long bytes, long newSegments) {}
+  private record Sample(double runS, double commitS, long bytes) {}
 
   @Option(
       names = "--segments",
@@ -86,7 +86,6 @@ public final class CommitCommand implements Callable<Integer> {
       Padding.publish(store, segments);
       for (int run = -runs / 4; run < runs; run++) {
         submit(ingest, run);
-        long before = store.head().report().path("segments").asLong();
         long start = System.nanoTime();
         RunReport report = engine.run(job, Mode.INCREMENTAL);
         double seconds = (System.nanoTime() - start) / 1e9;
@@ -94,7 +93,7 @@ public final class CommitCommand implements Callable<Integer> {
         double stages = report.stages().stream().mapToDouble(RunReport.StageReport::wallS).sum();
         long bytes = metadataOf(report.version(), folder);
         if (run >= 0) {
-          samples.add(new Sample(seconds, seconds - stages, bytes, report.segments() - before));
+          samples.add(new Sample(seconds, seconds - stages, bytes));
         }
         engine.prepare(job);
       }
@@ -144,9 +143,8 @@ public final class CommitCommand implements Callable<Integer> {
     Distribution megabytes = new Distribution(samples, it -> it.bytes() / 1e6);
     System.out.printf(
         Locale.ROOT,
-        "RESULT new_segments_p50=%.0f run_p50_s=%.3f commit_p50_s=%.3f commit_p99_s=%.3f"
+        "RESULT run_p50_s=%.3f commit_p50_s=%.3f commit_p99_s=%.3f"
             + " commit_mean_mb=%.3f commit_most_mb=%.3f cold_open_s=%.2f%n",
-        new Distribution(samples, Sample::newSegments).percentile(50),
         new Distribution(samples, Sample::runS).percentile(50),
         commit.percentile(50),
         commit.percentile(99),
