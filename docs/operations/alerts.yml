@@ -31,6 +31,10 @@ groups:
         expr: max by (job) (deltaforge_deployment_failed) == 1
         annotations:
           summary: The newest deployment failed or was cancelled, and the old job stays live. See `deltaforge status`.
+      - alert: DeltaForgeConsumerLags
+        expr: max by (job, consumer) (deltaforge_consumer_lag_seconds) > 900
+        annotations:
+          summary: A sink or a named consumer is over 15 minutes behind. See `deltaforge status`.
       - alert: DeltaForgeServerIsDown
         expr: up{job="deltaforge"} == 0
         for: 1m

@@ -107,11 +107,7 @@ final class CopyWriter implements Sink.Writer {
   private void send() {
     byte[] bytes = lines.toString().getBytes(UTF_8);
     lines.setLength(0);
-    database.call(
-        () -> {
-          copy.writeToCopy(bytes, 0, bytes.length);
-          return null;
-        });
+    database.write(copy, bytes);
   }
 
   private DeltaForgeException refusal(SinkRow row, int field, String what) throws IOException {

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -108,6 +110,24 @@ final class Database implements AutoCloseable {
                 .copyIn("COPY " + table + " FROM STDIN"));
   }
 
+  /**
+   * A socket's timeout covers only reads, so this ends the session if the server takes no bytes.
+   */
+  void write(CopyIn copy, byte[] bytes) {
+    var written = new CompletableFuture<Void>();
+    var unused =
+        written
+            .orTimeout(SILENCE.toSeconds(), TimeUnit.SECONDS)
+            .exceptionally(late -> call(this::abort));
+    try {
+      copy.writeToCopy(bytes, 0, bytes.length);
+    } catch (SQLException e) {
+      throw explained(e);
+    } finally {
+      written.complete(null);
+    }
+  }
+
   /** Returns the SQL for a table in the sink's schema, which is the first on the search path. */
   String table(String name) {
     return quote(schema()) + "." + quote(name);
@@ -147,19 +167,28 @@ final class Database implements AutoCloseable {
     try {
       return call.run();
     } catch (SQLException e) {
-      String state = Objects.toString(e.getSQLState(), "");
-      // Bad data, constraints, logins, dependent objects, unknown databases, rights, and limits.
-      boolean lasts = state.matches("(22|23|28|2B|3D|54)...|42501|42601|42703|08004");
-      String advice =
-          state.matches("28...|08004")
-              ? " The password comes from %s.".formatted(spec.passwordVariable())
-              : "";
-      throw new DeltaForgeException(
-          lasts ? ErrorCode.BAD_USAGE : ErrorCode.UNAVAILABLE,
-          "The sink '%s' cannot write to PostgreSQL, which keeps a whole version: %s%s"
-              .formatted(spec.name(), e.getMessage(), advice),
-          e);
+      throw explained(e);
     }
+  }
+
+  private Void abort() throws SQLException {
+    connection.abort(Runnable::run);
+    return null;
+  }
+
+  private DeltaForgeException explained(SQLException e) {
+    String state = Objects.toString(e.getSQLState(), "");
+    // Bad data, constraints, logins, dependent objects, unknown databases, rights, and limits.
+    boolean lasts = state.matches("(22|23|28|2B|3D|54)...|42501|42601|42703|08004");
+    String advice =
+        state.matches("28...|08004")
+            ? " The password comes from %s.".formatted(spec.passwordVariable())
+            : "";
+    return new DeltaForgeException(
+        lasts ? ErrorCode.BAD_USAGE : ErrorCode.UNAVAILABLE,
+        "The sink '%s' cannot write to PostgreSQL, which keeps a whole version: %s%s"
+            .formatted(spec.name(), e.getMessage(), advice),
+        e);
   }
 
   @Override

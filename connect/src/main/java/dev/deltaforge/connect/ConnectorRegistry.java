@@ -24,7 +24,7 @@ public record ConnectorRegistry(Store store) {
       "[\\w.-]*(password|passwd|pwd|secret|token|credential)[\\w.-]*";
   private static final Pattern SECRET_NAME = Pattern.compile("(?i)" + SECRET);
   private static final Pattern SECRET_IN_URL =
-      Pattern.compile("(?i)//[^/?@]*:[^?]*@|[?&;]" + SECRET + "=");
+      Pattern.compile("(?i)//[^/?@]*:([^?]*|[^/]*)@|[?&;]" + SECRET + "=");
   private static final int LONGEST_DEFINITION = 16_000;
 
   /**

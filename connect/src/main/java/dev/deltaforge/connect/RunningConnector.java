@@ -18,6 +18,9 @@ final class RunningConnector {
   /** A row or a setting that the other system refuses stays refused until somebody acts. */
   private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofSeconds(30);
 
+  /** So a long load that is refused at its end does not keep the workers busy for ever. */
+  private static final int REST_TO_WORK = 4;
+
   private final ConnectorConfig config;
   private final ConnectorSpec spec;
   private final Connector connector;
@@ -80,6 +83,7 @@ final class RunningConnector {
   private void loop() {
     while (!stopped) {
       Duration pause = POLL;
+      long startNanos = System.nanoTime();
       try {
         if (failuresInARow.get() > 0 || connector.seemsBehind()) {
           catchUp(/* afresh= */ false);
@@ -89,7 +93,7 @@ final class RunningConnector {
             e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE
                 ? POLL.multipliedBy(1L << Math.min(failuresInARow.get(), MOST_DOUBLINGS))
                     .dividedBy(2)
-                : PAUSE_AFTER_REFUSAL;
+                : PAUSE_AFTER_REFUSAL.plusNanos(REST_TO_WORK * (System.nanoTime() - startNanos));
       } catch (RuntimeException | Error e) {
         LOG.warn("{}", config.withoutPassword(e).getMessage());
       }

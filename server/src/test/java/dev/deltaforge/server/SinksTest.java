@@ -87,8 +87,13 @@ class SinksTest extends ServerCase {
       }
       await(() -> client.connectors(SINK).get(0).failure() != null);
       assertThat(client.connectors(SINK).get(0).failure().message()).contains("the target is down");
-      client.clean(1, Optional.empty());
-      assertThat(client.consumers().get(0).expired()).isEqualTo(lag == 3);
+      boolean isPastItsLimit = lag == 3;
+      // Each try pins the version for a moment.
+      await(
+          () -> {
+            client.clean(1, Optional.empty());
+            return client.consumers().get(0).expired() == isPastItsLimit;
+          });
       target.onWrite = () -> {};
 
       assertThat(client.syncConnector(SINK, "search", false).failure()).isNull();
@@ -156,7 +161,11 @@ class SinksTest extends ServerCase {
     client.addConnector(sink, null);
     client.addConnector(sink, null);
 
-    for (String url : List.of("memory://me:hunter2@host", "memory://host?Password=hunter2")) {
+    for (String url :
+        List.of(
+            "memory://me:hunter2@host",
+            "memory://me:hunter2?@host",
+            "memory://host?Password=hunter2")) {
       assertRefused(
               ErrorCode.BAD_USAGE,
               () -> client.addConnector(ConnectorSpec.sink("my-db", url), null))

@@ -2,6 +2,7 @@ package dev.deltaforge.connect.deliver;
 
 import dev.deltaforge.connect.Connector;
 import dev.deltaforge.connect.sink.Sink;
+import dev.deltaforge.connect.sink.Step;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
@@ -51,10 +52,14 @@ final class SinkConnector implements Connector {
           head.number() == 0 ? Optional.empty() : planner.plan(afresh);
       if (plan.isEmpty()) {
         savePosition(head);
-      } else if (plan.get().step().tables().stream().anyMatch(plan.get().step()::loads)) {
-        LOG.info("The sink '{}' loads tables of version {}.", spec.name(), head.number());
-        // Its consumer may hold no version, and a load may take long.
-        store.kept().whilePinned(head.number(), () -> take(plan.get(), sink, head));
+      } else if (mayOutlastItsConsumer(plan.get().step())) {
+        long oldest =
+            plan.get().feeds().stream()
+                .mapToLong(it -> it.changes().from())
+                .filter(from -> from > 0)
+                .min()
+                .orElse(head.number());
+        store.kept().whilePinned(oldest, () -> take(plan.get(), sink, head));
       } else {
         take(plan.get(), sink, head);
       }
@@ -67,6 +72,18 @@ final class SinkConnector implements Connector {
   @Override
   public void stop() {
     writer.stop();
+  }
+
+  /** The consumer may hold no version during a load, or may pass its limit while it catches up. */
+  private boolean mayOutlastItsConsumer(Step step) {
+    return step.tables().stream().anyMatch(step::loads)
+        || store.consumers().statusOf(store.consumers().peek()).stream()
+            .filter(it -> it.name().equals(spec.name()))
+            .anyMatch(
+                it ->
+                    it.lagS() == null
+                        || 2 * it.lagS() > it.limit().seconds()
+                        || 2 * it.lagVersions() > it.limit().versions());
   }
 
   private Registry take(StepPlanner.Plan plan, Sink sink, Version head) {

@@ -74,15 +74,28 @@ final class StepWriter {
       int shards = Math.min(mostWriters, workers.shards(bytes * EXPANSION, store.partitions()));
       // One task would gain nothing, and might take the only core from the runs.
       if (shards > 1) {
-        stage = new ShardRunner(workers, sinks.job().get(), ProgressTracker.unwatched());
-        checkWanted();
-        return stage.run("write to a sink", shards, tasks(plan, shards)).results();
+        long waves = 1 + bytes / (sinks.largeBytes() * shards);
+        return runOn(
+            workers,
+            tasks(plan, (int) Math.min(store.partitions(), waves * shards), shards),
+            shards);
       }
     }
-    return runHere(
-        tasks(
-            plan,
-            (int) Math.min(Math.min(mostWriters, MOST_THREADS), 1 + bytes / LEAST_BYTES_A_THREAD)));
+    int threads =
+        (int) Math.min(Math.min(mostWriters, MOST_THREADS), 1 + bytes / LEAST_BYTES_A_THREAD);
+    return runHere(tasks(plan, threads, threads));
+  }
+
+  /** Runs the tasks in waves, between which a deployment or another sink gets the workers. */
+  private List<WriteTask.Result> runOn(Runner workers, List<WriteTask> tasks, int shards) {
+    stage = new ShardRunner(workers, sinks.job().get(), ProgressTracker.unwatched());
+    List<WriteTask.Result> results = new ArrayList<>();
+    for (int first = 0; first < tasks.size(); first += shards) {
+      checkWanted();
+      List<WriteTask> wave = tasks.subList(first, Math.min(first + shards, tasks.size()));
+      results.addAll(stage.run("write to a sink", shards, wave).results());
+    }
+    return results;
   }
 
   /** Returns only when all threads have ended, so that failed steps leave none behind. */
@@ -118,11 +131,11 @@ final class StepWriter {
     new Thread(work, "sink-writer").start();
   }
 
-  private List<WriteTask> tasks(StepPlanner.Plan plan, int shards) {
+  private List<WriteTask> tasks(StepPlanner.Plan plan, int count, int shards) {
     List<WriteTask> tasks = new ArrayList<>();
-    for (int shard = 0; shard < shards; shard++) {
-      int first = Shards.first(shard, shards, store.partitions());
-      int end = Shards.first(shard + 1, shards, store.partitions());
+    for (int i = 0; i < count; i++) {
+      int first = Shards.first(i, count, store.partitions());
+      int end = Shards.first(i + 1, count, store.partitions());
       List<StepPlanner.Feed> feeds =
           plan.feeds().stream()
               .map(
@@ -130,7 +143,7 @@ final class StepWriter {
                       new StepPlanner.Feed(
                           it.table(), it.changes().within(first, end), it.wasUnique()))
               .toList();
-      tasks.add(new WriteTask(shard, address, plan.step(), feeds, store.storage().location()));
+      tasks.add(new WriteTask(i % shards, address, plan.step(), feeds, store.storage().location()));
     }
     return tasks;
   }

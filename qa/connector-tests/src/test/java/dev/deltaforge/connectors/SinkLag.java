@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.client.Client;
 import dev.deltaforge.faults.product.Cli;
+import dev.deltaforge.faults.product.Cluster;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConnectorStatus;
 import dev.deltaforge.protocol.Submission;
@@ -20,6 +21,9 @@ import java.util.Optional;
 /** Measures how long after a tick's version a sink has it. See the script {@code lag}. */
 final class SinkLag {
   private static final int TICKS = 12;
+  private static final int WORKERS = 12;
+  private static final int PARTITIONS = 256;
+  private static final int KEPT = 48;
   private static final double MOST_SECONDS = 5;
 
   private SinkLag() {}
@@ -38,22 +42,18 @@ final class SinkLag {
         folder.resolve("crawl"),
         "--loads",
         "tickx" + TICKS);
-    cli.json("init", folder.resolve("store"), "--pipeline", "webindex");
-    int port = TargetServer.freePort();
-    Process server =
-        cli.start(
-            folder.resolve("serve.log"),
-            "serve",
-            folder.resolve("store"),
-            "--port",
-            port,
-            "--every",
-            "off");
+    var cluster =
+        new Cluster(
+            cli,
+            folder.resolve("cluster"),
+            new Cluster.Shape(WORKERS, PARTITIONS, "off", KEPT),
+            List.of());
     Path home = Files.createDirectory(folder.resolve("target"));
     double worst = 0;
     try (TargetServer target =
         arguments[1].equals("postgres") ? new PostgresServer(home) : new OpenSearchServer(home)) {
-      Client client = Client.connect("http://127.0.0.1:" + port);
+      cluster.start(Map.of());
+      Client client = Client.connect(String.join(",", cluster.servers()));
       client.addConnector(
           ConnectorSpec.sink(
               "lag", target.url(target.port), Arrays.copyOfRange(arguments, 3, arguments.length)),
@@ -69,7 +69,7 @@ final class SinkLag {
       System.out.printf(
           "%nrows %s; worst %.2f s%n", client.version(1).get("tables").findValues("rows"), worst);
     } finally {
-      server.destroyForcibly().waitFor();
+      cluster.close();
     }
     System.exit(worst <= MOST_SECONDS ? 0 : 1);
   }

@@ -24,12 +24,8 @@ abstract class TargetServer implements AutoCloseable {
 
   TargetServer(Path folder) throws IOException {
     this.folder = folder;
-    port = freePort();
-  }
-
-  static int freePort() throws IOException {
     try (var free = new ServerSocket(0)) {
-      return free.getLocalPort();
+      port = free.getLocalPort();
     }
   }
 
