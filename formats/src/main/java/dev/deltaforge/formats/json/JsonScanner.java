@@ -39,8 +39,15 @@ class JsonScanner {
 
   RecordMemory memory = RecordMemory.UNLIMITED;
 
+  /** Null unless known strings are skipped. */
+  LongString longString;
+
   JsonScanner(byte[] bytes) {
     this.bytes = bytes;
+  }
+
+  byte[] bytes() {
+    return bytes;
   }
 
   /** Accounts for the record so far, of which the current field has so many bytes. */

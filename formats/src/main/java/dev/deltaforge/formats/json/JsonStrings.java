@@ -53,6 +53,28 @@ final class JsonStrings {
     }
   }
 
+  /**
+   * From just inside a string, returns the position after the first quote that follows no
+   * backslash, or {@code from} if there is none. It checks nothing, and unlike {@link #read} takes
+   * no branch at an escape. It is wrong if the string ends in a backslash.
+   */
+  static int guessEnd(byte[] bytes, int from) {
+    for (int at = from; at < bytes.length - (Long.BYTES - 1); at += Long.BYTES) {
+      long others = flagNonZero((long) LONGS.get(bytes, at) ^ '"' * ONES);
+      long unescaped = flagNonZero((long) LONGS.get(bytes, at - 1) ^ '\\' * ONES);
+      long ends = ~others & unescaped & ONES << 7;
+      if (ends != 0) {
+        return at + Long.numberOfTrailingZeros(ends) / Byte.SIZE + 1;
+      }
+    }
+    return from;
+  }
+
+  /** Sets the high bit of exactly those bytes that are not 0. */
+  private static long flagNonZero(long word) {
+    return ((word & 0x7F * ONES) + 0x7F * ONES) | word;
+  }
+
   /** Appends what {@link RowWriter#writeString} would for this text, which is valid UTF-8. */
   static void copy(byte[] text, RowWriter out) {
     int start = 0;

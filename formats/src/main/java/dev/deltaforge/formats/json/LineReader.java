@@ -1,5 +1,6 @@
 package dev.deltaforge.formats.json;
 
+import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.input.CaseSensitive;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.OriginalFormat;
@@ -17,6 +18,7 @@ public final class LineReader extends RecordReader {
   private final int end;
   private final byte[] bytes;
   private int start;
+  private LineReader again;
 
   /** Reads the first {@code length} bytes, the last of which is a line feed. */
   public LineReader(Input<?> input, InputSchema schema, byte[] bytes, int length) {
@@ -42,6 +44,28 @@ public final class LineReader extends RecordReader {
   @Override
   public void readAsWritten(Input<?> input) {
     in.matchesAnyCase = !Strictness.isMarked(input, CaseSensitive.class);
+  }
+
+  /** Has it skip the long strings that the recognizer knows, and returns that of each line. */
+  public LongString skipKnownStrings(LongString.Recognizer recognizer) {
+    in.longString = new LongString(recognizer);
+    object.skipKnownStrings(bodies.schema().keyFields(), bodies.schema().current(), in);
+    return in.longString;
+  }
+
+  /** Appends an upsert's fields but for its long string, or throws as {@link #writeRest} would. */
+  public void writeBesideLongString(RowWriter out) {
+    object.writeBeside(in.longString, out);
+  }
+
+  /** As {@link #writeRest}, for an upsert that it has read before, and that starts here. */
+  public void writeRestAgain(int lineStart, RowWriter out) {
+    if (again == null) {
+      again = ofUpserts(bodies, bytes, end, rules());
+    }
+    again.in.position = lineStart;
+    again.next();
+    again.writeRest(out);
   }
 
   /** Returns the {@link PartLayout} rules by which the line must be read again. */
@@ -94,6 +118,9 @@ public final class LineReader extends RecordReader {
       }
       in.encoded = 0;
       in.objects = 0;
+      if (in.longString != null) {
+        in.longString.forget();
+      }
       object.read(in);
       if (!in.take('\n')) {
         throw in.expected("the end of the line");

@@ -54,6 +54,28 @@ final class ObjectEncoder implements Encoder {
     }
   }
 
+  /** Lets the string fields from this one on be the {@link LongString} of a line. */
+  void skipKnownStrings(int firstField, Shape.Struct shape, JsonScanner in) {
+    for (int i = firstField; i < fields.length; i++) {
+      Shape declared = shape.fields().get(i).shape();
+      if ((declared instanceof Shape.Maybe maybe ? maybe.value() : declared)
+          == Shape.Scalar.STRING) {
+        fields[i].skipping = in;
+      }
+    }
+  }
+
+  /** Appends the fields that were read last, but for the line's {@link LongString}. */
+  void writeBeside(LongString skipped, RowWriter out) {
+    for (Field field : fields) {
+      if (skipped.isOf(field.name)) {
+        field.check();
+      } else {
+        field.write(out);
+      }
+    }
+  }
+
   /** Has it also read this field, whether the record declares it or not, for {@link #stamp}. */
   void orderBy(String field) {
     orderBy(field, in -> OrderValues.read(field, in));
@@ -242,6 +264,9 @@ final class ObjectEncoder implements Encoder {
   }
 
   private static final class Field {
+    /** A field whose first values are all short is not searched for long ones. */
+    private static final int TRIES = 8;
+
     private final String name;
     private final byte[] encodedName;
     private final boolean isAscii;
@@ -256,6 +281,11 @@ final class ObjectEncoder implements Encoder {
 
     /** Why it is unclear which value it has, or null. */
     private String ambiguity;
+
+    /** What reads its lines, if it may be their {@link LongString}; otherwise null. */
+    private JsonScanner skipping;
+
+    private int triesLeft = TRIES;
 
     Field(Shape.Field declared, Function<Shape, Encoder> encoders) {
       name = declared.name();
@@ -281,7 +311,12 @@ final class ObjectEncoder implements Encoder {
       present = true;
       mismatch = null;
       try {
-        encoder.encode(in, value.truncate(0));
+        value.truncate(0);
+        if (skipping == null) {
+          encoder.encode(in, value);
+        } else {
+          readOrSkip(in, in.longString);
+        }
       } catch (TypeMismatchException e) {
         mismatch = e;
         in.position = start;
@@ -290,6 +325,27 @@ final class ObjectEncoder implements Encoder {
       in.encoded = others + value.length();
       in.objects++;
       in.charge(0);
+    }
+
+    private void readOrSkip(JsonScanner in, LongString text) {
+      if (text.isOf(name)) {
+        // The field is repeated.
+        text.forget();
+      }
+      if (!text.tryToTake(name, in)) {
+        skipping = --triesLeft == 0 ? null : skipping;
+        encoder.encode(in, value);
+        return;
+      }
+      triesLeft = Integer.MAX_VALUE;
+      if (text.isSkipped()) {
+        in.position = text.end();
+        return;
+      }
+      encoder.encode(in, value);
+      if (in.position != text.end()) {
+        text.forget();
+      }
     }
 
     void check() {
@@ -302,6 +358,9 @@ final class ObjectEncoder implements Encoder {
 
     void write(RowWriter out) {
       check();
+      if (skipping != null && skipping.longString.isOf(name) && skipping.longString.isSkipped()) {
+        skipping.longString.decode(encoder, skipping, value);
+      }
       if (value.length() > RecordReader.LARGEST_RECORD - out.length() && present) {
         throw RecordReader.tooLarge();
       } else if (present) {

@@ -20,7 +20,7 @@ public abstract sealed class RecordReader permits LineReader, FieldReader {
   int line;
   private final String markerName;
   private final KeyScales keyScales;
-  private final BodyEncoder bodies;
+  final BodyEncoder bodies;
   private final Shape rest;
   private final int keyFields;
   private final int fields;

@@ -14,12 +14,13 @@ import java.util.function.LongSupplier;
 public final class Marking {
   /** Makes no markers. */
   public static final Marking NONE =
-      new Marking(null, "", 1, Integer.MAX_VALUE, () -> 0, basis -> {});
+      new Marking(null, null, "", 1, Integer.MAX_VALUE, () -> 0, basis -> {});
 
   /** A long upload follows the newest version, since only that one keeps its fingerprints. */
   private static final long BASIS_NANOS = 1_000_000_000;
 
   private final FingerprintLookup lookup;
+  private final SeenLines seen;
   private final String input;
   private final int partitions;
   private final int leastBytes;
@@ -34,19 +35,26 @@ public final class Marking {
    * @param head returns the number of a published version, best the newest
    * @param lease is told of each basis that a part has begun to use
    */
-  public Marking(
+  Marking(
       FingerprintLookup lookup,
+      SeenLines seen,
       String input,
       int partitions,
       int leastBytes,
       LongSupplier head,
       LongConsumer lease) {
     this.lookup = lookup;
+    this.seen = seen;
     this.input = input;
     this.partitions = partitions;
     this.leastBytes = leastBytes;
     this.head = head;
     this.lease = lease;
+  }
+
+  /** Returns the lines that this process has parsed, or null for {@link #NONE}. */
+  public SeenLines seen() {
+    return seen;
   }
 
   /** Returns whether a record of this size may become a marker. */

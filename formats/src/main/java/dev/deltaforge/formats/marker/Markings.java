@@ -20,6 +20,7 @@ public final class Markings {
 
   private final Store store;
   private final FingerprintCache cache;
+  private final SeenLines seen = new SeenLines(Runtime.getRuntime().maxMemory() / 48);
   private final Map<String, Shape> keys = new ConcurrentHashMap<>();
 
   /** By batch id, the leases that this process has taken. */
@@ -61,7 +62,7 @@ public final class Markings {
   public Marking begin(String batchId, Input<?> input, LongSupplier head, boolean isBrief) {
     keys.put(input.name(), input.keyShape());
     LongConsumer lease = isBrief ? basis -> {} : basis -> lease(batchId, basis);
-    return new Marking(lookup, input.name(), store.partitions(), leastBytes, head, lease);
+    return new Marking(lookup, seen, input.name(), store.partitions(), leastBytes, head, lease);
   }
 
   /** Ends a batch's leases, if this process has taken any. */

@@ -292,6 +292,7 @@ public final class Parser {
             });
         lines.chargeTo(memory);
         PartWriter part = onlyPart.orElseGet(this::newPart);
+        part.begin(lines);
         while (lines.next()) {
           Optional<String> problem = problemWith(lines, checks);
           // A web archive holds untrusted pages, so a page that the job refuses is only
@@ -311,7 +312,7 @@ public final class Parser {
             }
           }
         }
-        part.flush(chunk);
+        part.end(chunk);
         Optional<ParsedFile> parsed =
             onlyPart.isEmpty() ? Optional.of(part.finish()) : Optional.empty();
         good = true;

@@ -9,6 +9,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.PartLayout.Kind;
 import dev.deltaforge.engine.batch.Stamp;
+import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.formats.json.BadLineException;
 import dev.deltaforge.formats.json.LineReader;
@@ -52,7 +53,7 @@ final class PartWriter {
   private final Marking marking;
   private final Fingerprints fingerprints;
 
-  private final int schemaVersion;
+  private final InputSchema schema;
   private final RowWriter stamped = new RowWriter();
   private final Set<Stamp.Kind> orderKinds = EnumSet.noneOf(Stamp.Kind.class);
 
@@ -68,6 +69,9 @@ final class PartWriter {
 
   private Part.Original original;
   private SegmentWriter bodies;
+
+  /** That of the current chunk, or null. */
+  private LineRecognizer recognizer;
 
   /** Is -1 until a line needs it. */
   private long basis = -1;
@@ -89,7 +93,10 @@ final class PartWriter {
     /** Its position among the probes, or -1. */
     int probe;
 
-    // Where it lies in its chunk, and how it was read, if the part may have an original.
+    /** Whether its row ends after a fingerprint that the {@link #recognizer} gave. */
+    boolean isRecognized;
+
+    // Where it lies in its chunk, and how it was read, if it is JSON.
     int start;
     int length;
     int rules;
@@ -105,10 +112,24 @@ final class PartWriter {
     latest = config.isRepeat() ? Instant.MAX : Instant.now().plus(Stamp.MOST_AHEAD);
     this.keeper = keeper;
     this.marking = marking;
-    schemaVersion = config.schema().number();
+    schema = config.schema();
     index = file.segment(Layout.PASSING);
     layout = config.bodies();
     fingerprints = new Fingerprints(config.secret());
+  }
+
+  /** Starts on a chunk, before its first line is read. */
+  void begin(RecordReader reader) {
+    recognizer =
+        reader instanceof LineReader text && marking.seen() != null
+            ? new LineRecognizer(marking.seen(), fingerprints, text, schema)
+            : null;
+  }
+
+  /** Ends a chunk, before it is closed. */
+  void end(Chunk chunk) {
+    flush(chunk);
+    recognizer = null;
   }
 
   /** Adds the line that {@code reader} has just read from {@code chunk}, or throws if it is bad. */
@@ -120,13 +141,13 @@ final class PartWriter {
           "has the time %s, which is over a day ahead, and would keep out its key's later changes"
               .formatted(line.stamp));
     }
-    // Only JSON Lines are kept in their original files.
+
     if (reader instanceof LineReader text) {
       line.start = text.start();
       line.length = text.length();
       line.rules = text.rules();
     }
-    int bytes = line.row.length() - HEADER;
+    int bytes = line.isRecognized ? line.length : line.row.length() - HEADER;
     if (bytes > FieldChunker.LARGE_RECORD) {
       reader.forget();
     }
@@ -154,8 +175,8 @@ final class PartWriter {
     }
   }
 
-  /** Writes the lines that wait. It must come before their chunk is closed. */
-  void flush(Chunk chunk) {
+  /** Writes the lines that wait. */
+  private void flush(Chunk chunk) {
     if (waiting == 0) {
       return;
     }
@@ -212,25 +233,39 @@ final class PartWriter {
     reader.writeKey(row);
     line.keyEnd = row.length();
     line.kind = reader.isTouch() ? Kind.TOUCH : reader.isDelete() ? Kind.DELETE : Kind.UPSERT;
+    line.isRecognized =
+        line.kind == Kind.UPSERT && recognizer != null && recognizer.tryToAppendFingerprint(row);
     if (line.kind == Kind.DELETE) {
       // The other half of the hash, since a record may be nothing but its key.
       byte[] hash = fingerprints.add(row.bytes(), HEADER, line.keyEnd).finish();
       row.writeBytes(hash, FINGERPRINT, 2 * FINGERPRINT);
-    } else if (line.kind == Kind.UPSERT) {
+    } else if (line.kind == Kind.UPSERT && !line.isRecognized) {
       row.writeFixed(0, FINGERPRINT);
       reader.writeRest(row);
-      byte[] hash =
-          fingerprints
-              .add(row.bytes(), HEADER, line.keyEnd)
-              .addCondensed(row.bytes(), line.keyEnd + FINGERPRINT, row.length())
-              .finish();
-      System.arraycopy(hash, 0, row.bytes(), line.keyEnd, FINGERPRINT);
+      computeFingerprint(line);
+      if (recognizer != null) {
+        recognizer.learn(row.bytes(), line.keyEnd);
+      }
     }
     return line;
   }
 
+  private void computeFingerprint(Line line) {
+    RowWriter row = line.row;
+    byte[] hash =
+        fingerprints
+            .add(row.bytes(), HEADER, line.keyEnd)
+            .addCondensed(row.bytes(), line.keyEnd + FINGERPRINT, row.length())
+            .finish();
+    System.arraycopy(hash, 0, row.bytes(), line.keyEnd, FINGERPRINT);
+  }
+
   private void write(Line line, boolean isMarker, Chunk chunk) {
     RowWriter row = line.row;
+    if (line.isRecognized && !isMarker) {
+      recognizer.writeRestAgain(line.start, row);
+      computeFingerprint(line);
+    }
     if (line.kind != Kind.TOUCH) {
       offered = offered.then(row.bytes(), line.keyEnd);
       content = content.then(row.bytes(), line.keyEnd);
@@ -277,8 +312,8 @@ final class PartWriter {
     row.writeLong(line.length);
     row.writeLong(PartLayout.checksum(chunk.bytes(), line.start, line.length));
     row.writeByte(line.rules);
-    if (schemaVersion > 0) {
-      row.writeLong(schemaVersion);
+    if (schema.number() > 0) {
+      row.writeLong(schema.number());
     }
   }
 }
