@@ -1,5 +1,6 @@
 package dev.deltaforge.cli;
 
+import dev.deltaforge.cli.command.operate.IngestCommand;
 import dev.deltaforge.cli.command.CompletionCommand;
 import dev.deltaforge.cli.command.cluster.ClusterCommand;
 import dev.deltaforge.cli.command.cluster.NodeCommand;
@@ -85,7 +86,7 @@ public final class Main {
           BackupCommand.class,
           RestoreCommand.class,
           GenerateCommand.class,
-          ServeCommand.class,
+          ServeCommand.class, IngestCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
           CompletionCommand.class);

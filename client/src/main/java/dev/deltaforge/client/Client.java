@@ -47,6 +47,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.function.Function;
 
 /**
  * Talks to the servers of one store. Thread-safe. Failures are {@link DeltaForgeException}s with
@@ -71,9 +72,11 @@ public final class Client implements Service {
    */
   public Client(List<URI> urls, String token, Duration retryTimeout) {
     HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    Function<URI, Endpoint> endpointAt = url -> new Endpoint(http, url, token);
+    List<Endpoint> endpoints = urls.stream().map(endpointAt).toList();
     servers =
         new Failover(
-            urls.stream().map(url -> new Endpoint(http, url, token)).toList(), retryTimeout);
+            endpoints, retryTimeout, Optional.of(new IngestProcesses(endpoints, endpointAt)));
   }
 
   /** Takes URLs joined by commas, and the token in {@code DELTAFORGE_TOKEN}. */
@@ -84,16 +87,23 @@ public final class Client implements Service {
         Duration.ofMinutes(2));
   }
 
+  /**
+   * Returns the URLs of the live ingest processes. This client sends large uploads there itself.
+   */
+  public List<String> ingestUrls() {
+    return IngestProcesses.listedBy(servers).urls();
+  }
+
   /** Submits JSON Lines as one batch. */
   public Submitted submit(NewBatch batch, byte[] lines) {
     return servers.ask(
-        Uploads.request("PUT", batch).sending(BodyPublishers.ofByteArray(lines)), Submitted.class);
+        Uploads.request("PUT", batch).uploading(BodyPublishers.ofByteArray(lines)),
+        Submitted.class);
   }
 
   /**
-   * Submits files, in this order, as one batch. They go to all the servers in parallel. A file of a
-   * {@linkplain TableLogs table with a log} is refused, unless a {@link Submission} says to ignore
-   * that log.
+   * Submits files, in this order, as one batch. They are sent in parallel. A file of a {@linkplain
+   * TableLogs table with a log} is refused, unless a {@link Submission} says to ignore that log.
    */
   public Submitted submit(NewBatch batch, List<Path> files) {
     TableLogs.checkNoneAbove(files);

@@ -21,7 +21,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.zip.CRC32C;
@@ -48,14 +50,27 @@ final class Failover {
   /** How often a long request gets the whole retry timeout anew, after it was worked on. */
   private static final int MOST_OUTAGES = 5;
 
+  private static final int MOST_INGEST_PROCESSES = 2;
+
   private final List<Endpoint> servers;
+  private final Optional<IngestProcesses> ingest;
   private final Duration retryTimeout;
   private volatile int preferred;
   private volatile boolean isWorthWaitingFor;
 
   Failover(List<Endpoint> servers, Duration retryTimeout) {
+    this(servers, retryTimeout, Optional.empty());
+  }
+
+  /** Large uploads go to the ingest processes first. */
+  Failover(List<Endpoint> servers, Duration retryTimeout, Optional<IngestProcesses> ingest) {
+    this.ingest = ingest;
     this.servers = servers;
     this.retryTimeout = retryTimeout;
+  }
+
+  boolean anyUsesTls() {
+    return servers.stream().anyMatch(server -> server.toString().startsWith("https:"));
   }
 
   /** Returns the response, which is JSON. */
@@ -140,21 +155,56 @@ final class Failover {
   /** Starts {@code offset} servers after the preferred one, to spread parallel work. */
   private <T> T send(Request request, BodyHandler<T> handler, int offset) {
     try {
-      return retry(request, handler, offset);
+      List<IngestProcesses.Taker> tried = new ArrayList<>();
+      Optional<T> taken =
+          request.isLargeUpload() ? offer(request, handler, tried) : Optional.empty();
+      return taken.isPresent() ? taken.get() : retry(request, handler, offset, !tried.isEmpty());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new DeltaForgeException(ErrorCode.UNAVAILABLE, request + " was interrupted.", e);
     }
   }
 
-  private <T> T retry(Request request, BodyHandler<T> handler, int offset)
+  /** Returns or throws the verdict of an ingest process, or returns nothing if none gave one. */
+  private <T> Optional<T> offer(
+      Request request, BodyHandler<T> handler, List<IngestProcesses.Taker> tried)
+      throws InterruptedException {
+    while (tried.size() < MOST_INGEST_PROCESSES) {
+      IngestProcesses.Taker taker = ingest.flatMap(all -> all.choose(tried)).orElse(null);
+      if (taker == null) {
+        break;
+      }
+      tried.add(taker);
+      try {
+        T response =
+            taker.endpoint.send(
+                request.withHeader(IngestProcesses.STORE, taker.store), handler, WRITE_SILENCE);
+        taker.reached();
+        return Optional.of(response);
+      } catch (ErrorResponseException error) {
+        if (!error.isOurs() || error.isOfTheToken()) {
+          taker.avoid();
+        } else if (error.code().blame() == ErrorCode.Blame.CALLER) {
+          throw error;
+        }
+      } catch (IOException e) {
+        taker.avoid();
+      } finally {
+        request.withoutHeader(IngestProcesses.STORE);
+        taker.release();
+      }
+    }
+    return Optional.empty();
+  }
+
+  private <T> T retry(Request request, BodyHandler<T> handler, int offset, boolean wasSent)
       throws InterruptedException {
     Duration silence =
         servers.size() == 1 ? LONE_SILENCE : request.isRead() ? READ_SILENCE : WRITE_SILENCE;
     int first = preferred + offset;
     long firstFailureNanos = 0;
     int outages = 0;
-    boolean mayHaveArrived = false;
+    boolean mayHaveArrived = wasSent;
 
     for (int round = 0; ; round++) {
       var problems = new StringBuilder();

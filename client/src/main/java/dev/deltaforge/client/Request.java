@@ -18,11 +18,15 @@ import java.util.function.UnaryOperator;
 
 /** A request that is not yet addressed, and can be sent to any server any number of times. */
 final class Request {
+  /** A smaller upload costs a server less than the calls of an ingest process would. */
+  private static final int LARGE_UPLOAD_BYTES = 64 << 10;
+
   private final String method;
   private final String path;
   private final StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
   private final Map<String, String> headers = new HashMap<>();
   private BodyPublisher body = BodyPublishers.noBody();
+  private boolean isLargeUpload;
 
   /** Each {@code %s} in {@code path} stands for one of {@code segments}. */
   Request(String method, String path, Object... segments) {
@@ -54,6 +58,20 @@ final class Request {
   Request sending(BodyPublisher content) {
     body = content;
     return this;
+  }
+
+  /** As {@link #sending}, for lines that an ingest process would take too. */
+  Request uploading(BodyPublisher lines) {
+    isLargeUpload = lines.contentLength() >= LARGE_UPLOAD_BYTES;
+    return sending(lines);
+  }
+
+  void withoutHeader(String name) {
+    headers.remove(name);
+  }
+
+  boolean isLargeUpload() {
+    return isLargeUpload;
   }
 
   boolean isRead() {

@@ -114,7 +114,7 @@ final class Uploads {
               .formatted(file));
     }
     try {
-      return request.with("name", nameOf(file)).sending(BodyPublishers.ofFile(file));
+      return request.with("name", nameOf(file)).uploading(BodyPublishers.ofFile(file));
     } catch (FileNotFoundException e) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE, "Cannot read %s. Nothing was accepted.".formatted(file), e);

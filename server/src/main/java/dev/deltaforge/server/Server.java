@@ -10,6 +10,7 @@ import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.http.Listener;
 import dev.deltaforge.server.http.Route;
+import dev.deltaforge.server.ingest.ServerUploads;
 import dev.deltaforge.server.metrics.Metrics;
 import dev.deltaforge.server.peer.Peers;
 import dev.deltaforge.server.routes.BatchRoutes;
@@ -68,6 +69,7 @@ public final class Server implements AutoCloseable {
   private final HeadReader head;
   private final RepairRequester repairs;
   private final TableRoutes tables;
+  private final ServerUploads uploads;
   private final List<Route> routes;
   private final Listener listener;
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -85,10 +87,11 @@ public final class Server implements AutoCloseable {
     tables = new TableRoutes(store, backend.files(), head, limiters, repairs::onDamage);
     LocalService service = LocalService.withoutRunner(store, backend.job());
     var peers = new Peers(store, settings.address().tokens());
+    uploads = new ServerUploads(store, backend.ingest(), election, peers);
     routes =
         Stream.of(
-                new BatchRoutes(backend.ingest(), backend.job(), store.secret(), election)
-                    .routes(limiters),
+                List.of(BatchRoutes.inputs(backend.job(), limiters)),
+                uploads.routes(limiters),
                 new QuarantineRoutes(service, election::arrived).routes(limiters),
                 new LeaderRoutes(election, store.storage().location(), settings.exportRoot())
                     .routes(limiters),
@@ -108,6 +111,7 @@ public final class Server implements AutoCloseable {
     listener = new Listener(settings.address(), routes, metrics);
     // Only now, since a server that fails to start must change nothing.
     remember(store, settings.retention());
+    uploads.start();
     var watchdog = new ExecutorWatchdog(() -> election.members().size() > 1, System::nanoTime);
     election.join(
         listener.url(),
@@ -116,6 +120,7 @@ public final class Server implements AutoCloseable {
           var end = new CompletableFuture<Void>();
           Supplier<Runner> runners = () -> runner(backend, watchdog.during(end));
           var leader = new LocalService(store, backend.job(), runners, settings.poison());
+          leader.parseOn(uploads::parsers);
           return new Scheduler(
               new EngineWork(store, leader, settings.retention(), metrics, wakeUp),
               settings.schedule(),
@@ -160,6 +165,7 @@ public final class Server implements AutoCloseable {
     election.close();
     head.endWaits();
     listener.close();
+    uploads.close();
     repairs.close();
     head.close();
     tables.close();

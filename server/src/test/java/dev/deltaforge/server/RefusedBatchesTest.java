@@ -201,13 +201,13 @@ class RefusedBatchesTest extends ServerCase {
     client.submit(BATCH.withKind(Kind.CONFIRMED_SNAPSHOT), document("1", "new"));
   }
 
-  /** Holds a try, which has no header of ours, where it first makes a folder for its files. */
+  /** Holds a try, which has no header of ours, where it first creates its file. */
   private int statusOfASnapshotHeldUpDuring(Runnable meanwhile) throws Exception {
     var held = new CompletableFuture<Void>();
     var release = new CompletableFuture<Void>();
     rig.onStorage =
         method -> {
-          if (method.startsWith("make") && held.complete(null)) {
+          if (method.equals("create") && held.complete(null)) {
             release.join();
           }
         };

@@ -22,6 +22,7 @@ import dev.deltaforge.server.election.SingleServerElection;
 import dev.deltaforge.server.election.StoreElection;
 import dev.deltaforge.server.http.AccessCheck.Tokens;
 import dev.deltaforge.server.http.ListenAddress;
+import dev.deltaforge.server.ingest.IngestServer;
 import dev.deltaforge.server.schedule.Schedule;
 import dev.deltaforge.store.Retention;
 import dev.deltaforge.store.RetentionOptions;
@@ -45,6 +46,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -113,6 +115,32 @@ final class Rig implements AutoCloseable {
                 poison));
     List.<Runnable>of(store::close, ingest::close, server::close).forEach(closers::push);
     return server;
+  }
+
+  /** Starts an ingest process on the store in a folder. {@code onOwnStorage} hears its calls. */
+  IngestServer startIngest(
+      Path storeFolder, BiConsumer<String, Object[]> onOwnStorage, Server... servers) {
+    Storage real = new LocalStorage(storeFolder);
+    Store store =
+        Store.open(
+            Intercepted.storage(
+                (proxy, method, arguments) -> {
+                  onOwnStorage.accept(method.getName(), arguments);
+                  try {
+                    return method.invoke(real, arguments);
+                  } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                  }
+                }));
+    var ingest = new Ingest(store, JobCode.of("words", this::define), 2);
+    var process =
+        new IngestServer(
+            store,
+            ingest,
+            Arrays.stream(servers).map(Server::url).toList(),
+            new ListenAddress("127.0.0.1", 0, new Tokens(environment), tls));
+    List.<Runnable>of(store::close, ingest::close, process::close).forEach(closers::push);
+    return process;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.deltaforge.store;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.PackName;
 import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.Precondition;
@@ -171,7 +172,7 @@ public final class History {
     copy(part.index().file(), part.index().file(), copier);
     copy(part.bodies().file(), part.bodies().file(), copier);
     Part.Original kept = part.original();
-    if (kept == null) {
+    if (kept == null || PackName.isPack(kept.file())) {
       return part;
     }
     // The extension says how the file is compressed.

@@ -15,6 +15,8 @@ import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.CopiedLogs;
 import dev.deltaforge.store.metadata.MendedTables;
+import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.Refusal;
 import dev.deltaforge.store.metadata.RequestKeys;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.StoreLogs;
@@ -50,6 +52,8 @@ public final class Store implements AutoCloseable {
   private final KeptVersions kept;
   private final OpenDrafts drafts;
   private final UploadHold hold;
+  private final Outlooks outlooks;
+  private final PackWriter packs;
 
   Store(Storage storage, StoreLogs logs, Clock clock) {
     this(storage, logs, clock, Limits.ofThisProcess());
@@ -64,6 +68,8 @@ public final class Store implements AutoCloseable {
         new KeptVersions(logs, new MendedTables(storage), new LeaseReleaser(storage), clock);
     this.drafts = new OpenDrafts(storage, logs);
     this.hold = new UploadHold(storage);
+    this.outlooks = new Outlooks(storage, logs);
+    this.packs = new PackWriter(storage);
   }
 
   /** Makes an empty store and opens it. Where there is one already, throws {@code BAD_USAGE}. */
@@ -231,6 +237,35 @@ public final class Store implements AutoCloseable {
     return Attempt.make(logs.batches(), id, keys, work);
   }
 
+  /** Returns what an upload under this id must know, in whichever process it is read. */
+  public Outlook outlook(String id) {
+    Outlook outlook = outlooks.of(id, this::uploadNumber);
+    backlog().admit(id);
+    return outlook;
+  }
+
+  /** Reads the deployment, unless this process knows one that is as new as the outlook's. */
+  public void follow(Outlook outlook) {
+    if (knownDeploymentNumber() < outlook.deployment()) {
+      logs.deployment().get();
+    }
+  }
+
+  /** Returns the number of the last entry of the deployment log that this process has read. */
+  public long knownDeploymentNumber() {
+    return logs.deployment().knownNumber();
+  }
+
+  /** Starts the file of the upload that an outlook names. */
+  public UploadFile fileOf(Outlook outlook) {
+    return new UploadFile(storage, packs, outlook.upload());
+  }
+
+  /** Makes a refusal durable, unless its id has been accepted. Then it returns that receipt. */
+  public Optional<Receipt> refuse(Refusal refusal) {
+    return logs.batches().refuse(refusal);
+  }
+
   /** Starts a batch that nobody sends twice. */
   public Upload upload() {
     return upload(Attempt.ONLY);
@@ -238,7 +273,7 @@ public final class Store implements AutoCloseable {
 
   /** Starts a batch. */
   public Upload upload(Attempt attempt) {
-    return new Upload(storage, logs.batches(), hold, backlog(), uploadNumber(), attempt);
+    return new Upload(storage, logs.batches(), hold, backlog(), this::uploadNumber, attempt);
   }
 
   /** Returns what each batch with lines passes, just before it is accepted. */

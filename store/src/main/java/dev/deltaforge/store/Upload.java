@@ -12,11 +12,14 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.BatchLog;
+import dev.deltaforge.store.metadata.Outlook;
 import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.model.Batch;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -30,7 +33,7 @@ public final class Upload implements AutoCloseable {
   private final String folder;
   private final Attempt attempt;
   private String offeredId;
-  private boolean hasTaken;
+  private boolean isShared;
   private Precondition precondition = Precondition.NONE;
   private UnaryOperator<Batch> rebase = UnaryOperator.identity();
 
@@ -39,7 +42,7 @@ public final class Upload implements AutoCloseable {
       BatchLog batches,
       UploadHold hold,
       Backlog backlog,
-      long number,
+      LongSupplier number,
       Attempt attempt) {
     this.attempt = attempt;
     this.storage = storage;
@@ -47,7 +50,11 @@ public final class Upload implements AutoCloseable {
     this.hold = hold;
     this.backlog = backlog;
     this.workspace = new Workspace(storage);
-    this.folder = Folders.UPLOADS + "/" + Folders.uniqueName(number);
+    this.folder =
+        attempt
+            .outlook()
+            .map(Outlook::upload)
+            .orElseGet(() -> Folders.UPLOADS + "/" + Folders.uniqueName(number.getAsLong()));
   }
 
   /** Returns the folder, which exists. The batch's files lie directly in it. */
@@ -66,6 +73,21 @@ public final class Upload implements AutoCloseable {
     workspace.mayBeNamed(true);
   }
 
+  /** Says that other processes may work on this upload too, so that this one deletes nothing. */
+  public synchronized void share() {
+    isShared = true;
+  }
+
+  /** Returns whether it has been offered to the log, and may be in it. */
+  public boolean mayBeAccepted() {
+    return workspace.mayBeNamed();
+  }
+
+  /** Returns what its attempt was told of the logs. */
+  public Optional<Outlook> outlook() {
+    return attempt.outlook();
+  }
+
   /** Returns where {@link #take} puts what it takes under this name. */
   public String placeOf(String name) {
     return TakenFiles.pathIn(folder(), name);
@@ -76,7 +98,7 @@ public final class Upload implements AutoCloseable {
    * clean-up deletes this upload, since another try at the batch may name what it took.
    */
   public synchronized boolean take(String path, String name) {
-    hasTaken = true;
+    isShared = true;
     return storage.inbox().orElseThrow().move(path, placeOf(name));
   }
 
@@ -190,7 +212,7 @@ public final class Upload implements AutoCloseable {
   /** Deletes the files, unless the batch was accepted with them, or may yet be. */
   @Override
   public synchronized void close() {
-    if (!hasTaken) {
+    if (!isShared) {
       workspace.tidy();
     }
   }

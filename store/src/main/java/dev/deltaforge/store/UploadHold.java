@@ -2,6 +2,7 @@ package dev.deltaforge.store;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.log.CoalescedCall;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class UploadHold {
   private static final int RENEWALS_PER_LEASE = 5;
 
   private final Storage storage;
+  private final CoalescedCall<Void, List<String>> looks = new CoalescedCall<>(any -> inForce());
 
   /** The hold that this process renews, without its count; or null. */
   private volatile String own;
@@ -70,7 +72,7 @@ public final class UploadHold {
 
   /** Waits for the holds that there are now, and for no later one. */
   void pass() {
-    inForce().forEach(this::awaitEnd);
+    looks.join(null).forEach(this::awaitEnd);
   }
 
   private void keepRenewing(String hold, Duration lease) {

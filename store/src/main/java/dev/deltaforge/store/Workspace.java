@@ -27,6 +27,11 @@ final class Workspace {
     return folder;
   }
 
+  /** Has a file that is about to be created deleted with the folders. */
+  synchronized void note(String file) {
+    made.add(file);
+  }
+
   /** Says whether a log entry names these files, or might come to. */
   synchronized void mayBeNamed(boolean named) {
     mayBeNamed = named;

@@ -135,6 +135,10 @@ record BatchIngestion(
 
   /** Says how to parse the batch, of which these files are known beforehand. */
   ParseConfig config(List<FileSource> files) {
+    return config(upload.folder(), files.stream().mapToLong(FileSource::size).sum());
+  }
+
+  ParseConfig config(String destination, long knownBytes) {
     // Compression costs more than all the rest of ingest. It pays if the bodies cross a network,
     // or are those of a whole input.
     boolean compress = isSnapshot() || BatchFiles.isUrl(store.storage().location());
@@ -142,9 +146,9 @@ record BatchIngestion(
         outgoing.orElse(null),
         schema,
         store.secret(),
-        upload.folder(),
+        destination,
         compress ? Layout.BULKY : Layout.PASSING,
-        files.stream().mapToLong(FileSource::size).sum(),
+        knownBytes,
         isRepeat());
   }
 

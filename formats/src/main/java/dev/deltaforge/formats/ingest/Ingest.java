@@ -11,6 +11,7 @@ import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.formats.ingest.FileKeys.FileKey;
 import dev.deltaforge.formats.ingest.FileKeys.KeyedStream;
 import dev.deltaforge.formats.ingest.InboxClaim.Asker;
@@ -22,10 +23,12 @@ import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.parse.Parser;
 import dev.deltaforge.formats.parse.Parser.ParseConfig;
 import dev.deltaforge.formats.source.FileSource;
+import dev.deltaforge.formats.source.StoredFile;
 import dev.deltaforge.formats.source.UploadSource;
 import dev.deltaforge.formats.stream.BufferPool;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadAdmission;
+import dev.deltaforge.formats.stream.UploadReadAhead;
 import dev.deltaforge.formats.stream.UploadWait;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.protocol.JointBatch;
@@ -34,11 +37,15 @@ import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.Upload.Accepted;
+import dev.deltaforge.store.UploadFile;
 import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.Refusal;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentWriter.Layout;
+import dev.deltaforge.zset.io.FileIO;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -51,13 +58,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -78,7 +86,9 @@ public final class Ingest implements AutoCloseable {
   private static final int MOST_TRIES = 5;
 
   private final Store store;
+  private final String ownName = UUID.randomUUID().toString();
   private final Supplier<JobCode> job;
+  private final Supplier<JobCode> knownJob;
   private final Supplier<Optional<JobCode>> outgoingJob;
   private final Function<String, Optional<FormerInput>> formerInputs;
   private final HelperThreads helperThreads;
@@ -87,35 +97,39 @@ public final class Ingest implements AutoCloseable {
   private final OrderKinds orderKinds;
   private final Markings markings;
   private volatile boolean hasBatches;
+  private volatile Supplier<List<ParseCall.Target>> ingestProcesses = List::of;
 
   /** The last job that was found to have no outgoing job. It can never get one later. */
   private volatile WeakReference<JobCode> soleJob = new WeakReference<>(null);
 
   /** For a store that has this one job, and no deployments. */
   public Ingest(Store store, JobCode job, int threads) {
-    this(store, () -> job, Optional::empty, name -> Optional.empty(), threads);
+    this(store, () -> job, () -> job, Optional::empty, name -> Optional.empty(), threads);
   }
 
   /**
    * Checks each batch against the jobs that the store has at that time.
    *
    * @param job returns the job whose inputs the store accepts
+   * @param knownJob returns that job by the newest deployment that this process has read
    * @param outgoingJob returns the job that still publishes while that one is built, if any
    * @param formerInputs returns by its name an input that any job of the store has declared
    */
   public Ingest(
       Store store,
       Supplier<JobCode> job,
+      Supplier<JobCode> knownJob,
       Supplier<Optional<JobCode>> outgoingJob,
       Function<String, Optional<FormerInput>> formerInputs,
       int threads) {
     long heap = Runtime.getRuntime().maxMemory();
     this.store = store;
     this.job = job;
+    this.knownJob = knownJob;
     this.outgoingJob = outgoingJob;
     this.formerInputs = formerInputs;
     orderKinds = new OrderKinds(store);
-    markings = new Markings(store, input -> job.get().input(Optional.of(input)).keyShape());
+    markings = new Markings(store, input -> knownJob.get().input(Optional.of(input)).keyShape());
     helperThreads = new HelperThreads(threads);
     buffers = new BufferPool(Math.min(heap / 8, threads * BYTES_FOR_EACH_THREAD), WAIT_FOR_MEMORY);
     admission = new UploadAdmission(heap / 5, WAIT_FOR_TURN);
@@ -124,6 +138,11 @@ public final class Ingest implements AutoCloseable {
   /** Returns what finds the records that need not be written. */
   public Markings markings() {
     return markings;
+  }
+
+  /** Has these processes, while there are any, parse the files that a runner would. */
+  public void parseOn(Supplier<List<ParseCall.Target>> processes) {
+    ingestProcesses = processes;
   }
 
   /** Accepts local files, and the files under folders, as one batch. */
@@ -264,43 +283,7 @@ public final class Ingest implements AutoCloseable {
   /** Accepts what a client sends as one batch. The name tells its format, as a file's does. */
   public Submitted submit(
       Submission submission, String name, StreamCompression compression, InputStream sent) {
-    return submit(submission, name, compression, sent, UploadWait.ALONE);
-  }
-
-  /** As the previous {@code submit}, for a server that may send the client on to another. */
-  public Submitted submit(
-      Submission submission,
-      String name,
-      StreamCompression compression,
-      InputStream sent,
-      UploadWait uploadWait) {
-    Optional<byte[]> deployment = store.knownDeployment();
-    KeyedStream bytes = new KeyedStream(name, compression, sent);
-    BatchKeys keys = new BatchKeys(submission, bytes);
-    try {
-      return store.attempt(
-          submission.id(),
-          keys,
-          attempt ->
-              ingest(
-                  List.of(submission),
-                  attempt,
-                  List.of(keys),
-                  ingestion -> {
-                    StagedBatch file =
-                        receive(
-                            ingestion.shares().get(0), bytes, uploadWait, /* isStaged= */ false);
-                    // Another try names the line, or skips it if it is a web archive's.
-                    return accept(
-                        ingestion,
-                        List.of(keys),
-                        List.of(List.of(file)),
-                        checksSince(deployment),
-                        ErrorCode.UNAVAILABLE);
-                  }));
-    } finally {
-      markings.end(submission.id());
-    }
+    return reader().submit(submission, name, compression, sent, UploadWait.ALONE);
   }
 
   /** Checks and keeps one file of a batch that any process may {@link #accept} within a day. */
@@ -316,29 +299,69 @@ public final class Ingest implements AutoCloseable {
       StreamCompression compression,
       InputStream sent,
       UploadWait uploadWait) {
-    KeyedStream bytes = new KeyedStream(name, compression, sent);
-    BatchKeys keys = new BatchKeys(batch, bytes);
-    return store.attempt(
-        batch.id(),
-        keys::included,
-        attempt ->
-            ingest(
-                List.of(batch),
-                attempt,
-                List.of(keys),
-                ingestion -> stage(ingestion.shares().get(0), bytes, uploadWait)));
+    return reader().stage(batch, name, compression, sent, uploadWait);
   }
 
-  private StagedBatch stage(BatchIngestion ingestion, KeyedStream bytes, UploadWait uploadWait) {
-    StagedBatch staged = receive(ingestion, bytes, uploadWait, /* isStaged= */ true);
-    if (!ingestion.isRepeat()) {
-      ingestion.upload().checkNotRefused();
-      ingestion.upload().keep();
-    } else if (ingestion.hasRevisits(staged.lines())) {
-      // The answer to a repeat names the URLs to fetch again too.
-      ingestion.upload().keep();
+  private UploadReader reader() {
+    return new UploadReader(this, new LocalAcceptor(this, change -> {}));
+  }
+
+  /** Judges and commits what any process has read. */
+  Submitted accept(Acceptor.Handover upload) {
+    List<Submission> share = upload.batch().submissions();
+    BatchKeys keys = new BatchKeys(share.get(0));
+    keys.noteFiles(() -> Optional.of(List.of(upload.file().fileKey())));
+    store.follow(upload.outlook());
+    // A job that was deployed while the lines were read has its say.
+    var unused = store.peekSchemas();
+    List<Upload> begun = new ArrayList<>();
+    Function<JointIngestion, Submitted> commit =
+        ingestion -> {
+          ingestion.upload().share();
+          begun.add(ingestion.upload());
+          // Another try names the line, or skips it if it is a web archive's.
+          return accept(
+              ingestion,
+              List.of(keys),
+              List.of(List.of(upload.file())),
+              checksOf(knownJob.get()),
+              ErrorCode.UNAVAILABLE);
+        };
+    var isRefused = new AtomicBoolean();
+    Function<Refusal, Optional<Receipt>> refuse =
+        refusal -> {
+          Optional<Receipt> first = store.refuse(refusal);
+          isRefused.set(first.isEmpty());
+          return first;
+        };
+    try {
+      return Attempt.make(
+          upload.outlook(),
+          upload.batch().id(),
+          keys,
+          refuse,
+          attempt -> ingest(share, attempt, List.of(keys), commit));
+    } catch (DeltaForgeException e) {
+      // A commit that failed may yet appear, so whatever the storage said, the file must stay.
+      boolean isSettled =
+          isRefused.get() || e instanceof SendAgainException || e.code() == ErrorCode.ID_REUSED;
+      throw !isSettled && Acceptor.rulesOut(e) && begun.stream().anyMatch(Upload::mayBeAccepted)
+          ? new DeltaForgeException(ErrorCode.UNAVAILABLE, e.getMessage(), e)
+          : e;
     }
-    return staged;
+  }
+
+  Store store() {
+    return store;
+  }
+
+  UploadAdmission admission() {
+    return admission;
+  }
+
+  /** Returns a random name of this object. */
+  String name() {
+    return ownName;
   }
 
   /**
@@ -374,20 +397,29 @@ public final class Ingest implements AutoCloseable {
    * does not name are plain changes.
    */
   public Submitted accept(JointBatch batch, List<StagedBatch> files) {
-    Map<String, List<StagedBatch>> byInput =
-        files.stream().collect(Collectors.groupingBy(StagedBatch::input));
-    JointBatch whole = batch;
-    for (String input : byInput.keySet()) {
-      if (batch.shares().stream().noneMatch(share -> share.input().equals(input))) {
-        whole = whole.changing(input);
-      }
-    }
-    return accept(
-        whole.submissions(),
-        whole.shares().stream().map(it -> byInput.getOrDefault(it.input(), List.of())).toList());
+    JointBatch whole = withInputsOf(files, batch);
+    return accept(whole.submissions(), byShare(files, whole));
   }
 
-  private Submitted accept(List<Submission> shares, List<List<StagedBatch>> files) {
+  /** Adds a share of plain changes for each input that only the files name. */
+  public static JointBatch withInputsOf(List<StagedBatch> files, JointBatch batch) {
+    JointBatch whole = batch;
+    for (StagedBatch file : files) {
+      if (whole.shares().stream().noneMatch(share -> share.input().equals(file.input()))) {
+        whole = whole.changing(file.input());
+      }
+    }
+    return whole;
+  }
+
+  /** Returns the files of each share of the batch. */
+  public static List<List<StagedBatch>> byShare(List<StagedBatch> files, JointBatch batch) {
+    return batch.shares().stream()
+        .map(share -> files.stream().filter(it -> it.input().equals(share.input())).toList())
+        .toList();
+  }
+
+  Submitted accept(List<Submission> shares, List<List<StagedBatch>> files) {
     List<BatchKeys> keys = shares.stream().map(BatchKeys::new).toList();
     for (int i = 0; i < keys.size(); i++) {
       List<FileKey> ofFiles = files.get(i).stream().map(StagedBatch::fileKey).toList();
@@ -468,13 +500,16 @@ public final class Ingest implements AutoCloseable {
   }
 
   /** Works on a batch. No refusal leaves here without a word of the batch that has its id. */
-  private <T> T ingest(
+  <T> T ingest(
       List<Submission> shares,
       Attempt attempt,
       List<BatchKeys> keys,
       Function<JointIngestion, T> work) {
     Submission submission = shares.get(0);
-    Optional<Receipt> earlier = store.peekReceiptOf(submission.id());
+    // With an outlook, a refusal learns of a newer receipt as it is entered in the log.
+    boolean looksItself = attempt.outlook().isEmpty();
+    Optional<Receipt> earlier =
+        looksItself ? store.peekReceiptOf(submission.id()) : attempt.earlier();
     try (JointIngestion ingestion = new JointIngestion()) {
       for (int i = 0; i < shares.size(); i++) {
         ingestion.add(beginShare(shares.get(i), earlier, attempt));
@@ -484,7 +519,11 @@ public final class Ingest implements AutoCloseable {
       return work.apply(ingestion);
     } catch (DeltaForgeException e) {
       Optional<Receipt> first =
-          blamesTheBatch(e) ? store.receiptOf(submission.id()) : Optional.empty();
+          !blamesTheBatch(e)
+              ? Optional.empty()
+              : looksItself || e.code() == ErrorCode.ID_REUSED
+                  ? store.receiptOf(submission.id())
+                  : earlier;
       if (first.isPresent() && earlier.isEmpty()) {
         throw new Overtaken("Another try", submission.id(), e);
       } else if (first.isEmpty() || e.code() == ErrorCode.ID_REUSED) {
@@ -531,11 +570,12 @@ public final class Ingest implements AutoCloseable {
   }
 
   private BatchIngestion begin(Submission submission, Optional<Receipt> earlier, Attempt attempt) {
-    if (!hasBatches && store.peekAccepted() > 0) {
+    if (!hasBatches
+        && attempt.outlook().map(Outlook::accepted).orElseGet(store::peekAccepted) > 0) {
       hasBatches = true;
     }
     Optional<Supplier<JobCode>> later = hasBatches ? Optional.empty() : Optional.of(job);
-    JobCode newest = job.get();
+    JobCode newest = (attempt.outlook().isPresent() ? knownJob : job).get();
     if (submission.input().isEmpty() && hasBatches) {
       checkOnlyInputIsLive(newest);
     }
@@ -643,41 +683,54 @@ public final class Ingest implements AutoCloseable {
       files.forEach(file -> BatchFiles.checkNoPartialExport(file.name()));
     }
     ParseConfig config = ingestion.config(files);
-    return runner.isPresent()
-            && !files.isEmpty()
-            && ingestion.input().type() != FormerInput.Unknown.class
+    if (runner.isEmpty()
+        || files.isEmpty()
+        || ingestion.input().type() == FormerInput.Unknown.class) {
+      return parse(ingestion, config, files);
+    }
+    List<ParseCall.Target> processes = ingestProcesses.get();
+    return processes.isEmpty() || !files.stream().allMatch(StoredFile.class::isInstance)
         ? ParseTask.runAll(runner.get(), ingestion.job(), ingestion.input().name(), config, files)
-        : parser(ingestion, config, /* isBrief= */ false).parse(files);
+        : ParseCall.runAll(
+            processes, this, ingestion, files.stream().map(StoredFile.class::cast).toList());
   }
 
-  private StagedBatch receive(
-      BatchIngestion ingestion, KeyedStream sent, UploadWait uploadWait, boolean isStaged) {
+  /** Parses files in this process. */
+  List<ParsedFile> parse(
+      BatchIngestion ingestion, ParseConfig config, List<? extends FileSource> files) {
+    return parser(ingestion, config, store.storage(), /* isBrief= */ false).parse(files);
+  }
+
+  /**
+   * Parses an upload that has its turn: into its one file if it has that, or else into its folder.
+   */
+  StagedBatch receive(
+      BatchIngestion ingestion,
+      KeyedStream sent,
+      UploadReadAhead bytes,
+      Optional<UploadFile> file) {
     String name = sent.name();
-    return admission.receive(
-        sent,
-        uploadWait,
-        bytes -> {
-          ParseConfig config = ingestion.config(List.of());
-          UploadSource source =
-              new UploadSource(
-                  name, sent.compression(), bytes, config.bodies() != Layout.PASSING, sent::plain);
-          try {
-            ParsedFile lines =
-                parser(ingestion, config, !isStaged && bytes.isComplete())
-                    .parse(List.of(source))
-                    .get(0);
-            return ingestion.staged(
-                lines, BatchFiles.isPartialExport(name) ? name : null, sent.key());
-          } catch (DeltaForgeException e) {
-            if (Attempt.isRefusal(e)) {
-              // The bytes that were read ahead are gone afterwards.
-              var unused = sent.key(() -> sent.compression().decompress(bytes));
-            }
-            throw e;
-          } finally {
-            sent.closeDecompressor();
-          }
-        });
+    ParseConfig config =
+        ingestion.config(file.map(UploadFile::path).orElseGet(ingestion.upload()::folder), 0);
+    FileIO files = file.map(UploadFile::files).orElse(store.storage());
+    UploadSource source =
+        new UploadSource(
+            name, sent.compression(), bytes, config.bodies() != Layout.PASSING, sent::plain);
+    try {
+      ParsedFile lines =
+          parser(ingestion, config, files, file.isPresent() && bytes.isComplete())
+              .parse(List.of(source))
+              .get(0);
+      return ingestion.staged(lines, BatchFiles.isPartialExport(name) ? name : null, sent.key());
+    } catch (DeltaForgeException e) {
+      if (Attempt.isRefusal(e)) {
+        // The bytes that were read ahead are gone afterwards.
+        var unused = sent.key(() -> sent.compression().decompress(bytes));
+      }
+      throw e;
+    } finally {
+      sent.closeDecompressor();
+    }
   }
 
   /**
@@ -713,14 +766,16 @@ public final class Ingest implements AutoCloseable {
     }
   }
 
-  private Parser parser(BatchIngestion ingestion, ParseConfig config, boolean isBrief) {
+  private Parser parser(
+      BatchIngestion ingestion, ParseConfig config, FileIO files, boolean isBrief) {
+    LongSupplier head =
+        () -> ingestion.upload().outlook().map(Outlook::version).orElseGet(store::peekHead);
     Marking marking =
         ingestion.isRepeat()
             ? Marking.NONE
-            : markings.begin(
-                ingestion.submission().id(), ingestion.input(), store::peekHead, isBrief);
+            : markings.begin(ingestion.submission().id(), ingestion.input(), head, isBrief);
     ClassLoader loader = ingestion.job().graph().loader();
-    return new Parser(ingestion.input(), loader, config, store.storage(), buffers, helperThreads)
+    return new Parser(ingestion.input(), loader, config, files, buffers, helperThreads)
         .marking(marking);
   }
 
@@ -794,7 +849,7 @@ public final class Ingest implements AutoCloseable {
   }
 
   /** Says that a try failed because something else went ahead of it, and is worth repeating. */
-  private static final class Overtaken extends DeltaForgeException {
+  static final class Overtaken extends DeltaForgeException {
     private static final long serialVersionUID = 1;
 
     Overtaken(String by, String id, DeltaForgeException failure) {

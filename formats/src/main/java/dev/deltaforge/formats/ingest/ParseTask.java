@@ -21,6 +21,8 @@ import java.io.Serializable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Parses some consecutive files of a batch, on whichever machine a runner chooses. */
 record ParseTask(int shard, String input, ParseConfig config, List<FileSource> files)
@@ -35,15 +37,8 @@ record ParseTask(int shard, String input, ParseConfig config, List<FileSource> f
     long bytes = files.stream().mapToLong(FileSource::size).sum();
     int shards = runner.roamingShards(bytes, files.size());
     List<ParseTask> tasks = new ArrayList<>();
-    long before = 0;
-    for (FileSource file : files) {
-      int shard = (int) ((before + file.size() / 2) * shards / (bytes + 1));
-      if (tasks.isEmpty() || tasks.get(tasks.size() - 1).shard != shard) {
-        tasks.add(new ParseTask(shard, input, config, new ArrayList<>()));
-      }
-      tasks.get(tasks.size() - 1).files.add(file);
-      before += file.size();
-    }
+    groupsOf(files, shards)
+        .forEach((shard, own) -> tasks.add(new ParseTask(shard, input, config, own)));
     ShardRunner shardRunner = new ShardRunner(runner, job, ProgressTracker.unwatched());
     List<ParsedFile> parsed = new ArrayList<>();
     for (Result result : shardRunner.run("ingest", shards, tasks).results()) {
@@ -53,6 +48,19 @@ record ParseTask(int shard, String input, ParseConfig config, List<FileSource> f
       parsed.addAll(result.files());
     }
     return parsed;
+  }
+
+  /** Cuts the files into at most so many runs of about equal size, and numbers those in order. */
+  static <F extends FileSource> NavigableMap<Integer, List<F>> groupsOf(List<F> files, int count) {
+    long bytes = files.stream().mapToLong(FileSource::size).sum();
+    NavigableMap<Integer, List<F>> groups = new TreeMap<>();
+    long before = 0;
+    for (F file : files) {
+      int group = (int) ((before + file.size() / 2) * count / (bytes + 1));
+      groups.computeIfAbsent(group, first -> new ArrayList<>()).add(file);
+      before += file.size();
+    }
+    return groups;
   }
 
   @Override

@@ -78,7 +78,7 @@ public final class HelperThreads implements AutoCloseable {
   }
 
   /** Waits for all the work, failed or not. Returns its results, or throws its first failure. */
-  static <T> List<T> join(List<CompletableFuture<T>> work) {
+  public static <T> List<T> join(List<CompletableFuture<T>> work) {
     CompletableFuture.allOf(work.toArray(CompletableFuture[]::new)).exceptionally(e -> null).join();
     List<T> results = new ArrayList<>();
     try {

@@ -28,6 +28,11 @@ public record ParsedFile(
     ContentHash offered)
     implements Serializable {
 
+  /** Returns the same lines, whose parts have moved. */
+  public ParsedFile movedTo(List<Part> moved) {
+    return new ParsedFile(moved, content, stamps, orderKinds, skipped, gaps, offered);
+  }
+
   public static ParsedFile join(List<ParsedFile> pieces) {
     return new ParsedFile(
         pieces.stream().flatMap(piece -> piece.parts().stream()).toList(),

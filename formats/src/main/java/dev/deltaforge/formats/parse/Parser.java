@@ -22,6 +22,7 @@ import dev.deltaforge.formats.stream.BufferPool;
 import dev.deltaforge.formats.stream.Chunker;
 import dev.deltaforge.formats.stream.Chunker.Chunk;
 import dev.deltaforge.formats.stream.StreamCompression;
+import dev.deltaforge.store.io.PackName;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentFile;
 import dev.deltaforge.zset.SegmentWriter.Layout;
@@ -153,7 +154,7 @@ public final class Parser {
    * All that a process must know to parse files of one batch.
    *
    * @param outgoing the job that is about to be replaced, whose checks lines must pass too; or null
-   * @param folder where the parts go
+   * @param folder where the parts go: a folder, or the pack of the only source
    * @param bodies how they keep their bodies
    * @param knownBytes how large the batch is already known to be
    * @param isRepeat whether the batch is in the log, so that its lines are only to be compared
@@ -179,7 +180,7 @@ public final class Parser {
 
     /** Returns a path that no other attempt will choose. */
     String newPath() {
-      return folder + "/" + UUID.randomUUID() + ".seg";
+      return PackName.isPack(folder) ? folder : folder + "/" + UUID.randomUUID() + ".seg";
     }
   }
 

@@ -18,6 +18,11 @@ public record HeapLimits(long heapBytes) {
     return new HeapLimits(Runtime.getRuntime().maxMemory());
   }
 
+  /** Returns whether a refusal says that a process with a larger heap might take the batch. */
+  public static boolean areTheCauseOf(DeltaForgeException refusal) {
+    return refusal.getMessage().contains("a larger heap");
+  }
+
   int longestLine() {
     return (int)
         Math.min(LONGEST_LINE, Math.max(heapBytes / 8, heapBytes / 4 * 3 - LARGEST_COPIES));

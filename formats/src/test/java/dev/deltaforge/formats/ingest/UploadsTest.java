@@ -169,7 +169,7 @@ class UploadsTest extends SiteTest {
 
     upload(sent(pages(0, 7000, "old" + html) + pages(1, 7000, "new")));
 
-    assertThat(site.store.storage().list("uploads/" + site.uploads().get(0))).hasSize(1);
+    assertThat(site.uploads()).singleElement().asString().endsWith(".1.pack");
     assertThat(site.publish())
         .hasSize(7000)
         .containsEntry("0", "old" + html)

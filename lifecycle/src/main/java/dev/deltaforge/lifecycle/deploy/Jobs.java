@@ -132,19 +132,30 @@ public final class Jobs {
    * this returns a stand-in that has nothing else.
    */
   public static JobCode accepting(Store store) {
-    Deployment newest = deployed(store);
+    return accepting(store, deployed(store));
+  }
+
+  private static JobCode accepting(Store store, Deployment newest) {
     new Deployments(store).unloadRetired(newest);
     return StandIns.jobOrStandIn(store, Deployments.accepting(newest));
   }
 
   /** Returns an ingest that checks each batch against the jobs that the store has at that time. */
   public static Ingest ingest(Store store, int threads) {
-    return ingest(store, () -> accepting(store), threads);
+    Supplier<JobCode> known =
+        () -> accepting(store, Deployment.known(store).orElseGet(() -> deployed(store)));
+    return ingest(store, () -> accepting(store), known, threads);
   }
 
   /** As {@link #ingest(Store, int)}, with {@code job} in place of {@link #accepting}. */
   public static Ingest ingest(Store store, Supplier<JobCode> job, int threads) {
-    return new Ingest(store, job, () -> outgoing(store), name -> formerInput(store, name), threads);
+    return ingest(store, job, job, threads);
+  }
+
+  private static Ingest ingest(
+      Store store, Supplier<JobCode> job, Supplier<JobCode> known, int threads) {
+    return new Ingest(
+        store, job, known, () -> outgoing(store), name -> formerInput(store, name), threads);
   }
 
   private static Optional<Ingest.FormerInput> formerInput(Store store, String name) {

@@ -59,6 +59,9 @@ public final class Calls {
         }
       }
     } catch (ExecutionException e) {
+      if (e.getCause() instanceof NoReplyException) {
+        silent.add(url);
+      }
       throw e.getCause() instanceof RuntimeException known ? known : new IllegalStateException(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

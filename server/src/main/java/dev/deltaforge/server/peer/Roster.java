@@ -35,10 +35,9 @@ public final class Roster {
    * What a server answers.
    *
    * @param urls null if the caller has them
-   * @param leader the URL of the leader, or null if that is unknown
    * @param leads whether the server that answers is the leader
    */
-  public record Reply(List<String> urls, String leader, boolean leads) {}
+  public record Reply(List<String> urls, boolean leads) {}
 
   private final LongSupplier nanoTime;
 

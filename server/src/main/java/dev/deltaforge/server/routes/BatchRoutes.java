@@ -9,17 +9,19 @@ import static io.javalin.http.HandlerType.PUT;
 
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.ingest.Acceptor;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
+import dev.deltaforge.formats.ingest.UploadReader;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadWait;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Kind;
-import dev.deltaforge.protocol.Submitted;
-import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
+import dev.deltaforge.store.Store;
 import io.javalin.http.BadRequestResponse;
 import io.javalin.http.Context;
 import io.javalin.http.Header;
@@ -32,7 +34,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Supplier;
 
 /** Takes batches: in one request, or as staged files that one last request accepts together. */
@@ -40,51 +44,75 @@ public final class BatchRoutes {
   /** The header by which a client offers to send its upload to another server. */
   private static final String FAILOVER = "DeltaForge-Failover";
 
-  private final Ingest ingest;
-  private final Supplier<JobCode> job;
-  private final Receipts receipts;
-  private final Election election;
+  private static final String STORE = "DeltaForge-Store";
 
-  public BatchRoutes(Ingest ingest, Supplier<JobCode> job, byte[] secret, Election election) {
+  private final Ingest ingest;
+  private final Acceptor acceptor;
+  private final UploadReader reader;
+  private final Receipts receipts;
+  private final String storeName;
+  private final UploadWait queue;
+
+  /**
+   * {@code queue} counts the uploads that wait to be read, and compares this process with others.
+   */
+  public BatchRoutes(Store store, Ingest ingest, Acceptor acceptor, UploadWait queue) {
     this.ingest = ingest;
-    this.job = job;
-    this.receipts = new Receipts(secret);
-    this.election = election;
+    this.acceptor = acceptor;
+    this.queue = queue;
+    reader = new UploadReader(ingest, acceptor);
+    receipts = new Receipts(store.secret());
+    storeName = nameOf(store);
+  }
+
+  /** Returns what a client may name in a header, so that a process of another store declines. */
+  public static String nameOf(Store store) {
+    return UUID.nameUUIDFromBytes((store.id() + store.lineage()).getBytes(StandardCharsets.UTF_8))
+        .toString();
   }
 
   public List<Route> routes(RequestLimiters limiters) {
     String batch = "/v1/inputs/{input}/batches/{id}";
     return List.of(
-        new Route(GET, "/v1/inputs", READ, limiters.reads(), this::inputs),
         new Route(PUT, batch, WRITE, limiters.uploads(), this::submit),
         new Route(POST, "/v1/inputs/{input}/files", WRITE, limiters.uploads(), this::stage),
         new Route(POST, batch, WRITE, limiters.uploads(), this::accept),
         new Route(POST, "/v1/batches/{id}", WRITE, limiters.uploads(), this::acceptJoint));
   }
 
-  private void inputs(Context request) throws IOException {
-    var inputs = job.get().graph().inputs().stream().map(input -> Map.of("name", input.name()));
-    Responses.json(request, Map.of("inputs", inputs.toList()));
+  /** Returns the route that lists a job's inputs. */
+  public static Route inputs(Supplier<JobCode> job, RequestLimiters limiters) {
+    return new Route(
+        GET,
+        "/v1/inputs",
+        READ,
+        limiters.reads(),
+        request -> {
+          var inputs =
+              job.get().graph().inputs().stream().map(input -> Map.of("name", input.name()));
+          Responses.json(request, Map.of("inputs", inputs.toList()));
+        });
   }
 
   private void submit(Context request) throws IOException {
-    answer(
+    checkStore(request);
+    Responses.json(
         request,
-        () ->
-            ingest.submit(
-                submission(request),
-                name(request),
-                compression(request),
-                request.bodyInputStream(),
-                uploadWait(request)));
+        reader.submit(
+            submission(request),
+            name(request),
+            compression(request),
+            request.bodyInputStream(),
+            uploadWait(request)));
   }
 
   private void stage(Context request) throws IOException {
+    checkStore(request);
     String id = batchId(request).orElseGet(() -> Submission.fresh().id());
     Submission batch =
         new Submission(id, Submission.inputOf(request.pathParam("input")), Kind.CHANGES);
     StagedBatch staged =
-        ingest.stage(
+        reader.stage(
             batch,
             name(request),
             compression(request),
@@ -96,13 +124,14 @@ public final class BatchRoutes {
   private void accept(Context request) throws IOException {
     Submission submission = submission(request);
     List<StagedBatch> files = stagedFiles(request, submission.id());
-    answer(request, () -> ingest.accept(submission, files));
+    Responses.json(request, acceptor.accept(JointBatch.of(submission, List.of()), List.of(files)));
   }
 
   private void acceptJoint(Context request) throws IOException {
     JointBatch batch = jointBatch(request, Map.of());
     List<StagedBatch> files = stagedFiles(request, batch.id());
-    answer(request, () -> ingest.accept(batch, files));
+    JointBatch whole = Ingest.withInputsOf(files, batch);
+    Responses.json(request, acceptor.accept(whole, Ingest.byShare(files, whole)));
   }
 
   private List<StagedBatch> stagedFiles(Context request, String id) throws IOException {
@@ -115,15 +144,12 @@ public final class BatchRoutes {
     }
   }
 
-  private void answer(Context request, Supplier<Submitted> upload) throws IOException {
-    Submitted accepted;
-    election.countUploads(1);
-    try {
-      accepted = upload.get();
-    } finally {
-      election.countUploads(-1);
+  private void checkStore(Context request) {
+    if (!storeName.equals(Objects.requireNonNullElse(request.header(STORE), storeName))) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "This process has another store than the request names. Nothing was accepted.");
     }
-    Responses.json(request, accepted);
   }
 
   /** Only a client that has offered to go to another server is ever sent there. */
@@ -132,12 +158,12 @@ public final class BatchRoutes {
     return new UploadWait() {
       @Override
       public void count(int change) {
-        election.countQueued(change);
+        queue.count(change);
       }
 
       @Override
       public boolean isBetterElsewhere() {
-        boolean leaves = mayLeave && election.hasLongQueue();
+        boolean leaves = mayLeave && queue.isBetterElsewhere();
         if (leaves) {
           // The point is to spare this server the body.
           request.header(Header.CONNECTION, "close");

@@ -1,9 +1,11 @@
 package dev.deltaforge.server.routes;
 
 import static dev.deltaforge.protocol.json.Json.WIRE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.server.metrics.Metrics;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.Header;
@@ -12,10 +14,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 
 /** The bodies of successful responses. */
-final class Responses {
+public final class Responses {
   private Responses() {}
 
-  static void json(Context request, Object value) throws IOException {
+  public static void json(Context request, Object value) throws IOException {
     bytes(request, ContentType.JSON, WIRE.write(value));
   }
 
@@ -52,5 +54,10 @@ final class Responses {
       @Override
       public void close() {}
     };
+  }
+
+  /** Answers a scrape by Prometheus. */
+  public static void metrics(Context request, Metrics metrics) throws IOException {
+    bytes(request, "text/plain; version=0.0.4; charset=utf-8", metrics.scrape().getBytes(UTF_8));
   }
 }

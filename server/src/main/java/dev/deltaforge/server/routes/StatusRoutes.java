@@ -4,7 +4,6 @@ import static dev.deltaforge.protocol.json.Json.WIRE;
 import static dev.deltaforge.server.http.AccessRole.ANYONE;
 import static dev.deltaforge.server.http.AccessRole.READ;
 import static io.javalin.http.HandlerType.GET;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.client.Status;
 import dev.deltaforge.engine.input.SampleReport;
@@ -16,6 +15,7 @@ import dev.deltaforge.server.election.Candidate;
 import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.http.AccessRole;
 import dev.deltaforge.server.http.DeferredBody;
+import dev.deltaforge.server.http.ProcessHeader;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.server.metrics.ConsumerGauges;
@@ -34,8 +34,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -59,8 +57,7 @@ public final class StatusRoutes {
       List<RunStatus> verifying,
       List<Candidate> servers) {}
 
-  private final UUID process = UUID.randomUUID();
-  private final long startedNanos = System.nanoTime();
+  private final ProcessHeader process = new ProcessHeader();
   private final HeadReader head;
   private final Election election;
   private final Schedule schedule;
@@ -124,10 +121,8 @@ public final class StatusRoutes {
         new Route(GET, "/v1/activity", READ, limiters.waits(), this::activity));
   }
 
-  /** The header tells a client that waits whether this process can have its request. */
   private void health(Context request) {
-    long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos);
-    request.header("DeltaForge-Process", process + "; age_ms=" + ageMillis);
+    process.addTo(request);
     DeferredBody.send(request, ContentType.JSON, WIRE.write(new Health("ok", election.leads())));
   }
 
@@ -186,8 +181,7 @@ public final class StatusRoutes {
     } catch (DeltaForgeException unconfirmed) {
       scraped = null;
     }
-    String type = "text/plain; version=0.0.4; charset=utf-8";
-    Responses.bytes(request, type, metrics.scrape().getBytes(UTF_8));
+    Responses.metrics(request, metrics);
   }
 
   private void gauge(String name, String description, ToDoubleFunction<HeadReader.Position> value) {

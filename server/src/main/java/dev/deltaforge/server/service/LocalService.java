@@ -23,6 +23,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.export.Exporter;
 import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.formats.ingest.ParseCall;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.deploy.BundleSweep;
 import dev.deltaforge.lifecycle.deploy.DeploymentRunner;
@@ -84,6 +85,7 @@ public class LocalService implements Service {
       Runner runner, Engine engine, Engine background, DeploymentRunner deploymentRunner) {}
 
   private final Store store;
+  private volatile Supplier<List<ParseCall.Target>> ingestProcesses = List::of;
   private final Supplier<JobCode> job;
   private final Supplier<Runner> runners;
   private final PoisonPolicy poison;
@@ -129,8 +131,14 @@ public class LocalService implements Service {
   /** As {@link #submit}, for a client, who may name only what really lies in the inbox. */
   public Submitted takeOver(JointBatch batch) {
     try (Ingest ingest = Jobs.ingest(store, job, 1)) {
+      ingest.parseOn(ingestProcesses);
       return ingest.takeOver(batch, Optional.of(runner()));
     }
+  }
+
+  /** Has these processes, while there are any, parse what is taken over. */
+  public void parseOn(Supplier<List<ParseCall.Target>> processes) {
+    ingestProcesses = processes;
   }
 
   /** Parses the files on {@code runner} if there is one, and otherwise on so many threads. */

@@ -1,6 +1,7 @@
 package dev.deltaforge.store.clean;
 
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.PackName;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.BatchEntry;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
@@ -9,16 +10,22 @@ import dev.deltaforge.store.metadata.RetentionState.Progress;
 import dev.deltaforge.store.metadata.SpentUploads;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Finds the uploads whose batches are published, and those that were abandoned.
  *
  * <p>The clock only chooses which uploads to give up. What makes that safe is the fence in the
  * batch log: an upload behind it was accepted before, where the sweep sees it, or never will be.
+ *
+ * <p>A pack goes once as many batches are published as it has members, since each member can be
+ * accepted only once. A pack that lacks one waits for the fence.
  */
 public final class UploadSweep {
   private final Storage storage;
@@ -43,8 +50,7 @@ public final class UploadSweep {
 
   /** Gives up the uploads that began before {@code stale}, and returns dead files and folders. */
   public List<String> garbage(Instant stale) {
-    List<String> uploads =
-        new ArrayList<>(storage.confirm(() -> Sweeps.numberedIn(storage, Folders.UPLOADS)));
+    List<String> uploads = new ArrayList<>(storage.confirm(() -> uploadsIn(storage)));
     // No entry names a tombstone, so it goes as an abandoned upload does.
     SpentUploads spent = new SpentUploads(storage);
     uploads.addAll(spent.tombstones());
@@ -52,7 +58,7 @@ public final class UploadSweep {
     long fence =
         uploads.stream()
             .filter(upload -> !pending.contains(upload) && !released.contains(upload))
-            .mapToLong(Folders::numberIn)
+            .mapToLong(UploadSweep::numberOf)
             .filter(began -> began < stale.toEpochMilli())
             .map(began -> began + 1)
             .reduce(0, Math::max);
@@ -60,15 +66,28 @@ public final class UploadSweep {
       batches.fenceUploads(fence);
       look();
     }
-    List<String> dead =
+    Map<Boolean, List<String>> deadByIsPack =
         uploads.stream()
             .filter(upload -> !pending.contains(upload))
-            .filter(
-                upload ->
-                    released.contains(upload) || Folders.numberIn(upload) < head.uploadFence())
-            .toList();
-    spent.mark(dead.stream().filter(adopted::contains).toList());
-    return TakenFiles.of(storage, batches).map(taken -> vacate(dead, taken)).orElse(dead);
+            .filter(upload -> released.contains(upload) || numberOf(upload) < head.uploadFence())
+            .collect(Collectors.partitioningBy(PackName::isPack));
+    List<String> folders = deadByIsPack.get(false);
+    spent.mark(folders.stream().filter(adopted::contains).toList());
+    List<String> garbage = new ArrayList<>(deadByIsPack.get(true));
+    garbage.addAll(
+        TakenFiles.of(storage, batches).map(taken -> vacate(folders, taken)).orElse(folders));
+    return garbage;
+  }
+
+  /** Returns the folders and the packs. */
+  private static List<String> uploadsIn(Storage storage) {
+    return Sweeps.filesBesides(Set.of(), storage, Folders.UPLOADS).stream()
+        .filter(path -> numberOf(path) >= 0)
+        .toList();
+  }
+
+  private static long numberOf(String upload) {
+    return PackName.of(upload).map(PackName::number).orElseGet(() -> Folders.numberIn(upload));
   }
 
   /** Gives back what the dead uploads took from the inbox, and returns what is left to delete. */
@@ -92,22 +111,37 @@ public final class UploadSweep {
 
   /** Returns whether an upload that began in this span of milliseconds may still be accepted. */
   public static boolean anyUnderWay(Storage storage, BatchLog batches, long from, long to) {
-    List<String> uploads = new ArrayList<>(Sweeps.numberedIn(storage, Folders.UPLOADS));
-    batches.entries().values().forEach(entry -> uploads.removeAll(entry.uploads()));
-    return uploads.stream().mapToLong(Folders::numberIn).anyMatch(it -> from <= it && it <= to);
+    Set<String> uploads = new HashSet<>(uploadsIn(storage));
+    for (BatchEntry entry : batches.entries().values()) {
+      uploads.removeAll(entry.uploads());
+      uploads.removeAll(entry.packs().keySet());
+    }
+    return uploads.stream().mapToLong(UploadSweep::numberOf).anyMatch(it -> from <= it && it <= to);
   }
 
   private void look() {
     NavigableMap<Long, BatchEntry> entries = batches.entries();
     head = entries.lastEntry().getValue();
     List.of(pending, released).forEach(Set::clear);
+    Map<String, Integer> publishedMembers = new HashMap<>();
     for (BatchEntry entry : entries.values()) {
       for (Receipt receipt : entry.receipts()) {
         classify(receipt.number(), Set.of(receipt.upload()));
       }
       classify(entry.accepted(), entry.claimed());
       adopted.addAll(entry.claimed());
+      if (entry.accepted() > goal.inputVersion()) {
+        pending.addAll(entry.packs().keySet());
+      } else {
+        entry.packs().forEach((pack, count) -> publishedMembers.merge(pack, count, Integer::sum));
+      }
     }
+    publishedMembers.forEach(
+        (pack, count) -> {
+          if (count == PackName.of(pack).orElseThrow().members()) {
+            released.add(pack);
+          }
+        });
     pending.addAll(head.uploadsOfSnapshots());
   }
 

@@ -48,6 +48,17 @@ public final class Register<T> {
     return last != null && last.number >= log.knownHead() ? last.value : get();
   }
 
+  /** Returns the confirmed number of the entry that holds the value, and reads that. */
+  public long number() {
+    return current(log::head).number;
+  }
+
+  /** As {@link #number}, but free: it is the last that this process has read, or -1. */
+  public long knownNumber() {
+    Held<T> last = held;
+    return last == null ? -1 : last.number;
+  }
+
   /**
    * Commits a change, and returns the value after it. The change is applied anew after each lost
    * race, perhaps to a value that has it already.

@@ -23,16 +23,24 @@ import java.util.function.Function;
  */
 public final class Attempt {
   /** For a batch that nobody sends twice. */
-  public static final Attempt ONLY = new Attempt("", Set::of, Optional.empty(), Integer.MAX_VALUE);
+  public static final Attempt ONLY =
+      new Attempt("", Set::of, Optional.empty(), null, Integer.MAX_VALUE);
 
   private final String id;
   private final RequestKeys keys;
   private final Optional<Receipt> earlier;
+  private final Outlook outlook;
 
   /** So many of the id's refusals are known to be those of other requests. */
   private volatile int refusalsOfOthers;
 
-  private Attempt(String id, RequestKeys keys, Optional<Receipt> earlier, int refusalsOfOthers) {
+  private Attempt(
+      String id,
+      RequestKeys keys,
+      Optional<Receipt> earlier,
+      Outlook outlook,
+      int refusalsOfOthers) {
+    this.outlook = outlook;
     this.id = id;
     this.keys = keys;
     this.earlier = earlier;
@@ -41,13 +49,28 @@ public final class Attempt {
 
   /** Does the work. If that refuses the request, the refusal is durable before it is thrown. */
   public static <T> T make(BatchLog log, String id, RequestKeys keys, Function<Attempt, T> work) {
-    Attempt attempt = new Attempt(id, keys, log.peekReceipt(id), 0);
+    return make(new Attempt(id, keys, log.peekReceipt(id), null, 0), log::refuse, work);
+  }
+
+  /** As the other {@code make}, for a log that another process may keep. */
+  public static <T> T make(
+      Outlook outlook,
+      String id,
+      RequestKeys keys,
+      Function<Refusal, Optional<Receipt>> refuse,
+      Function<Attempt, T> work) {
+    return make(
+        new Attempt(id, keys, Optional.ofNullable(outlook.earlier()), outlook, 0), refuse, work);
+  }
+
+  private static <T> T make(
+      Attempt attempt, Function<Refusal, Optional<Receipt>> refuse, Function<Attempt, T> work) {
     try {
       return work.apply(attempt);
     } catch (DeltaForgeException e) {
       boolean isIdSpent = attempt.earlier.isPresent() || e.code() == ErrorCode.ID_REUSED;
       if (isRefusal(e) && !isIdSpent) {
-        attempt.keepRefusal(log, e);
+        attempt.keepRefusal(refuse, e);
       }
       throw e;
     }
@@ -62,6 +85,11 @@ public final class Attempt {
   /** Returns the {@linkplain BatchLog#peekReceipt receipt} that its id had when it began. */
   public Optional<Receipt> earlier() {
     return earlier;
+  }
+
+  /** Returns what it was told of the logs, unless it looks for itself. */
+  public Optional<Outlook> outlook() {
+    return Optional.ofNullable(outlook);
   }
 
   /**
@@ -93,10 +121,11 @@ public final class Attempt {
     return refusals.size() <= refusalsOfOthers;
   }
 
-  private void keepRefusal(BatchLog log, DeltaForgeException refusal) {
+  private void keepRefusal(
+      Function<Refusal, Optional<Receipt>> refuse, DeltaForgeException refusal) {
     Set<String> own = keys.own();
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-    if (log.refuse(new Refusal(id, own, refusal.code(), now)).isPresent()) {
+    if (refuse.apply(new Refusal(id, own, refusal.code(), now)).isPresent()) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
           "Another try went ahead of this one at batch '%s'. Send it again, under the same id."

@@ -25,6 +25,7 @@ import java.util.TreeSet;
  * @param refused the requests that this entry refuses
  * @param basisFence no later entry accepts a marker whose basis is an earlier version than this
  * @param oldestBasis the oldest version that the markers of these batches need, or 0 without any
+ * @param packs by the path of each pack that these batches name, how many of them do
  */
 // Format 5 kept its last refusals, which shut out only tries that had begun by then.
 @JsonIgnoreProperties("refusals")
@@ -36,24 +37,26 @@ public record BatchEntry(
     Set<String> claimed,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Refusal> refused,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long basisFence,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long oldestBasis) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long oldestBasis,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> packs) {
   static final BatchEntry FIRST =
-      new BatchEntry(0, List.of(), 0, Map.of(), Set.of(), List.of(), 0, 0);
+      new BatchEntry(0, List.of(), 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of());
 
   public BatchEntry {
     refused = Objects.requireNonNullElse(refused, List.of());
+    packs = Objects.requireNonNullElse(packs, Map.of());
   }
 
   /** Returns an entry to follow this one, which adds no batch. */
   BatchEntry next(long newFence) {
     return new BatchEntry(
-        accepted, List.of(), newFence, snapshots, Set.of(), List.of(), basisFence, 0);
+        accepted, List.of(), newFence, snapshots, Set.of(), List.of(), basisFence, 0, Map.of());
   }
 
   /** As {@link #next}, but it moves the basis fence. */
   BatchEntry fencingBases(long fence) {
     return new BatchEntry(
-        accepted, List.of(), uploadFence, snapshots, Set.of(), List.of(), fence, 0);
+        accepted, List.of(), uploadFence, snapshots, Set.of(), List.of(), fence, 0, Map.of());
   }
 
   /** The uploads that hold the files of a snapshot, which may be published or pending. */

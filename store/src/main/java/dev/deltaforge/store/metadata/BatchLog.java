@@ -5,6 +5,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.PackName;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.CommitLog;
 import dev.deltaforge.store.log.Register;
@@ -86,6 +87,7 @@ public final class BatchLog implements AutoCloseable {
   public Receipt accept(String upload, Batch batch, Precondition precondition, Attempt attempt) {
     Set<String> adopted = uploadsOf(batch);
     adopted.remove(upload);
+    adopted.removeIf(PackName::isPack);
     for (int checks = 0; checks < MOST_CHECKS; checks++) {
       CheckedPlace place =
           new CheckedPlace(precondition, adopted.isEmpty() ? () -> true : nothingMoreIsArchived());
@@ -165,6 +167,11 @@ public final class BatchLog implements AutoCloseable {
    */
   public Optional<List<Receipt>> knownReceiptsAfter(long inputVersion) {
     return tail.receiptsAfter(inputVersion, log.knownHead());
+  }
+
+  /** Returns an id's receipt as this process last saw the log. */
+  public Optional<Receipt> knownReceipt(String id) {
+    return tail.find(id);
   }
 
   /** Returns the batches numbered above {@code after}, up to and with {@code upTo}. */

@@ -3,6 +3,7 @@ package dev.deltaforge.store.metadata;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.PackName;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.CoalescedCall;
 import dev.deltaforge.store.log.CommitLog;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -33,6 +35,7 @@ import java.util.function.UnaryOperator;
  */
 final class GroupCommitter {
   private static final long LONGEST_PAUSE_NANOS = 100_000_000;
+  private static final int ENTRIES_TO_BE_ALONE = 64;
 
   private final Storage storage;
   private final CommitLog log;
@@ -41,6 +44,8 @@ final class GroupCommitter {
       new CoalescedCall<>(this::commitInTurn);
   private final RightOfWay rightOfWay;
   private long pauseNanos;
+  private long lastWon = -1;
+  private long entriesInARow = ENTRIES_TO_BE_ALONE;
 
   GroupCommitter(Storage storage, CommitLog log, BatchTail tail) {
     this.storage = storage;
@@ -100,7 +105,7 @@ final class GroupCommitter {
   /**
    * The process that made the last entry learns of it first, and under load would win the race for
    * every next slot. So while more proposals wait here, it pauses for up to the time of one commit,
-   * to give other processes a turn.
+   * to give other processes a turn. A process that has lately been the only writer does not.
    */
   private Map<String, Receipt> commitInTurn(List<Proposal> proposals) {
     LockSupport.parkNanos(pauseNanos);
@@ -118,7 +123,8 @@ final class GroupCommitter {
       Optional<Map<String, Receipt>> receipts = tryCommit(proposals);
       if (receipts.isPresent()) {
         long took = Math.min(System.nanoTime() - start, LONGEST_PAUSE_NANOS);
-        pauseNanos = commits.hasQueue() ? ThreadLocalRandom.current().nextLong(took + 1) : 0;
+        boolean yields = commits.hasQueue() && entriesInARow < ENTRIES_TO_BE_ALONE;
+        pauseNanos = yields ? ThreadLocalRandom.current().nextLong(took + 1) : 0;
         return receipts.get();
       }
       rightOfWay.lost(Duration.ofNanos(System.nanoTime() - start));
@@ -181,10 +187,30 @@ final class GroupCommitter {
             batches.stream()
                 .flatMap(it -> Part.basesOf(it.parts()).stream())
                 .min(Long::compare)
-                .orElse(0L));
-    return (added.isEmpty() && refused.isEmpty()) || append(last.getKey() + 1, entry, batches)
-        ? Optional.of(receipts)
-        : Optional.empty();
+                .orElse(0L),
+            packsOf(batches));
+    if (added.isEmpty() && refused.isEmpty()) {
+      return Optional.of(receipts);
+    } else if (!append(last.getKey() + 1, entry, batches)) {
+      entriesInARow = 0;
+      return Optional.empty();
+    }
+    entriesInARow = lastWon < 0 || lastWon == last.getKey() ? entriesInARow + 1 : 0;
+    lastWon = last.getKey() + 1;
+    return Optional.of(receipts);
+  }
+
+  /** Returns how many of the batches name each pack. */
+  private static Map<String, Integer> packsOf(List<Batch> batches) {
+    Map<String, Integer> counts = new TreeMap<>();
+    for (Batch batch : batches) {
+      batch.parts().stream()
+          .map(part -> part.index().file())
+          .distinct()
+          .filter(PackName::isPack)
+          .forEach(pack -> counts.merge(pack, 1, Integer::sum));
+    }
+    return counts;
   }
 
   /** A refusal needs no entry if the log has all its keys, as when a request is repeated. */
@@ -270,6 +296,8 @@ final class GroupCommitter {
     boolean isIntact(long uploadFence, Set<String> unclaimed) {
       return Folders.numberIn(upload) >= uploadFence
           && adopted.stream().allMatch(other -> Folders.numberIn(other) >= uploadFence)
+          && packsOf(List.of(batch)).keySet().stream()
+              .allMatch(pack -> PackName.of(pack).orElseThrow().number() >= uploadFence)
           && unclaimed.containsAll(adopted);
     }
   }

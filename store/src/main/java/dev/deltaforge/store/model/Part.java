@@ -40,6 +40,11 @@ public record Part(
     this(index, bodies, rawBytes, null, null, null);
   }
 
+  /** Returns the part as it is once its bytes have been copied to these places. */
+  public Part movedTo(Segment newIndex, Segment newBodies, Original newOriginal) {
+    return new Part(newIndex, newBodies, rawBytes, newOriginal, input, markers);
+  }
+
   Part withInput(String name) {
     return new Part(index, bodies, rawBytes, original, name, markers);
   }

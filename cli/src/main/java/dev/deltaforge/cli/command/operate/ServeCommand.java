@@ -54,13 +54,9 @@ public final class ServeCommand extends Subcommand {
   @Parameters(paramLabel = "STORE", description = "A directory, hdfs://… or s3://….")
   String location;
 
-  @Option(names = "--port", paramLabel = "P", description = "Default: 8080. 0 takes a free one.")
-  int port = 8080;
+  @Mixin ListenOptions listen;
 
-  @Option(names = "--host", paramLabel = "H", description = "Default: 127.0.0.1.")
-  String host = "127.0.0.1";
-
-  /**
+/**
    * {@code now} publishes a batch seconds after it arrives. It is not the default because every run
    * has a fixed cost and uses up one of the kept versions. Choose it where freshness matters more.
    * See "One run for a burst" in journal/scale.md.
@@ -125,23 +121,14 @@ public final class ServeCommand extends Subcommand {
       description = "Let admins have the cluster write exports under this folder.")
   Optional<String> exportRoot;
 
-  @Option(
-      names = "--tls-keystore",
-      paramLabel = "FILE",
-      description = "Speak HTTPS, with the key in this PKCS #12 file.")
-  Optional<Path> keystore;
-
   @Override
   public Integer call() throws InterruptedException {
     require(threads >= 1, "--threads must be at least 1.");
     require(
         !standsBy || (elects && spark.orElse("").startsWith("spark://")),
         "--standby needs --elect, and a standalone master as --spark.");
-    Map<String, String> environment = System.getenv();
-    String password = environment.getOrDefault("DELTAFORGE_TLS_PASSWORD", "");
-    Optional<ListenAddress.Tls> tls = keystore.map(file -> new ListenAddress.Tls(file, password));
-    var address = new ListenAddress(host, port, new Tokens(environment), tls);
-    var settings =
+    ListenAddress address = listen.address();
+var settings =
         new ServerSettings(
             address, Schedule.parse(every), keep.retention(), exportRoot, poison.policy());
 
@@ -170,11 +157,8 @@ public final class ServeCommand extends Subcommand {
               Jobs.followUpgrade(store);
               return standby.isPresent() ? standby.get().runnerFor(term) : fresh.apply(term);
             });
-    // Not a shutdown hook, which would race with those by which Spark and HDFS shut down.
-    var stop = new CountDownLatch(1);
-    List.of("TERM", "INT")
-        .forEach(name -> Signal.handle(new Signal(name), any -> stop.countDown()));
-    try (var server = new Server(backend, election, settings)) {
+    CountDownLatch stop = stopSignal();
+try (var server = new Server(backend, election, settings)) {
       report(
           Map.of("url", server.url()), () -> "Serving %s at %s".formatted(location, server.url()));
 
@@ -184,7 +168,11 @@ public final class ServeCommand extends Subcommand {
     return DONE;
   }
 
-  private BlockCache lookupCache() {
+  /** Not a shutdown hook, which would race with those by which Spark and HDFS shut down. */
+static CountDownLatch stopSignal() { var stop = new CountDownLatch(1);
+ List.of("TERM", "INT").forEach(name -> Signal.handle(new Signal(name), any -> stop.countDown())); return stop; }
+
+private BlockCache lookupCache() {
     require(lookupCacheMib.orElse(0) >= 0, "--lookup-cache-mib must be at least 0.");
     require(
         lookupCacheMib.isEmpty() || spark.isEmpty(),

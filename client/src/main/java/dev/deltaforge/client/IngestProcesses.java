@@ -1,0 +1,144 @@
+package dev.deltaforge.client;
+
+import static dev.deltaforge.protocol.json.Json.WIRE;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+
+/** The ingest processes that the servers list, and which of them this client uses. Thread-safe. */
+final class IngestProcesses {
+  /** The header by which a process of another store, at a listed address, knows to decline. */
+  static final String STORE = "DeltaForge-Store";
+
+  private static final Duration LIST_EVERY = Duration.ofSeconds(10);
+  private static final Duration AVOID_FOR = Duration.ofSeconds(30);
+
+  /** A client that can reach none, as from outside a firewall, soon stops trying. */
+  private static final int FAILURES_TO_GIVE_UP = 4;
+
+  private static final Duration GIVE_UP_FOR = Duration.ofMinutes(10);
+
+  /** The answer to {@code GET /v1/ingest}. */
+  record Listing(List<String> urls, String store) {}
+
+  /** One process, and what this client knows of it. */
+  final class Taker {
+    final Endpoint endpoint;
+    final String store;
+    private int underWay;
+    private long usableFromNanos = System.nanoTime();
+
+    private Taker(Endpoint endpoint, String store) {
+      this.endpoint = endpoint;
+      this.store = store;
+    }
+
+    /** Says that it could not be reached, or did not answer as one of ours. */
+    void avoid() {
+      synchronized (IngestProcesses.this) {
+        usableFromNanos = System.nanoTime() + AVOID_FOR.toNanos();
+        if (!hasReachedAny && ++failures >= FAILURES_TO_GIVE_UP) {
+          takers = Map.of();
+          nextListingNanos = System.nanoTime() + GIVE_UP_FOR.toNanos();
+        }
+      }
+    }
+
+    void reached() {
+      hasReachedAny = true;
+    }
+
+    /** Must follow {@link #choose}. */
+    void release() {
+      synchronized (IngestProcesses.this) {
+        underWay--;
+      }
+    }
+  }
+
+  private final Failover servers;
+  private final Function<URI, Endpoint> endpoints;
+  private final ReentrantLock listing = new ReentrantLock();
+  private volatile Map<String, Taker> takers = Map.of();
+  private volatile long nextListingNanos = System.nanoTime();
+  private volatile boolean hasReachedAny;
+  private int failures;
+
+  IngestProcesses(List<Endpoint> servers, Function<URI, Endpoint> endpoints) {
+    this.servers = new Failover(servers, Duration.ZERO);
+    this.endpoints = endpoints;
+  }
+
+  static Listing listedBy(Failover servers) {
+    return WIRE.read(servers.askFor("urls", new Request("GET", "/v1/ingest")), Listing.class);
+  }
+
+  /**
+   * Returns any of those that have the fewest of this client's uploads, but none that was tried.
+   */
+  Optional<Taker> choose(Collection<Taker> tried) {
+    listIfDue();
+    List<Taker> all = new ArrayList<>(takers.values());
+    Collections.shuffle(all, ThreadLocalRandom.current());
+    long now = System.nanoTime();
+    synchronized (this) {
+      Optional<Taker> best =
+          all.stream()
+              .filter(it -> now - it.usableFromNanos >= 0 && !tried.contains(it))
+              .min(Comparator.comparingInt(it -> it.underWay));
+      best.ifPresent(it -> it.underWay++);
+      return best;
+    }
+  }
+
+  /** Only a caller that has no list waits for another's question. */
+  private void listIfDue() {
+    if (takers.isEmpty()) {
+      listing.lock();
+    } else if (!listing.tryLock()) {
+      return;
+    }
+    try {
+      if (System.nanoTime() - nextListingNanos >= 0) {
+        list();
+        nextListingNanos = System.nanoTime() + LIST_EVERY.toNanos();
+      }
+    } finally {
+      listing.unlock();
+    }
+  }
+
+  private void list() {
+    try {
+      Listing listed = listedBy(servers);
+      Map<String, Taker> next = new HashMap<>();
+      for (String url : listed.urls()) {
+        // A token that is meant for TLS must not leave in the clear.
+        if (url.startsWith("https:") || !servers.anyUsesTls()) {
+          String key = listed.store() + " " + url;
+          next.put(
+              key,
+              Objects.requireNonNullElseGet(
+                  takers.get(key),
+                  () -> new Taker(endpoints.apply(Endpoint.parseUrl(url)), listed.store())));
+        }
+      }
+      takers = next;
+    } catch (DeltaForgeException ignored) {
+      // The last list stands. If the servers are away, the upload itself says so.
+    }
+  }
+}

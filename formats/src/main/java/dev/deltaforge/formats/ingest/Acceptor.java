@@ -1,0 +1,57 @@
+package dev.deltaforge.formats.ingest;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.SendAgainException;
+import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
+import dev.deltaforge.protocol.JointBatch;
+import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.Refusal;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The process that judges uploads against the store and commits them, which is usually the leader.
+ * Any process may read an upload for it. Thread-safe, and every call is safe to repeat.
+ */
+public interface Acceptor {
+  /**
+   * What an upload is told as it begins.
+   *
+   * @param heapBytes the acceptor's, which decides how large a record may be
+   */
+  record Ticket(Outlook outlook, long heapBytes) {}
+
+  /**
+   * Lines that are checked and durable, and are to become a batch.
+   *
+   * @param batch has no locations
+   * @param reader a random name of the process that wrote the file
+   */
+  record Handover(JointBatch batch, Outlook outlook, StagedBatch file, String reader) {}
+
+  /** Begins an upload. One of {@link #accept(Handover)} and {@link #end} should follow. */
+  Ticket begin(String id);
+
+  /** Returns whether an upload is sure never to be accepted, after this failure of its handover. */
+  static boolean rulesOut(DeltaForgeException failure) {
+    return Attempt.isRefusal(failure)
+        || failure instanceof SendAgainException
+        || failure.code() == ErrorCode.OVERLOADED;
+  }
+
+  /** Accepts an upload, or throws. */
+  Submitted accept(Handover upload);
+
+  /** Accepts staged files, a list for each of the batch's shares. */
+  Submitted accept(JointBatch batch, List<List<StagedBatch>> files);
+
+  /** Makes a refusal durable, unless its id has been accepted. Then it returns that receipt. */
+  Optional<Receipt> refuse(Refusal refusal);
+
+  /** Says that no run need wait for an upload. This neither waits nor fails. */
+  void end(Outlook outlook);
+}

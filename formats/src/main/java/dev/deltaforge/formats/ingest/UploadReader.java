@@ -1,0 +1,183 @@
+package dev.deltaforge.formats.ingest;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.ingest.Acceptor.Handover;
+import dev.deltaforge.formats.ingest.Acceptor.Ticket;
+import dev.deltaforge.formats.ingest.FileKeys.KeyedStream;
+import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
+import dev.deltaforge.formats.parse.ParsedFile;
+import dev.deltaforge.formats.stream.HeapLimits;
+import dev.deltaforge.formats.stream.StreamCompression;
+import dev.deltaforge.formats.stream.UploadWait;
+import dev.deltaforge.protocol.JointBatch;
+import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.store.UploadFile;
+import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.RequestKeys;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Parses what clients send and makes it durable, for an {@link Acceptor} to judge and commit. It
+ * reads neither the batch log nor a version, so any number of processes can do this. Thread-safe.
+ */
+public record UploadReader(Ingest ingest, Acceptor acceptor) {
+  /** A file this small may wait for its pack without a turn, as so many unread bytes may. */
+  private static final int TINY_BYTES = 32 << 10;
+
+  /** Accepts what a client sends as one batch. The name tells its format, as a file's does. */
+  public Submitted submit(
+      Submission submission,
+      String name,
+      StreamCompression compression,
+      InputStream sent,
+      UploadWait uploadWait) {
+    KeyedStream bytes = new KeyedStream(name, compression, sent);
+    BatchKeys keys = new BatchKeys(submission, bytes);
+    Ticket ticket = acceptor.begin(submission.id());
+    UploadFile file = ingest.store().fileOf(ticket.outlook());
+    StagedBatch lines = null;
+    try {
+      lines =
+          read(
+              submission,
+              ticket,
+              keys,
+              keys,
+              ingestion -> write(ingestion, bytes, uploadWait, file));
+    } finally {
+      if (lines == null) {
+        acceptor.end(ticket.outlook());
+        file.discard();
+        ingest.markings().end(submission.id());
+      }
+    }
+    return handOver(
+        new Handover(JointBatch.of(submission, List.of()), ticket.outlook(), lines, ingest.name()),
+        file);
+  }
+
+  /** Checks and keeps one file of a batch that any process may accept within a day. */
+  public StagedBatch stage(
+      Submission batch,
+      String name,
+      StreamCompression compression,
+      InputStream sent,
+      UploadWait uploadWait) {
+    KeyedStream bytes = new KeyedStream(name, compression, sent);
+    BatchKeys keys = new BatchKeys(batch, bytes);
+    Ticket ticket = acceptor.begin(batch.id());
+    try {
+      return read(
+          batch, ticket, keys, keys::included, ingestion -> stage(ingestion, bytes, uploadWait));
+    } finally {
+      acceptor.end(ticket.outlook());
+    }
+  }
+
+  private StagedBatch stage(BatchIngestion ingestion, KeyedStream sent, UploadWait uploadWait) {
+    StagedBatch staged =
+        ingest
+            .admission()
+            .receive(
+                sent,
+                uploadWait,
+                bytes -> ingest.receive(ingestion, sent, bytes, Optional.empty()));
+    // The answer to a repeat names the URLs to fetch again too.
+    if (!ingestion.isRepeat() || ingestion.hasRevisits(staged.lines())) {
+      ingestion.upload().keep();
+    }
+    return staged;
+  }
+
+  private StagedBatch read(
+      Submission submission,
+      Ticket ticket,
+      BatchKeys keys,
+      RequestKeys ifRefused,
+      Function<BatchIngestion, StagedBatch> work) {
+    ingest.store().follow(ticket.outlook());
+    return Attempt.make(
+        ticket.outlook(),
+        submission.id(),
+        ifRefused,
+        acceptor::refuse,
+        attempt -> {
+          try {
+            return ingest.ingest(
+                List.of(submission),
+                attempt,
+                List.of(keys),
+                all -> work.apply(all.shares().get(0)));
+          } catch (DeltaForgeException e) {
+            boolean isNoVerdict =
+                Attempt.isRefusal(e)
+                    && HeapLimits.areTheCauseOf(e)
+                    && ticket.heapBytes() > Runtime.getRuntime().maxMemory();
+            throw isNoVerdict
+                ? new DeltaForgeException(
+                    ErrorCode.UNAVAILABLE,
+                    "Send this batch to the leading server, which has more memory than this process. "
+                        + e.getMessage(),
+                    e)
+                : e;
+          }
+        });
+  }
+
+  private StagedBatch write(
+      BatchIngestion ingestion, KeyedStream sent, UploadWait uploadWait, UploadFile file) {
+    Supplier<StagedBatch> stored =
+        ingest
+            .admission()
+            .receive(
+                sent,
+                uploadWait,
+                bytes -> {
+                  StagedBatch parsed = ingest.receive(ingestion, sent, bytes, Optional.of(file));
+                  if (file.heldBytes() <= TINY_BYTES) {
+                    return () -> store(ingestion, parsed, file);
+                  }
+                  StagedBatch inTurn = store(ingestion, parsed, file);
+                  return () -> inTurn;
+                });
+    return stored.get();
+  }
+
+  /** A batch that is never accepted keeps its pack for a day, so a doubtful one shares none. */
+  private static StagedBatch store(BatchIngestion ingestion, StagedBatch parsed, UploadFile file) {
+    ParsedFile lines = parsed.lines();
+    if (ingestion.isRepeat() && !ingestion.hasRevisits(lines)) {
+      return parsed;
+    } else if (ingestion.earlier().isPresent()
+        || ingestion.submission().kind().isSnapshot()
+        || ingestion.hasRevisits(lines)) {
+      file.storeAlone();
+      return parsed;
+    }
+    return ingestion.staged(
+        lines.movedTo(file.pack(lines.parts())), parsed.partialExport(), parsed.fileKey());
+  }
+
+  private Submitted handOver(Handover upload, UploadFile file) {
+    try {
+      Submitted accepted = acceptor.accept(upload);
+      if (accepted.duplicate()) {
+        file.discard();
+      }
+      return accepted;
+    } catch (DeltaForgeException e) {
+      if (Acceptor.rulesOut(e)) {
+        file.discard();
+      }
+      throw e;
+    } finally {
+      ingest.markings().end(upload.batch().id());
+    }
+  }
+}

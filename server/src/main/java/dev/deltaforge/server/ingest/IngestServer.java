@@ -1,0 +1,85 @@
+package dev.deltaforge.server.ingest;
+
+import static dev.deltaforge.protocol.json.Json.WIRE;
+import static dev.deltaforge.server.http.AccessRole.ANYONE;
+import static dev.deltaforge.server.http.AccessRole.READ;
+import static io.javalin.http.HandlerType.GET;
+
+import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.formats.ingest.ParseCall;
+import dev.deltaforge.formats.stream.UploadWait;
+import dev.deltaforge.server.http.DeferredBody;
+import dev.deltaforge.server.http.ListenAddress;
+import dev.deltaforge.server.http.Listener;
+import dev.deltaforge.server.http.ProcessHeader;
+import dev.deltaforge.server.http.Route;
+import dev.deltaforge.server.metrics.Metrics;
+import dev.deltaforge.server.peer.Calls;
+import dev.deltaforge.server.peer.Peers;
+import dev.deltaforge.server.peer.Roster;
+import dev.deltaforge.server.routes.BatchRoutes;
+import dev.deltaforge.server.routes.RequestLimiters;
+import dev.deltaforge.server.routes.Responses;
+import dev.deltaforge.store.Store;
+import io.javalin.http.ContentType;
+import io.javalin.http.Context;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * A running ingest process. It takes uploads by a server's own routes, writes them to the store,
+ * and has the leader commit them. It never leads, runs or answers a read, and it polls no storage.
+ */
+public final class IngestServer implements AutoCloseable {
+  private record Health(String status, boolean listed) {}
+
+  private final ProcessHeader process = new ProcessHeader();
+  private final Metrics metrics = new Metrics();
+  private final LeaderTracker leader;
+  private final Listener listener;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  /** Starts listening. The store and the ingest stay the caller's to close. */
+  public IngestServer(Store store, Ingest ingest, List<String> servers, ListenAddress address) {
+    var peers = new Peers(store, address.tokens());
+    var calls = new Calls(peers);
+    var roster = new Roster(System::nanoTime);
+    leader = new LeaderTracker(servers, calls, roster);
+    var acceptor = new RemoteAcceptor(peers, calls, leader::servers, Optional.empty());
+    peers.serve(ServerUploads.PARSE, ParseCall.class, call -> call.runIn(ingest));
+    RequestLimiters limiters = RequestLimiters.forCores(1);
+    List<Route> routes =
+        new ArrayList<>(
+            new BatchRoutes(store, ingest, acceptor, UploadWait.ALONE).routes(limiters));
+    routes.add(peers.route());
+    routes.add(new Route(GET, "/healthz", ANYONE, limiters.checks(), this::health));
+    routes.add(
+        new Route(
+            GET,
+            "/metrics",
+            READ,
+            limiters.checks(),
+            request -> Responses.metrics(request, metrics)));
+    listener = new Listener(address, routes, metrics);
+    leader.start(listener.url());
+  }
+
+  public String url() {
+    return listener.url();
+  }
+
+  @Override
+  public void close() {
+    if (!closed.getAndSet(true)) {
+      leader.close();
+      listener.close();
+    }
+  }
+
+  private void health(Context request) {
+    process.addTo(request);
+    DeferredBody.send(request, ContentType.JSON, WIRE.write(new Health("ok", leader.isListed())));
+  }
+}

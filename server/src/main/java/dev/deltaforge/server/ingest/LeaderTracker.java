@@ -1,0 +1,102 @@
+package dev.deltaforge.server.ingest;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.server.peer.Calls;
+import dev.deltaforge.server.peer.Roster;
+import dev.deltaforge.server.schedule.DaemonThreads;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reports an ingest process to the leader, and so learns which server that is. Thread-safe. */
+final class LeaderTracker implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderTracker.class);
+  private static final Duration WITHOUT_A_LEADER_EVERY = Duration.ofSeconds(1);
+
+  private final Calls calls;
+  private final Roster roster;
+  private final Thread thread = DaemonThreads.named("roster").newThread(this::keepReporting);
+  private volatile List<String> servers;
+  private volatile boolean isListed;
+  private String ownUrl;
+
+  LeaderTracker(List<String> servers, Calls calls, Roster roster) {
+    this.servers = List.copyOf(servers);
+    this.calls = calls;
+    this.roster = roster;
+  }
+
+  /** Reports once, and then goes on in the background. */
+  void start(String url) {
+    ownUrl = url;
+    report().ifPresent(problem -> LOG.warn("No leader lists this process yet. {}", problem));
+    thread.start();
+  }
+
+  /** Returns the servers, and first the last one that was seen to lead. */
+  List<String> servers() {
+    return servers;
+  }
+
+  boolean isListed() {
+    return isListed;
+  }
+
+  /** Has the leader stop listing this process. */
+  @Override
+  public void close() {
+    thread.interrupt();
+    try {
+      thread.join();
+      calls.ask(
+          servers.get(0),
+          Roster.TOPIC,
+          roster.report(ownUrl, true),
+          Roster.Reply.class,
+          () -> false);
+    } catch (DeltaForgeException e) {
+      LOG.debug("The leader will notice by itself.", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void keepReporting() {
+    try {
+      while (true) {
+        Thread.sleep((isListed ? Roster.REPORT_EVERY : WITHOUT_A_LEADER_EVERY).toMillis());
+        boolean wasListed = isListed;
+        report()
+            .filter(any -> wasListed)
+            .ifPresent(problem -> LOG.warn("No leader lists this process now. {}", problem));
+      }
+    } catch (InterruptedException stopped) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns the problem, if no server answers as the leader. */
+  private Optional<String> report() {
+    String problem = "The servers have elected none.";
+    for (String url : servers) {
+      try {
+        Roster.Reply reply =
+            calls.ask(
+                url, Roster.TOPIC, roster.report(ownUrl, false), Roster.Reply.class, () -> true);
+        if (reply.leads()) {
+          roster.follow(reply);
+          servers = Stream.concat(Stream.of(url), servers.stream()).distinct().toList();
+          isListed = true;
+          return Optional.empty();
+        }
+      } catch (DeltaForgeException e) {
+        problem = e.getMessage();
+      }
+    }
+    isListed = false;
+    return Optional.of(problem);
+  }
+}

@@ -1,0 +1,204 @@
+package dev.deltaforge.server.ingest;
+
+import static dev.deltaforge.protocol.json.Json.WIRE;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.SendAgainException;
+import dev.deltaforge.formats.ingest.Acceptor;
+import dev.deltaforge.formats.ingest.Acceptor.Handover;
+import dev.deltaforge.formats.ingest.Acceptor.Ticket;
+import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
+import dev.deltaforge.protocol.JointBatch;
+import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.server.peer.Calls;
+import dev.deltaforge.server.peer.Peers;
+import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.Refusal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Hands uploads to the leader, so that the batch log has one writer. If the leader is silent or
+ * fails, the next server commits them. That needs no agreement: the log is safe with any writers.
+ */
+final class RemoteAcceptor implements Acceptor {
+  private static final String BEGIN = "begin-upload";
+  private static final String ACCEPT = "accept-upload";
+  private static final String ACCEPT_STAGED = "accept-staged";
+  private static final String REFUSE = "refuse-upload";
+  private static final String END = "end-upload";
+
+  /** Stands for this process among the URLs. */
+  private static final String HERE = "";
+
+  /** The list of a larger batch stays where it has been read. */
+  private static final int MOST_PARTS = 10_000;
+
+  private record Staged(JointBatch batch, List<List<StagedBatch>> files) {}
+
+  private final Peers peers;
+  private final Calls calls;
+  private final Supplier<List<String>> servers;
+  private final Optional<Acceptor> own;
+
+  /** Where each upload that is under way has begun. */
+  private final Map<String, String> begunAt = new ConcurrentHashMap<>();
+
+  /**
+   * Makes one that tries some other servers, and then this process if it is a server.
+   *
+   * @param servers returns their URLs, the leader's first
+   */
+  RemoteAcceptor(Peers peers, Calls calls, Supplier<List<String>> servers, Optional<Acceptor> own) {
+    this.peers = peers;
+    this.calls = calls;
+    this.servers = servers;
+    this.own = own;
+  }
+
+  /** Lets other processes call a server's acceptor. */
+  static void serve(Peers peers, Acceptor acceptor) {
+    peers.serve(BEGIN, String.class, acceptor::begin);
+    peers.serve(ACCEPT, Handover.class, acceptor::accept);
+    peers.serve(ACCEPT_STAGED, Staged.class, staged -> acceptor.accept(staged.batch, staged.files));
+    peers.serve(REFUSE, Refusal.class, refusal -> acceptor.refuse(refusal).orElse(null));
+    peers.serve(
+        END,
+        Outlook.class,
+        outlook -> {
+          acceptor.end(outlook);
+          return null;
+        });
+  }
+
+  @Override
+  public Ticket begin(String id) {
+    return firstAnswer(
+        inOrder(servers.get()),
+        url -> {
+          Ticket ticket = ask(url, BEGIN, id, Ticket.class, here -> here.begin(id));
+          begunAt.put(ticket.outlook().upload(), url);
+          return ticket;
+        });
+  }
+
+  @Override
+  public Submitted accept(Handover upload) {
+    List<String> order = orderFor(upload.batch(), List.of(List.of(upload.file())));
+    String begun = begunAt.get(upload.outlook().upload());
+    try {
+      return firstAnswer(
+          order,
+          url -> {
+            if (url.equals(begun)) {
+              begunAt.remove(upload.outlook().upload());
+            }
+            return ask(url, ACCEPT, upload, Submitted.class, here -> here.accept(upload));
+          });
+    } finally {
+      end(upload.outlook());
+    }
+  }
+
+  @Override
+  public Submitted accept(JointBatch batch, List<List<StagedBatch>> files) {
+    boolean stays =
+        own.isPresent()
+            && files.stream().flatMap(List::stream).mapToInt(it -> it.lines().parts().size()).sum()
+                > MOST_PARTS;
+    // Only one is asked, since a second would take the first one's commit for an earlier request's.
+    String url = stays ? HERE : orderFor(batch, files).get(0);
+    return ask(
+        url,
+        ACCEPT_STAGED,
+        new Staged(batch, files),
+        Submitted.class,
+        here -> here.accept(batch, files));
+  }
+
+  @Override
+  public Optional<Receipt> refuse(Refusal refusal) {
+    return Optional.ofNullable(
+        firstAnswer(
+            inOrder(servers.get()),
+            url ->
+                ask(
+                    url,
+                    REFUSE,
+                    refusal,
+                    Receipt.class,
+                    here -> here.refuse(refusal).orElse(null))));
+  }
+
+  @Override
+  public void end(Outlook outlook) {
+    String url = begunAt.remove(outlook.upload());
+    if (HERE.equals(url)) {
+      own.orElseThrow().end(outlook);
+    } else if (url != null && !calls.isSilent(url)) {
+      var unused = peers.call(url, END, WIRE.write(outlook));
+    }
+  }
+
+  /** The guards of snapshots and revisits read many keys, so all servers share that work. */
+  private List<String> orderFor(JointBatch batch, List<List<StagedBatch>> files) {
+    List<String> urls = new ArrayList<>(servers.get());
+    if (batch.shares().stream().anyMatch(it -> it.kind().isSnapshot())
+        || files.stream()
+            .flatMap(List::stream)
+            .anyMatch(it -> it.lines().gaps().unchanged().records() > 0)) {
+      Collections.shuffle(urls);
+      return inOrder(own.isPresent() ? List.of() : urls);
+    }
+    return inOrder(urls);
+  }
+
+  /** A server needs no silent one. An ingest process tries those last. */
+  private List<String> inOrder(List<String> urls) {
+    Map<Boolean, List<String>> bySilence =
+        urls.stream().collect(Collectors.partitioningBy(calls::isSilent));
+    List<String> order = new ArrayList<>(bySilence.get(false));
+    order.addAll(own.isPresent() ? List.of(HERE) : bySilence.get(true));
+    return order;
+  }
+
+  /** After one server has failed, that server may yet commit, so no later failure is a verdict. */
+  private static <R> R firstAnswer(List<String> order, Function<String, R> ask) {
+    DeltaForgeException last = null;
+    for (String url : order) {
+      try {
+        return ask.apply(url);
+      } catch (DeltaForgeException e) {
+        boolean isAnswer = e.code() != ErrorCode.UNAVAILABLE || e instanceof SendAgainException;
+        if (last == null && (isAnswer || order.size() == 1)) {
+          throw e;
+        }
+        last = new DeltaForgeException(ErrorCode.UNAVAILABLE, e.getMessage(), e);
+        if (isAnswer) {
+          break;
+        }
+      }
+    }
+    throw Objects.requireNonNull(last);
+  }
+
+  private <R> R ask(
+      String url, String topic, Object call, Class<R> type, Function<Acceptor, R> here) {
+    if (url.equals(HERE)) {
+      return here.apply(own.orElseThrow());
+    }
+    // A leader that is cut off from the storage still shows signs of life, until it is replaced.
+    boolean led = servers.get().indexOf(url) == 0;
+    return calls.ask(url, topic, call, type, () -> !led || servers.get().indexOf(url) == 0);
+  }
+}

@@ -1,0 +1,140 @@
+package dev.deltaforge.server.ingest;
+
+import static dev.deltaforge.server.http.AccessRole.READ;
+import static io.javalin.http.HandlerType.GET;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.formats.ingest.Acceptor;
+import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.formats.ingest.LocalAcceptor;
+import dev.deltaforge.formats.ingest.ParseCall;
+import dev.deltaforge.formats.stream.UploadWait;
+import dev.deltaforge.server.election.Candidate;
+import dev.deltaforge.server.election.Election;
+import dev.deltaforge.server.http.Route;
+import dev.deltaforge.server.peer.Calls;
+import dev.deltaforge.server.peer.Peers;
+import dev.deltaforge.server.peer.Roster;
+import dev.deltaforge.server.routes.BatchRoutes;
+import dev.deltaforge.server.routes.RequestLimiters;
+import dev.deltaforge.server.routes.Responses;
+import dev.deltaforge.server.schedule.DaemonThreads;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.log.CoalescedCall;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A server's part in uploads: it commits for others while it leads, and lists ingest processes. */
+public final class ServerUploads implements AutoCloseable {
+  static final String PARSE = "parse-files";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ServerUploads.class);
+
+  private final Election election;
+  private final Calls calls;
+  private final BatchRoutes batches;
+  private final String storeName;
+  private final Roster roster = new Roster(System::nanoTime);
+  private final CoalescedCall<Void, List<String>> listings = new CoalescedCall<>(any -> list());
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("roster"));
+
+  public ServerUploads(Store store, Ingest ingest, Election election, Peers peers) {
+    this.election = election;
+    storeName = BatchRoutes.nameOf(store);
+    calls = new Calls(peers);
+    Acceptor own = new LocalAcceptor(ingest, election::countUploads);
+    var acceptor =
+        new RemoteAcceptor(peers, calls, () -> otherLeader().stream().toList(), Optional.of(own));
+    batches =
+        new BatchRoutes(
+            store,
+            ingest,
+            acceptor,
+            new UploadWait() {
+              @Override
+              public void count(int change) {
+                election.countQueued(change);
+              }
+
+              @Override
+              public boolean isBetterElsewhere() {
+                return election.hasLongQueue();
+              }
+            });
+    RemoteAcceptor.serve(peers, own);
+    peers.serve(
+        Roster.TOPIC,
+        Roster.Report.class,
+        report -> new Roster.Reply(roster.hear(report).orElse(null), election.leads()));
+  }
+
+  /** Keeps the list up to date while another server leads. */
+  public void start() {
+    long millis = Roster.REPORT_EVERY.toMillis();
+    var unused =
+        timer.scheduleWithFixedDelay(
+            () -> listings.join(null), millis, millis, TimeUnit.MILLISECONDS);
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  /** Returns the ingest processes, as parsers of files. */
+  public List<ParseCall.Target> parsers() {
+    return roster.urls().stream()
+        .filter(url -> !calls.isSilent(url))
+        .<ParseCall.Target>map(
+            url -> call -> calls.ask(url, PARSE, call, ParseCall.Result.class, () -> true))
+        .toList();
+  }
+
+  public List<Route> routes(RequestLimiters limiters) {
+    List<Route> routes = new ArrayList<>(batches.routes(limiters));
+    routes.add(
+        new Route(
+            GET,
+            "/v1/ingest",
+            READ,
+            limiters.waits(),
+            request ->
+                Responses.json(request, Map.of("urls", listings.join(null), "store", storeName))));
+    return routes;
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+  }
+
+  private Optional<String> otherLeader() { return election.leads() ? Optional.empty() : election.members().stream().filter(Candidate::leader).map(Candidate::url).findAny(); }
+
+private List<String> list() {
+    try {
+      otherLeader()
+          .filter(url -> !calls.isSilent(url))
+          .map(
+              url ->
+                  calls.ask(
+                      url,
+                      Roster.TOPIC,
+                      roster.report(null, false),
+                      Roster.Reply.class,
+                      () -> false))
+          .filter(Roster.Reply::leads)
+          .ifPresent(roster::follow);
+    } catch (DeltaForgeException e) {
+      LOG.debug("The leader has not listed the ingest processes.", e);
+    }
+    return roster.urls();
+  }
+}

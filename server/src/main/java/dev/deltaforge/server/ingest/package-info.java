@@ -1,0 +1,2 @@
+/** Uploads on a cluster: any process reads them, and the leader commits them. */
+package dev.deltaforge.server.ingest;
