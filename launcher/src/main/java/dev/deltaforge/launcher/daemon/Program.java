@@ -36,6 +36,7 @@ public abstract class Program {
       case MASTER -> new SparkMaster(cluster, daemon);
       case WORKER -> new SparkWorker(cluster, daemon);
       case SERVER -> new DeltaForgeServer(cluster, daemon);
+      case INGEST -> new IngestProcess(cluster, daemon);
     };
   }
 

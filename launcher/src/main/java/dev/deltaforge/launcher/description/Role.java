@@ -13,7 +13,9 @@ public enum Role {
   DATANODE("rpc", "http", "data"),
   MASTER("rpc", "http"),
   WORKER("rpc", "http", "executor"),
-  SERVER("http", "driver", "blocks");
+  SERVER("http", "driver", "blocks"),
+  /** Takes uploads on a worker's machine. */
+  INGEST("http");
 
   /**
    * The last port of a role is spare, for an executor or a driver that starts while the one before
@@ -28,7 +30,9 @@ public enum Role {
   }
 
   /** Returns where its ports start in a set. Two executors need the master's spare ports too. */
-  int firstPort() {
+  int firstPort() { if (this == INGEST) {
+// A larger set would move the ports of clusters that exist, so it takes one that is unused.
+return FAILOVER.firstPort() + 1; }
     return (1 + ordinal()) * PORTS_EACH - (this == WORKER ? 2 : 0);
   }
 

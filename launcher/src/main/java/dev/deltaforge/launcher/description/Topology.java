@@ -31,7 +31,7 @@ public final class Topology {
    * How many ports a machine needs for itself and one daemon of each role. A second daemon of a
    * role on the same machine takes its ports from the next such set.
    */
-  public static final int PORTS_A_SET = (1 + Role.values().length) * Role.PORTS_EACH;
+  public static final int PORTS_A_SET = Role.SERVER.firstPort() + Role.PORTS_EACH;
 
   private static final Pattern LOOPBACK = Pattern.compile("localhost|127(\\.\\d+){3}");
 
@@ -128,6 +128,11 @@ public final class Topology {
   private static List<String> hostsOf(Role role, Map<String, String> hosts) {
     if (role == Role.FAILOVER) {
       return hostsOf(Role.NAMENODE, hosts);
+    }
+    if (role == Role.INGEST && hosts.getOrDefault("ingest", "").isEmpty()) {
+      return hosts.containsKey("ingest")
+          ? List.of()
+          : hostsOf(Role.WORKER, hosts).stream().distinct().toList();
     }
     if (hosts.containsKey(role.toString())) {
       return Hosts.expand(hosts.get(role.toString()));

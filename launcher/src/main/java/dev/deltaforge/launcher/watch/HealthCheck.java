@@ -1,5 +1,6 @@
 package dev.deltaforge.launcher.watch;
 
+
 import dev.deltaforge.launcher.daemon.ClientAccess;
 import dev.deltaforge.launcher.daemon.CurrentStore;
 import dev.deltaforge.launcher.daemon.DeltaForgeServer;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Asks daemons how they are, all at once. Other machines' Spark workers are only counted. */
@@ -79,7 +81,7 @@ final class HealthCheck {
   }
 
   private boolean isAsked(Daemon daemon) {
-    boolean many = daemon.role() == Role.WORKER || daemon.role() == Role.DATANODE;
+    boolean many = Set.of(Role.WORKER, Role.DATANODE, Role.INGEST).contains(daemon.role());
     return !many || processes.find(daemon).isPresent();
   }
 

@@ -1,0 +1,104 @@
+package dev.deltaforge.launcher.daemon;
+
+import dev.deltaforge.errors.Product;
+import dev.deltaforge.launcher.catchup.Disks;
+import dev.deltaforge.launcher.description.ClusterFolder;
+import dev.deltaforge.launcher.description.Daemon;
+import dev.deltaforge.launcher.description.DiskFiles;
+import dev.deltaforge.launcher.description.Role;
+import dev.deltaforge.launcher.process.JavaCommand;
+import dev.deltaforge.launcher.process.Probe;
+import dev.deltaforge.launcher.settings.HadoopSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Takes uploads beside a worker. It is no part of the executor, so a poison record spares it. */
+final class IngestProcess extends Program {
+  private static final String KEYSTORE = "--tls-keystore";
+
+  /** Says which release was started, and on which store. */
+  private static final String STARTED = "STARTED";
+
+  /** Only the loops over bytes repay a second compilation, since each process has few requests. */
+  private static final String FEW_COMPILATIONS =
+      "-XX:Tier4InvocationThreshold=50000 -XX:Tier4MinInvocationThreshold=6000"
+          + " -XX:Tier4CompileThreshold=150000 -XX:Tier4BackEdgeThreshold=200000"
+          + " -XX:MaxInlineLevel=8 -XX:InlineSmallCode=1000 -XX:FreqInlineSize=150";
+
+  IngestProcess(ClusterFolder cluster, Daemon daemon) {
+    super(cluster, daemon);
+  }
+
+  @Override
+  public JavaCommand prepare(Disks disks) throws IOException {
+    // A server listens only once the store exists.
+    if (cluster.topology().of(Role.SERVER).stream().noneMatch(IngestProcess::listens)) {
+      throw new IOException("a server");
+    }
+    Path conf = cluster.conf(daemon);
+    HadoopSettings.writeForExecutor(cluster, conf);
+    DiskFiles.write(conf.resolve(STARTED), toStart());
+    JavaCommand ingest =
+        JavaCommand.onSpark(cluster, daemon)
+            .tuned("-XX:+UseSerialGC -Xms96m -Xmn48m -Xmx512m")
+            .tuned(FEW_COMPILATIONS)
+            .environment("HADOOP_CONF_DIR", conf)
+            .environment("DELTAFORGE_FILES_DIR", cluster.scratch(daemon))
+            .arguments("dev.deltaforge.cli.Main", "ingest", cluster.topology().storeUrl())
+            .arguments("--servers", String.join(",", ClientAccess.servers(cluster)))
+            .arguments("--host", daemon.host(), "--port", daemon.port("http"))
+            .arguments("--threads", cluster.description().workerCores());
+    keystore().ifPresent(file -> ingest.arguments(KEYSTORE, file));
+    ClientAccess.tokens(cluster).forEach(ingest::environment);
+    return ingest;
+  }
+
+  @Override
+  public String state() throws IOException {
+    if (isOutdated()) {
+      throw new IOException("a restart, since it has another release or store");
+    } else if (ClientAccess.usesTls(cluster)) {
+      Probe.say(daemon, "http", "");
+      return "listening";
+    } else if (!Probe.get(daemon, "/healthz").path("listed").asBoolean()) {
+      throw new IOException("the leading server to list it");
+    }
+    return "listed";
+  }
+
+  @Override
+  public Optional<String> reasonToRestart(Disks disks) throws IOException {
+    return isOutdated() ? Optional.of("it has another release or store") : Optional.empty();
+  }
+
+  private boolean isOutdated() throws IOException {
+    Path started = cluster.conf(daemon).resolve(STARTED);
+    return Files.exists(started) && !Files.readString(started).equals(toStart());
+  }
+
+  private String toStart() {
+    return Product.RELEASE + " " + cluster.topology().storeUrl();
+  }
+
+  /** Returns the servers' keystore, if they have one. */
+  private Optional<String> keystore() {
+    return cluster.description().serveOptions().stream()
+        .flatMap(
+            word -> Stream.of(word.startsWith("--") ? word.split("=", 2) : new String[] {word}))
+        .dropWhile(word -> !word.equals(KEYSTORE))
+        .skip(1)
+        .findFirst();
+  }
+
+  private static boolean listens(Daemon server) {
+    try {
+      Probe.say(server, "http", "");
+      return true;
+    } catch (IOException away) {
+      return false;
+    }
+  }
+}
