@@ -46,8 +46,8 @@ import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * Talks to the servers of one store. Thread-safe. Failures are {@link DeltaForgeException}s with

@@ -186,6 +186,11 @@ final class Endpoint {
     return healthCheck;
   }
 
+  /** Asks for a sign of life, and runs {@code then} if one comes. */
+  void whenAlive(Runnable then) {
+    var unused = http.sendAsync(probe().build(), BodyHandlers.discarding()).thenRun(then);
+  }
+
   private HttpRequest.Builder probe() {
     return new Request("GET", "/healthz").to(url).timeout(Duration.ofMinutes(1));
   }

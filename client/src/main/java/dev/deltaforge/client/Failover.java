@@ -179,7 +179,7 @@ final class Failover {
         T response =
             taker.endpoint.send(
                 request.withHeader(IngestProcesses.STORE, taker.store), handler, WRITE_SILENCE);
-        taker.reached();
+
         return Optional.of(response);
       } catch (ErrorResponseException error) {
         if (!error.isOurs() || error.isOfTheToken()) {

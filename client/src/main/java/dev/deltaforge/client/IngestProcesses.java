@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 
@@ -26,10 +28,10 @@ final class IngestProcesses {
   private static final Duration LIST_EVERY = Duration.ofSeconds(10);
   private static final Duration AVOID_FOR = Duration.ofSeconds(30);
 
-  /** A client that can reach none, as from outside a firewall, soon stops trying. */
-  private static final int FAILURES_TO_GIVE_UP = 4;
+  /** A firewall may let a client reach only the servers. Finding that out takes this long. */
+  private static final Duration FIRST_PROBE = Duration.ofMillis(500);
 
-  private static final Duration GIVE_UP_FOR = Duration.ofMinutes(10);
+  private static final int PROBED_AT_FIRST = 3;
 
   /** The answer to {@code GET /v1/ingest}. */
   record Listing(List<String> urls, String store) {}
@@ -50,15 +52,7 @@ final class IngestProcesses {
     void avoid() {
       synchronized (IngestProcesses.this) {
         usableFromNanos = System.nanoTime() + AVOID_FOR.toNanos();
-        if (!hasReachedAny && ++failures >= FAILURES_TO_GIVE_UP) {
-          takers = Map.of();
-          nextListingNanos = System.nanoTime() + GIVE_UP_FOR.toNanos();
-        }
       }
-    }
-
-    void reached() {
-      hasReachedAny = true;
     }
 
     /** Must follow {@link #choose}. */
@@ -74,8 +68,6 @@ final class IngestProcesses {
   private final ReentrantLock listing = new ReentrantLock();
   private volatile Map<String, Taker> takers = Map.of();
   private volatile long nextListingNanos = System.nanoTime();
-  private volatile boolean hasReachedAny;
-  private int failures;
 
   IngestProcesses(List<Endpoint> servers, Function<URI, Endpoint> endpoints) {
     this.servers = new Failover(servers, Duration.ZERO);
@@ -136,9 +128,20 @@ final class IngestProcesses {
                   () -> new Taker(endpoints.apply(Endpoint.parseUrl(url)), listed.store())));
         }
       }
-      takers = next;
+      takers = !takers.isEmpty() || reachesAny(next.values()) ? next : Map.of();
     } catch (DeltaForgeException ignored) {
       // The last list stands. If the servers are away, the upload itself says so.
     }
+  }
+
+  private static boolean reachesAny(Collection<Taker> listed) {
+    if (listed.isEmpty()) {
+      return false;
+    }
+    var answered = new CompletableFuture<Boolean>();
+    listed.stream()
+        .limit(PROBED_AT_FIRST)
+        .forEach(it -> it.endpoint.whenAlive(() -> answered.complete(true)));
+    return answered.completeOnTimeout(false, FIRST_PROBE.toMillis(), TimeUnit.MILLISECONDS).join();
   }
 }

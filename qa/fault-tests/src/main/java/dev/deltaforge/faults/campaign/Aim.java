@@ -16,7 +16,8 @@ public enum Aim {
   ACTIVE_MASTER("master", Rank.IN_CHARGE),
   WORKER("worker", Rank.ANY),
   EXECUTOR("executor", Rank.ANY),
-  STANDBY_EXECUTOR("standby-executor", Rank.ANY);
+  STANDBY_EXECUTOR("standby-executor", Rank.ANY),
+  INGEST("ingest", Rank.ANY);
 
   private enum Rank {
     IN_CHARGE,

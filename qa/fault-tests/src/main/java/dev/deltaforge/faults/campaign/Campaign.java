@@ -43,6 +43,9 @@ public final class Campaign implements AutoCloseable {
     this.historyFile = historyFile;
     random = new Random(seed);
     load = new Load(deployment.servers(), new Http(null), seed, pages, historyFile);
+    if (deployment.daemons().stream().anyMatch(Aim.INGEST::fits)) {
+      load.addIngestWriters(seed);
+    }
     load.awaitProgress();
   }
 

@@ -67,6 +67,14 @@ final class Calls {
     return servers.get(ThreadLocalRandom.current().nextInt(servers.size()));
   }
 
+  /** Returns an ingest process that some server lists now, or a server if there is none. */
+  String anyIngestProcess() {
+    JsonNode urls = get(anyServer(), "/v1/ingest").json().required("urls");
+    return urls.isEmpty()
+        ? anyServer()
+        : urls.get(ThreadLocalRandom.current().nextInt(urls.size())).asText();
+  }
+
   long newestVersion() {
     return newestVersion.get();
   }

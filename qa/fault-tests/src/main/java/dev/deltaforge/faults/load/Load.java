@@ -35,6 +35,7 @@ public final class Load implements AutoCloseable {
   private static final long READ_PAUSE_MILLIS = 30;
   private static final long RUN_PAUSE_MILLIS = 1000;
   private static final long ADMIN_PAUSE_MILLIS = 10_000;
+  private static final int INGEST_WRITERS = 3;
   private static final int BAD_USAGE = 400;
   private static final int STEADY_READERS_OF_EACH_SERVER = 48;
 
@@ -88,6 +89,23 @@ public final class Load implements AutoCloseable {
     writing.start(
         WRITE_PAUSE_MILLIS,
         stager(id -> new Sent(Clock.nowUs(), id, web.orderedChanges(changes)))::step);
+  }
+
+  /** Adds writers that send to the ingest processes. */
+  public void addIngestWriters(long seed) {
+    Random own = new Random(~seed);
+    for (int i = 0; i < INGEST_WRITERS; i++) {
+      startWriter(calls::anyIngestProcess, own.nextLong());
+    }
+    Stager stager =
+        new Stager(
+            calls,
+            id -> new Sent(Clock.nowUs(), id, web.orderedChanges(own)),
+            began.tag() + "-staged-apart",
+            calls::anyIngestProcess,
+            own.nextLong());
+    stagers.add(stager);
+    writing.start(WRITE_PAUSE_MILLIS, stager::step);
   }
 
   /** Adds snapshots, which delete all rows but this load's, and pins, which need true clocks. */
@@ -216,11 +234,14 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  private void start(Supplier<String> server) {
-    Writer writer =
-        new Writer(calls, web, began.tag() + "-" + writers.size(), server, seeds.nextLong());
+  private void startWriter(Supplier<String> server, long seed) {
+    Writer writer = new Writer(calls, web, began.tag() + "-" + writers.size(), server, seed);
     writers.add(writer);
     writing.start(WRITE_PAUSE_MILLIS, writer::step);
+  }
+
+  private void start(Supplier<String> server) {
+    startWriter(server, seeds.nextLong());
     Reads reads = new Reads(calls, began, server);
     reading.start(READ_PAUSE_MILLIS, new Reader(reads, web, new Random(seeds.nextLong()))::step);
     reading.start(READ_PAUSE_MILLIS, () -> auditor.step(reads));
@@ -228,7 +249,7 @@ public final class Load implements AutoCloseable {
 
   private Stager stager(Function<String, Sent> batchNamed) {
     String name = began.tag() + "-staged" + stagers.size();
-    Stager stager = new Stager(calls, batchNamed, name, seeds.nextLong());
+    Stager stager = new Stager(calls, batchNamed, name, calls::anyServer, seeds.nextLong());
     stagers.add(stager);
     return stager;
   }

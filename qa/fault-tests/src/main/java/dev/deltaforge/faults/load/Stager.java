@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.zip.GZIPOutputStream;
 
 /**
@@ -24,12 +25,19 @@ final class Stager {
   private final Calls calls;
   private final Function<String, Sent> batchNamed;
   private final String name;
+  private final Supplier<String> taker;
   private final Random random;
   private Sent unanswered;
   private List<String> receipts = List.of();
   private int batches;
 
-  Stager(Calls calls, Function<String, Sent> batchNamed, String name, long seed) {
+  Stager(
+      Calls calls,
+      Function<String, Sent> batchNamed,
+      String name,
+      Supplier<String> taker,
+      long seed) {
+    this.taker = taker;
     this.calls = calls;
     this.batchNamed = batchNamed;
     this.name = name;
@@ -68,9 +76,9 @@ final class Stager {
 
   private String stageFile(byte[] lines) {
     return switch (random.nextInt(3)) {
-      case 0 -> calls.stage(calls.anyServer(), "part.jsonl.gz", gzip(lines));
-      case 1 -> calls.stage(calls.anyServer(), "part.jsonl.zst", Zstd.compress(lines));
-      default -> calls.stage(calls.anyServer(), "part.jsonl", lines);
+      case 0 -> calls.stage(taker.get(), "part.jsonl.gz", gzip(lines));
+      case 1 -> calls.stage(taker.get(), "part.jsonl.zst", Zstd.compress(lines));
+      default -> calls.stage(taker.get(), "part.jsonl", lines);
     };
   }
 
