@@ -1,6 +1,5 @@
 package dev.deltaforge.cli;
 
-import dev.deltaforge.cli.command.operate.IngestCommand;
 import dev.deltaforge.cli.command.CompletionCommand;
 import dev.deltaforge.cli.command.cluster.ClusterCommand;
 import dev.deltaforge.cli.command.cluster.NodeCommand;
@@ -10,6 +9,7 @@ import dev.deltaforge.cli.command.operate.BackupCommand;
 import dev.deltaforge.cli.command.operate.CancelCommand;
 import dev.deltaforge.cli.command.operate.CleanCommand;
 import dev.deltaforge.cli.command.operate.DeployCommand;
+import dev.deltaforge.cli.command.operate.IngestCommand;
 import dev.deltaforge.cli.command.operate.InitCommand;
 import dev.deltaforge.cli.command.operate.PinCommand;
 import dev.deltaforge.cli.command.operate.RestoreCommand;
@@ -86,7 +86,8 @@ public final class Main {
           BackupCommand.class,
           RestoreCommand.class,
           GenerateCommand.class,
-          ServeCommand.class, IngestCommand.class,
+          ServeCommand.class,
+          IngestCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
           CompletionCommand.class);

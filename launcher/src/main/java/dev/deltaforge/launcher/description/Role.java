@@ -30,9 +30,11 @@ public enum Role {
   }
 
   /** Returns where its ports start in a set. Two executors need the master's spare ports too. */
-  int firstPort() { if (this == INGEST) {
-// A larger set would move the ports of clusters that exist, so it takes one that is unused.
-return FAILOVER.firstPort() + 1; }
+  int firstPort() {
+    if (this == INGEST) {
+      // A larger set would move the ports of clusters that exist, so it takes one that is unused.
+      return FAILOVER.firstPort() + 1;
+    }
     return (1 + ordinal()) * PORTS_EACH - (this == WORKER ? 2 : 0);
   }
 

@@ -1,6 +1,5 @@
 package dev.deltaforge.launcher.watch;
 
-
 import dev.deltaforge.launcher.daemon.ClientAccess;
 import dev.deltaforge.launcher.daemon.CurrentStore;
 import dev.deltaforge.launcher.daemon.DeltaForgeServer;

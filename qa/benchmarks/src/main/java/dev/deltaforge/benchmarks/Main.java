@@ -3,6 +3,8 @@ package dev.deltaforge.benchmarks;
 import dev.deltaforge.benchmarks.auto.AutoCommand;
 import dev.deltaforge.benchmarks.baseline.BaselineCommand;
 import dev.deltaforge.benchmarks.baseline.DuckDbCommand;
+import dev.deltaforge.benchmarks.cluster.BatchRateCommand;
+import dev.deltaforge.benchmarks.cluster.RecrawlCommand;
 import dev.deltaforge.benchmarks.cluster.TicksCommand;
 import dev.deltaforge.benchmarks.commit.CommitCommand;
 import dev.deltaforge.benchmarks.compare.ChurnCommand;
@@ -28,6 +30,8 @@ public final class Main {
             .addSubcommand(new ChurnCommand())
             .addSubcommand(new AutoCommand())
             .addSubcommand(new ReadsCommand())
+            .addSubcommand(new BatchRateCommand())
+            .addSubcommand(new RecrawlCommand())
             .addSubcommand(new S3Command())
             .addSubcommand(new TicksCommand())
             .addSubcommand(new CommitCommand())

@@ -28,7 +28,6 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -116,9 +115,13 @@ public final class ServerUploads implements AutoCloseable {
     timer.shutdownNow();
   }
 
-  private Optional<String> otherLeader() { return election.leads() ? Optional.empty() : election.members().stream().filter(Candidate::leader).map(Candidate::url).findAny(); }
+  private Optional<String> otherLeader() {
+    return election.leads()
+        ? Optional.empty()
+        : election.members().stream().filter(Candidate::leader).map(Candidate::url).findAny();
+  }
 
-private List<String> list() {
+  private List<String> list() {
     try {
       otherLeader()
           .filter(url -> !calls.isSilent(url))

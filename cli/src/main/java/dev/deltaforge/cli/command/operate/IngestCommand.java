@@ -1,28 +1,36 @@
 package dev.deltaforge.cli.command.operate;
 
-import picocli.CommandLine.Command;
-import java.util.concurrent.CountDownLatch;
-import dev.deltaforge.server.ingest.IngestServer;
-import java.util.List;
+import dev.deltaforge.cli.command.Subcommand;
+import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.server.http.ListenAddress;
-import java.util.Map;
-import picocli.CommandLine.Mixin;
+import dev.deltaforge.server.ingest.IngestServer;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.NativeCode;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import dev.deltaforge.store.io.Storage;
-import dev.deltaforge.store.Store;
-import dev.deltaforge.lifecycle.deploy.Jobs;
-import dev.deltaforge.cli.command.Subcommand;
 
 /** Takes uploads for a store's servers until the process is told to stop. */
-@Command(name = "ingest", header = "Take uploads on this machine, for the servers to commit.",
-    description = "Start one beside each worker. The servers list them, and clients send large uploads there. It needs the servers' tokens in the same variables.")
+@Command(
+    name = "ingest",
+    header = "Take uploads on this machine, for the servers to commit.",
+    description =
+        "Start one beside each worker. The servers list them, and clients send large uploads there. It needs the servers' tokens in the same variables.")
 public final class IngestCommand extends Subcommand {
   @Parameters(paramLabel = "STORE", description = "The servers' store.")
   String location;
 
-  @Option(names = "--servers", required = true, split = ",", paramLabel = "URL", description = "All servers of the store, each by its own address.")
+  @Option(
+      names = "--servers",
+      required = true,
+      split = ",",
+      paramLabel = "URL",
+      description = "All servers of the store, each by its own address.")
   List<String> servers;
 
   @Mixin ListenOptions listen;
@@ -34,14 +42,22 @@ public final class IngestCommand extends Subcommand {
   public Integer call() throws InterruptedException {
     require(threads >= 1, "--threads must be at least 1.");
     List<String> urls = servers.stream().map(url -> url.strip().replaceAll("/+$", "")).toList();
-    require(!urls.isEmpty() && urls.stream().allMatch(url -> url.matches("https?://([a-zA-Z0-9.-]+|\\[[0-9a-fA-F:]+])(:[0-9]{1,5})?")), "Write each of --servers as http://HOST:PORT.");
+    require(
+        !urls.isEmpty()
+            && urls.stream()
+                .allMatch(
+                    url ->
+                        url.matches("https?://([a-zA-Z0-9.-]+|\\[[0-9a-fA-F:]+])(:[0-9]{1,5})?")),
+        "Write each of --servers as http://HOST:PORT.");
     ListenAddress address = listen.address();
     NativeCode.load();
     // The store is left open: the end of the process is a safe way to stop at any moment.
     Store store = Store.open(Storage.at(location));
     CountDownLatch stop = ServeCommand.stopSignal();
     try (var server = new IngestServer(store, Jobs.ingest(store, threads), urls, address)) {
-      report(Map.of("url", server.url()), () -> "Taking uploads for %s at %s".formatted(location, server.url()));
+      report(
+          Map.of("url", server.url()),
+          () -> "Taking uploads for %s at %s".formatted(location, server.url()));
       stop.await();
     }
     return DONE;

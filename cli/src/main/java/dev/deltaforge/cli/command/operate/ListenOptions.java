@@ -1,11 +1,11 @@
 package dev.deltaforge.cli.command.operate;
 
-import dev.deltaforge.server.http.ListenAddress;
-import java.util.Map;
-import picocli.CommandLine.Option;
-import java.util.Optional;
-import java.nio.file.Path;
 import dev.deltaforge.server.http.AccessCheck.Tokens;
+import dev.deltaforge.server.http.ListenAddress;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import picocli.CommandLine.Option;
 
 /** Where a server or an ingest process listens. */
 final class ListenOptions {
@@ -15,13 +15,20 @@ final class ListenOptions {
   @Option(names = "--host", paramLabel = "H", description = "Default: 127.0.0.1.")
   String host = "127.0.0.1";
 
-  @Option(names = "--tls-keystore", paramLabel = "FILE", description = "Speak HTTPS, with the key in this PKCS #12 file.")
+  @Option(
+      names = "--tls-keystore",
+      paramLabel = "FILE",
+      description = "Speak HTTPS, with the key in this PKCS #12 file.")
   Optional<Path> keystore;
 
   /** Takes the tokens and the keystore's password from the environment. */
   ListenAddress address() {
     Map<String, String> environment = System.getenv();
     String password = environment.getOrDefault("DELTAFORGE_TLS_PASSWORD", "");
-    return new ListenAddress(host, port, new Tokens(environment), keystore.map(file -> new ListenAddress.Tls(file, password)));
+    return new ListenAddress(
+        host,
+        port,
+        new Tokens(environment),
+        keystore.map(file -> new ListenAddress.Tls(file, password)));
   }
 }

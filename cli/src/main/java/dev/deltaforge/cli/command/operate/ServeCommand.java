@@ -15,7 +15,6 @@ import dev.deltaforge.server.ServerSettings;
 import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.election.SingleServerElection;
 import dev.deltaforge.server.election.StoreElection;
-import dev.deltaforge.server.http.AccessCheck.Tokens;
 import dev.deltaforge.server.http.ListenAddress;
 import dev.deltaforge.server.schedule.Schedule;
 import dev.deltaforge.server.standby.Standby;
@@ -25,7 +24,6 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.NativeCode;
 import dev.deltaforge.zset.io.FileIO;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +54,7 @@ public final class ServeCommand extends Subcommand {
 
   @Mixin ListenOptions listen;
 
-/**
+  /**
    * {@code now} publishes a batch seconds after it arrives. It is not the default because every run
    * has a fixed cost and uses up one of the kept versions. Choose it where freshness matters more.
    * See "One run for a burst" in journal/scale.md.
@@ -128,7 +126,7 @@ public final class ServeCommand extends Subcommand {
         !standsBy || (elects && spark.orElse("").startsWith("spark://")),
         "--standby needs --elect, and a standalone master as --spark.");
     ListenAddress address = listen.address();
-var settings =
+    var settings =
         new ServerSettings(
             address, Schedule.parse(every), keep.retention(), exportRoot, poison.policy());
 
@@ -158,7 +156,7 @@ var settings =
               return standby.isPresent() ? standby.get().runnerFor(term) : fresh.apply(term);
             });
     CountDownLatch stop = stopSignal();
-try (var server = new Server(backend, election, settings)) {
+    try (var server = new Server(backend, election, settings)) {
       report(
           Map.of("url", server.url()), () -> "Serving %s at %s".formatted(location, server.url()));
 
@@ -169,10 +167,14 @@ try (var server = new Server(backend, election, settings)) {
   }
 
   /** Not a shutdown hook, which would race with those by which Spark and HDFS shut down. */
-static CountDownLatch stopSignal() { var stop = new CountDownLatch(1);
- List.of("TERM", "INT").forEach(name -> Signal.handle(new Signal(name), any -> stop.countDown())); return stop; }
+  static CountDownLatch stopSignal() {
+    var stop = new CountDownLatch(1);
+    List.of("TERM", "INT")
+        .forEach(name -> Signal.handle(new Signal(name), any -> stop.countDown()));
+    return stop;
+  }
 
-private BlockCache lookupCache() {
+  private BlockCache lookupCache() {
     require(lookupCacheMib.orElse(0) >= 0, "--lookup-cache-mib must be at least 0.");
     require(
         lookupCacheMib.isEmpty() || spark.isEmpty(),

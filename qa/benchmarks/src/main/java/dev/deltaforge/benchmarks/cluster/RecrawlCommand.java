@@ -1,0 +1,144 @@
+package dev.deltaforge.benchmarks.cluster;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.deltaforge.client.Client;
+import dev.deltaforge.client.NewBatch;
+import dev.deltaforge.client.Parallel;
+import dev.deltaforge.corpus.Batch;
+import dev.deltaforge.corpus.Compression;
+import dev.deltaforge.corpus.Corpus;
+import dev.deltaforge.corpus.Load;
+import dev.deltaforge.corpus.Profile;
+import dev.deltaforge.corpus.Shard;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Measures what it costs a cluster to take in and publish web pages, most of them unchanged. */
+@Command(
+    name = "recrawl",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    description =
+        "Measure recrawls of web pages on a cluster: time, and core-seconds a GB by role.")
+public final class RecrawlCommand implements Callable<Integer> {
+  /** After a recrawl, so that its compaction and clean-up count toward its cost. */
+  private static final Duration REST = Duration.ofSeconds(2);
+
+  @Mixin Target target;
+
+  @Option(names = "--pages")
+  long pages = 24_000;
+
+  @Option(names = "--seed")
+  long seed = 1;
+
+  @Option(
+      names = "--html",
+      description = "A folder of saved pages to copy, in place of generated ones.")
+  Path saved;
+
+  @Option(names = "--load", description = "As for `generate`. `cosmetic` makes every page noisy.")
+  String load = "recrawl";
+
+  @Option(names = "--from", description = "The first crawl to send. Crawl 0 is the build.")
+  int from = 0;
+
+  @Option(names = "--to", description = "The last crawl to send.")
+  int to = 4;
+
+  @Option(names = "--pages-an-upload")
+  int pagesAnUpload = 250;
+
+  @Option(names = "--senders", description = "How many uploads are under way at once.")
+  int senders = 32;
+
+  @Option(
+      names = "--machines",
+      description = "How many machines share the sending. With several, run `verify` afterwards.")
+  int machines = 1;
+
+  @Option(names = "--machine", description = "Which of them this is, from 0.")
+  int machine = 0;
+
+  private record Upload(byte[] bytes, Batch.Size size) {}
+
+  @Override
+  public Integer call() throws IOException {
+    Profile profile = saved == null ? Profile.WEB : Profile.copiesOf(saved);
+    var corpus = new Corpus(pages, seed, Collections.nCopies(to, Load.parse(load).get(0)), profile);
+    try (Target cluster = target) {
+      Client client = Client.connect(String.join(",", cluster.start()));
+      long before = client.status().version();
+      long changed = 0;
+      for (int crawl = from; crawl <= to; crawl++) {
+        System.out.printf("%n| crawl %d | |%n| --- | --- |%n", crawl);
+        List<Upload> uploads = write(corpus.after(crawl).lastBatch());
+        measure(client, uploads);
+        changed += uploads.stream().mapToLong(upload -> upload.size().changed()).sum();
+      }
+      if (machines == 1) {
+        Target.check(client, before, client.status().version(), changed);
+      }
+    }
+    return 0;
+  }
+
+  private void measure(Client client, List<Upload> uploads) {
+    double gb = uploads.stream().mapToLong(upload -> upload.size().bytes()).sum() / 1e9;
+    Target.row("GB", gb);
+    Target.Bill bill = target.measure(() -> publish(client, uploads));
+    bill.print("core-s a GB", gb);
+    if (bill.dataNodeBytes() > 0) {
+      double sent = uploads.stream().mapToLong(upload -> upload.bytes().length).sum();
+      Target.row("bytes that DataNodes write for each byte sent", bill.dataNodeBytes() / sent);
+      Target.row("and for each byte of the pages", bill.dataNodeBytes() / 1e9 / gb);
+    }
+  }
+
+  private void publish(Client client, List<Upload> uploads) {
+    long start = System.nanoTime();
+    List<Supplier<Long>> sends =
+        uploads.stream()
+            .<Supplier<Long>>map(
+                upload -> () -> client.submit(NewBatch.of("crawl"), upload.bytes()).inputVersion())
+            .toList();
+    long last = Collections.max(Parallel.call(senders, sends));
+    Target.row("acknowledged, s", (System.nanoTime() - start) / 1e9);
+    Target.awaitPublished(client, last);
+    Target.row("published, s", (System.nanoTime() - start) / 1e9);
+    Uninterruptibles.sleepUninterruptibly(REST);
+  }
+
+  private List<Upload> write(Batch batch) {
+    int count = (int) Math.max(machines, pages / pagesAnUpload);
+    return IntStream.range(0, count)
+        .filter(i -> i % machines == machine)
+        .parallel()
+        .mapToObj(i -> write(batch, new Shard(i, count)))
+        .toList();
+  }
+
+  private static Upload write(Batch batch, Shard shard) {
+    var bytes = new ByteArrayOutputStream();
+    Batch.Size size;
+    try (OutputStream packed = Compression.ZST.pack(bytes)) {
+      size = batch.write(shard, packed);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new Upload(bytes.toByteArray(), size);
+  }
+}
