@@ -109,7 +109,9 @@ class PacksTest {
     List.of("a", "c", "d").forEach(this::accept);
     assertThat(runAndClean(restored)).containsExactly("b");
 
-    store.batches(1, 4).forEach(batch -> restored.history().copyFrom(store, batch));
+    store
+        .batches(1, 4)
+        .forEach(batch -> restored.history().copyFrom(store, batch, (part, file) -> part));
 
     assertThat(runAndClean(restored)).containsExactly("b", "a", "c", "d");
     assertThat(members(restored)).isEmpty();

@@ -120,7 +120,7 @@ final class Target implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     if (cluster != null) {
       cluster.close();
       if (kept == null) {

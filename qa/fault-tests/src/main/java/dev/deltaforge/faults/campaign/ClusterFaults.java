@@ -63,7 +63,7 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
             DATANODE,
             DATANODE));
     faults.add(onNetwork(Harm.PARTITION, OTHER_SERVER, ACTIVE_NAMENODE));
-    faults.add(new Fault("kill", Company.ANY, List.of(INGEST, LEADING_SERVER), Signals::kill));
+    faults.add(new Fault("kill", Company.ANY, List.of(Aim.INGEST, LEADING_SERVER), Signals::kill));
     Link missing = new Link(0, 1, State.MISSING);
     Link slow = new Link(0, 1, State.SLOW);
     faults.add(onLinks("link missing one way", missing));
