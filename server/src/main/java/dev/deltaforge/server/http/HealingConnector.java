@@ -1,5 +1,7 @@
 package dev.deltaforge.server.http;
 
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SelectorManager;
+import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
@@ -41,6 +44,14 @@ final class HealingConnector extends ServerConnector {
   @Override
   protected SelectorManager newSelectorManager(Executor executor, Scheduler timer, int selectors) {
     return new Manager(executor, timer, selectors);
+  }
+
+  @Override
+  protected SocketChannelEndPoint newEndPoint(
+      SocketChannel channel, ManagedSelector selector, SelectionKey key) {
+    var peer = new SelectorEndPoint(channel, selector, key, getScheduler());
+    peer.setIdleTimeout(getIdleTimeout());
+    return peer;
   }
 
   private final class Manager extends ServerConnectorManager {

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpCompliance;
 import org.eclipse.jetty.http.HttpException;
@@ -54,6 +55,12 @@ final class LongHeaderLimiter extends HttpConnectionFactory {
   public Connection newConnection(Connector connector, EndPoint peer) {
     var connection =
         new HttpConnection(getHttpConfiguration(), connector, peer) {
+          /** Reads the next request, which never waits. See {@link ShortcutHandler}. */
+          @Override
+          protected Executor getExecutor() {
+            return SelectorEndPoint.threadOf(peer);
+          }
+
           @Override
           protected HttpParser newHttpParser(HttpCompliance compliance) {
             var handler = (HttpParser.RequestHandler) super.newHttpParser(compliance).getHandler();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.eclipse.jetty.http.HttpField;
@@ -99,7 +100,9 @@ final class ShortcutHandler extends Handler.Wrapper {
       access.check(request, entry.route.role());
       var query = new RequestParameters(request.getHttpURI().getQuery());
       entry.queryCheck.accept(query);
-      return entry.route.shortcut().orElseThrow().answer(names, query, request);
+      Executor thread =
+          SelectorEndPoint.threadOf(request.getConnectionMetaData().getConnection().getEndPoint());
+      return entry.route.shortcut().orElseThrow().answer(names, query, request, thread);
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.eclipse.jetty.util.Attributes;
 
 /** Reads a page of rows: of the version that is named, of a recent one, or of the latest. */
@@ -60,7 +61,7 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
 
   @Override
   public CompletableFuture<Optional<byte[]>> answer(
-      Map<String, String> path, RequestParameters given, Attributes notes) {
+      Map<String, String> path, RequestParameters given, Attributes notes, Executor thread) {
     Asked asked = Asked.of(path.get("table"), given);
     if (asked.namesVersion()) {
       return CompletableFuture.completedFuture(fromMemory(asked.query));
@@ -72,7 +73,7 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
     }
     CompletableFuture<Version> latest = head.versionSoon();
     notes.setAttribute(CHOSEN, latest);
-    return latest.thenApply(version -> fromMemory(asked.query.at(version.number())));
+    return latest.thenApplyAsync(version -> fromMemory(asked.query.at(version.number())), thread);
   }
 
   @Override
