@@ -15,8 +15,8 @@ import dev.deltaforge.store.metadata.GroupCommitter.BatchProposal;
 import dev.deltaforge.store.metadata.GroupCommitter.Place;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.Segment;
-import dev.deltaforge.zset.SegmentReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -171,6 +171,7 @@ public final class BatchLog implements AutoCloseable {
 
   /** Returns an id's receipt as this process last saw the log. */
   public Optional<Receipt> knownReceipt(String id) {
+    tail.prefetch(List.of(id));
     return tail.find(id);
   }
 
@@ -328,15 +329,15 @@ public final class BatchLog implements AutoCloseable {
     private final NavigableMap<Long, BatchEntry> entries = new TreeMap<>();
     private final Map<String, Receipt> receipts = new HashMap<>();
     private final Map<String, List<Refusal>> refusals = new HashMap<>();
-    private final SegmentReader reader;
+    private final BlockCache cache = new BlockCache(Runtime.getRuntime().maxMemory() / 32);
     private ArchivedIds archived = ArchivedIds.NONE;
-    private ArchivedIds.Lookup archiveLookup;
+    private volatile ArchiveReader archive;
 
     BatchTail(Storage storage, CommitLog log, Register<RetentionState> retentionState) {
       this.storage = storage;
       this.log = log;
       this.retentionState = retentionState;
-      this.reader = new SegmentReader(storage);
+      archive = new ArchiveReader(archived, storage, cache);
     }
 
     /** Reads on to a confirmed slot, or beyond, and returns the last entry by its slot. */
@@ -400,22 +401,37 @@ public final class BatchLog implements AutoCloseable {
       return Optional.empty();
     }
 
+    /** Reads the archive for these ids without the lock, so that nobody waits for their lookups. */
+    void prefetch(List<String> ids) {
+      ArchiveReader reader = archive;
+      List<String> unknown = ids.stream().filter(id -> reader.known(id).isEmpty()).toList();
+      try {
+        var unused =
+            unknown.size() > 1
+                ? storage.each(unknown, reader::find)
+                : unknown.stream().map(reader::find).toList();
+      } catch (DamagedFileException replaced) {
+        // The lookup itself follows the archive, or reports this.
+      }
+    }
+
     /** Returns the receipt of an id, if it is in the entries read so far, or before them. */
     synchronized Optional<Receipt> find(String id) {
-      return lookUp(() -> Optional.ofNullable(receipts.get(id)).or(() -> archive().receipt(id)));
+      return lookUp(
+          () -> Optional.ofNullable(receipts.get(id)).or(() -> archive.find(id).receipt()));
     }
 
     /** Returns the refusals of an id in the entries read so far, and before them. */
     synchronized List<Refusal> findRefusals(String id) {
-      List<Refusal> found = new ArrayList<>(lookUp(() -> archive().refusals(id)));
+      List<Refusal> found = new ArrayList<>(lookUp(() -> archive.find(id).refusals()));
       found.addAll(refusals.getOrDefault(id, List.of()));
       return found;
     }
 
     @Override
     public synchronized void close() {
-      archiveLookup = null;
-      reader.close();
+      archive.close();
+      cache.clear();
     }
 
     /** Repeats a lookup whose files clean-up has replaced. */
@@ -424,8 +440,8 @@ public final class BatchLog implements AutoCloseable {
         try {
           return lookup.get();
         } catch (RuntimeException e) {
-          // A cursor that failed stands nowhere.
-          close();
+          // A file that is open may have lost its blocks.
+          reopenArchive();
           if (!(e instanceof DamagedFileException) || !followArchive()) {
             throw e;
           }
@@ -433,11 +449,9 @@ public final class BatchLog implements AutoCloseable {
       }
     }
 
-    private ArchivedIds.Lookup archive() {
-      if (archiveLookup == null) {
-        archiveLookup = archived.lookup(reader);
-      }
-      return archiveLookup;
+    private void reopenArchive() {
+      archive.close();
+      archive = new ArchiveReader(archived, storage, cache);
     }
 
     private long nextSlot() {
@@ -462,8 +476,9 @@ public final class BatchLog implements AutoCloseable {
       if (current.slot() <= archived.slot()) {
         return false;
       }
-      close();
       archived = current;
+      reopenArchive();
+      cache.beginRun(current.slot());
       Map<Long, BatchEntry> old = entries.headMap(archived.slot());
       old.values().forEach(entry -> entry.receipts().forEach(gone -> receipts.remove(gone.id())));
       old.clear();

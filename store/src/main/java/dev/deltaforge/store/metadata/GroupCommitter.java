@@ -223,7 +223,9 @@ final class GroupCommitter {
   /** Looks the ids up in order, so that those which are alike share a block. */
   private Map<String, Receipt> receiptsSoFar(List<Proposal> proposals) {
     Map<String, Receipt> receipts = new HashMap<>();
-    for (String id : proposals.stream().map(Proposal::id).sorted().toList()) {
+    List<String> ids = proposals.stream().map(Proposal::id).sorted().toList();
+    tail.prefetch(ids);
+    for (String id : ids) {
       tail.find(id).ifPresent(receipt -> receipts.put(id, receipt));
     }
     return receipts;
