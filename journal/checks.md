@@ -20,7 +20,7 @@ A deployment's build may take hours, so a server keeps a held one on its branch,
 | a field of the deployment log | chosen. Each run and each status reads that log anyway, so a store without holds pays no request |
 
 With a steady crawl, each retry makes a new hold before an operator has read the last. If only the newest could be approved, nobody could approve what they had seen. So the last 64 stay open.
-The run after an approval ends at exactly the approved batch. Without that, one more violation in a later batch held the approved ones again, as `RandomChecksTest` showed.
+The run after an approval ends at exactly the approved batch. Without that, one more violation in a later batch holds the approved ones again.
 A cutover cannot stop at an earlier batch, and neither can a run that quarantines. So an approval is a rule too: the shown size replaces the largest one, and a table that must be empty may have exactly the shown digest.
 
 ## What else had to change

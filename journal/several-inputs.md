@@ -15,3 +15,5 @@ One trap: a restore's placeholder has the content of a snapshot, and must delete
 **One upload.** Each input keeps its own `BatchIngestion`, but they share an upload, whose preconditions must all hold at the batch's place. All guards run before any schema is sealed. A batch of one input takes the same path.
 
 **Left out.** HTTP has no single request that carries several files. It would need multipart bodies in the admission of uploads, and staging needs only one request more.
+
+**Cost.** One command accepted a million short lines for each of two inputs in 5.7 s of user time, against 9.5 s for two commands. That is a single try on a busy machine, and the saving is a second start of Java.

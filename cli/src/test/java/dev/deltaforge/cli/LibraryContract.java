@@ -173,7 +173,7 @@ abstract class LibraryContract {
   }
 
   @Test
-  void aKeptRecordAndTheStepsOfAPastRunCanBeLookedUp() throws IOException {
+  void aKeptRecordOneKeysChangesAndAPastRunsStepsCanBeLookedUp() throws IOException {
     json("submit", target, "--into", docs("1", "edited"));
     json("quarantine", target, "2", "--input", "docs");
     json("run", target);
@@ -188,6 +188,12 @@ abstract class LibraryContract {
     run("get", target, "--input", "dogs", 1).failed(2, "docs");
     assertThat(run("history", target, "--steps", "--version", 1).succeeded().out())
         .contains("Version 1", "map docs", "map grants");
+    assertThat(run("changes", target, "index", 1).lines())
+        .map(line -> line.get("op").asText() + line.at("/row/text").asText())
+        .containsExactly("-public", "+edited");
+    assertThat(run("changes", target, "index", 2, "--from", 0, "--to", 1).lines()).hasSize(1);
+    assertThat(run("changes", target, "index", 3).lines()).isEmpty();
+    run("changes", target, "index", 1, 2).failed(2, "2 fields were given");
     run("history", target, "--steps", "--version", 9).failed(2, "9");
   }
 

@@ -30,7 +30,11 @@ record ChangeFeed(Failover servers, String table) {
   }
 
   Step between(long from, String fromId, long to) throws IOException {
-    return fetch(request(from, fromId, to));
+    return under(List.of(), from, fromId, to);
+  }
+
+  Step under(List<String> key, long from, String fromId, long to) throws IOException {
+    return fetch(request(from, fromId, to).withEach("key", key));
   }
 
   Step upserts(List<String> fields, long from, String fromId, long to) throws IOException {

@@ -389,9 +389,10 @@ public final class Client implements Service {
   }
 
   @Override
-  public String changes(String table, long from, String fromId, long to, OutputStream out)
+  public String changes(
+      String table, List<String> key, long from, String fromId, long to, OutputStream out)
       throws IOException {
-    return new ChangeFeed(servers, table).between(from, fromId, to).copyTo(out);
+    return new ChangeFeed(servers, table).under(key, from, fromId, to).copyTo(out);
   }
 
   @Override

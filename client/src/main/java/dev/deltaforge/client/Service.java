@@ -91,7 +91,14 @@ public interface Service extends AutoCloseable {
    * @param fromId the id of version {@code from}, as the caller read it; may be null for version 0
    * @return the id of version {@code to}
    */
-  String changes(String table, long from, String fromId, long to, OutputStream out)
+  default String changes(String table, long from, String fromId, long to, OutputStream out)
+      throws IOException {
+    return changes(table, List.of(), from, fromId, to, out);
+  }
+
+  /** As the other {@code changes}, for the rows under a key or its leading fields. */
+  String changes(
+      String table, List<String> key, long from, String fromId, long to, OutputStream out)
       throws IOException;
 
   /**

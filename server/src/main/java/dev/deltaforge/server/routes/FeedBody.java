@@ -21,11 +21,15 @@ final class FeedBody {
     var given = new RequestParameters(request);
     List<String> fields =
         given.all("fields").stream().flatMap(names -> Stream.of(names.split(","))).toList();
+    List<String> key = given.all("key");
     if (given.choice("format", Form.values()) == Form.UPSERT) {
+      if (!key.isEmpty()) {
+        throw new DeltaForgeException(ErrorCode.BAD_USAGE, "'key' does not go with format=upsert.");
+      }
       return CompressedBody.forRequest(request, out -> changes.writeUpsertsTo(out, fields));
     } else if (!fields.isEmpty()) {
       throw new DeltaForgeException(ErrorCode.BAD_USAGE, "'fields' needs format=upsert.");
     }
-    return CompressedBody.forRequest(request, changes::writeTo);
+    return CompressedBody.forRequest(request, out -> changes.writeTo(out, key));
   }
 }

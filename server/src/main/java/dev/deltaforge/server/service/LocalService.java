@@ -264,10 +264,11 @@ public class LocalService implements Service {
   }
 
   @Override
-  public String changes(String table, long from, String fromId, long to, OutputStream out)
+  public String changes(
+      String table, List<String> key, long from, String fromId, long to, OutputStream out)
       throws IOException {
     TableChanges changes = tables().changes(table, from, fromId, to);
-    changes.writeTo(out);
+    changes.writeTo(out, key);
     return changes.target().id();
   }
 

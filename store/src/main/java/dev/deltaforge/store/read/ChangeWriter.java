@@ -15,6 +15,7 @@ import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.SignedSegments;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -68,6 +69,25 @@ final class ChangeWriter {
     }
     if (!written.digest().equals(expected)) {
       throw auditFailed(table);
+    }
+  }
+
+  /** Writes the lines of the rows under a key: first all that were removed. */
+  void writeUnder(List<String> fields, int partitions) throws IOException {
+    var keys = new Pager.KeyPrefixes(table, fields, partitions);
+    RowWriter prefix = keys.prefix();
+    int first = Partitions.of(prefix.bytes());
+    int last = keys.inOnePartition() ? first : partitions - 1;
+    for (int sign : new int[] {-1, 1}) {
+      ResumingCursor pass = sign < 0 ? changes : again;
+      for (int partition = first; partition <= last; partition++) {
+        Partitions.set(prefix.bytes(), partition);
+        for (Cursor rows = pass.select(prefix.bytes(), prefix.length()); rows.next(); ) {
+          if (Long.signum(rows.weight()) == sign && keys.matches(rows.row())) {
+            writeLines(rows.row(), rows.length(), rows.weight());
+          }
+        }
+      }
     }
   }
 

@@ -131,7 +131,7 @@ final class Pager {
    * with the fields' bytes. But 1.5 must also find 1.50, so the prefix ends before the first scale,
    * and the rows under it are filtered. For one thread.
    */
-  private static final class KeyPrefixes {
+  static final class KeyPrefixes {
     private final Shape shape;
     private final RowWriter wanted = new RowWriter();
     private final RowWriter found = new RowWriter();

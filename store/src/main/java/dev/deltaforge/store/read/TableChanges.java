@@ -48,13 +48,18 @@ public final class TableChanges {
    * If this throws, the lines so far are only some of them, and whoever reads them must be told.
    */
   public void writeTo(OutputStream lines) throws IOException {
+    writeTo(lines, List.of());
+  }
+
+  /** As {@link #writeTo(OutputStream)}, for the rows under a key or its leading fields. */
+  public void writeTo(OutputStream lines, List<String> key) throws IOException {
     try (SegmentReader reader = new SegmentReader(files);
         JsonGenerator out = RowJson.generator(lines)) {
       if (keepsItsLayout()) {
-        write(before, after, reader, out);
+        write(before, after, key, reader, out);
       } else {
-        write(before, Optional.empty(), reader, out);
-        write(Optional.empty(), after, reader, out);
+        write(before, Optional.empty(), key, reader, out);
+        write(Optional.empty(), after, key, reader, out);
       }
     }
   }
@@ -94,7 +99,11 @@ public final class TableChanges {
   }
 
   private void write(
-      Optional<TableFiles> old, Optional<TableFiles> next, SegmentReader reader, JsonGenerator out)
+      Optional<TableFiles> old,
+      Optional<TableFiles> next,
+      List<String> key,
+      SegmentReader reader,
+      JsonGenerator out)
       throws IOException {
     Optional<TableFiles> either = next.or(() -> old);
     if (either.isPresent()) {
@@ -109,8 +118,12 @@ public final class TableChanges {
                           .deltas(
                               from.version().number(), to.version().number(), it.table().name()))
               .orElseGet(() -> segments(next).minus(segments(old)));
-      new ChangeWriter(either.get().table(), reader, difference, current, out)
-          .write(either.get().partitions(), digest(next).minus(digest(old)));
+      var writer = new ChangeWriter(either.get().table(), reader, difference, current, out);
+      if (key.isEmpty()) {
+        writer.write(either.get().partitions(), digest(next).minus(digest(old)));
+      } else {
+        writer.writeUnder(key, either.get().partitions());
+      }
     }
   }
 

@@ -20,6 +20,12 @@ public final class ChangesCommand extends TargetCommand {
   @Parameters(index = "1", paramLabel = "TABLE", description = "The name of an output table.")
   String table;
 
+  @Parameters(
+      index = "2..*",
+      paramLabel = "KEY",
+      description = "Only the rows under these leading fields of the key.")
+  List<String> key = new ArrayList<>();
+
   @Option(names = "--from", paramLabel = "N", description = "Default: the version before M.")
   Long from;
 
@@ -51,9 +57,10 @@ public final class ChangesCommand extends TargetCommand {
     String startId =
         fromId != null || start == 0 ? fromId : service.version(start).path("id").asText();
     if (upserts || !fields.isEmpty()) {
+      require(key.isEmpty(), "A KEY does not go with --upserts or --fields.");
       service.upserts(table, fields, start, startId, end, out().bytes());
     } else {
-      service.changes(table, start, startId, end, out().bytes());
+      service.changes(table, key, start, startId, end, out().bytes());
     }
     return DONE;
   }
