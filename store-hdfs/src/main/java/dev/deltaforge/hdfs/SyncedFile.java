@@ -2,6 +2,7 @@ package dev.deltaforge.hdfs;
 
 import dev.deltaforge.store.io.Folders;
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.hadoop.fs.FSDataOutputStream;
@@ -15,7 +16,8 @@ import org.apache.hadoop.ipc.RemoteException;
  */
 final class SyncedFile {
   private static final int REPLICAS = 3;
-  private static final String RETENTION_LOG = Folders.LOGS + "/upkeep/";
+  private static final List<String> LOGS_OF_CLEAN_UP =
+      List.of(Folders.LOGS + "/upkeep/", Folders.LOGS + "/batches/");
   private static final long SMALL_BLOCK_BYTES = 1 << 20;
   private static final int BUFFER_BYTES = 64 << 10;
   private static final long LONGEST_PAUSE_MILLIS = 200;
@@ -32,7 +34,10 @@ final class SyncedFile {
     // The builder makes no missing folder, unless it is told to.
     var builder = hdfs.client().createFile(hdfs.resolve(path));
     builder.replicate().overwrite(false).syncBlock().bufferSize(BUFFER_BYTES);
-    out = path.startsWith(RETENTION_LOG) ? withSmallBlocks(hdfs, builder) : builder.build();
+    out =
+        LOGS_OF_CLEAN_UP.stream().anyMatch(path::startsWith)
+            ? withSmallBlocks(hdfs, builder)
+            : builder.build();
   }
 
   /**
