@@ -191,26 +191,28 @@ final class Inflate {
     return (entry >>> VALUE_SHIFT) + (((int) bits & ~(-1 << entry)) >>> (entry >>> 8));
   }
 
-  /** May write up to 15 bytes too many, which the next step overwrites. */
+  /** May write up to 31 bytes too many, which the next step overwrites. */
   private static void copyMatch(byte[] window, int to, int distance, int length) {
-    int from = to - distance;
-    if ((distance - length | 2 * Long.BYTES - length) < 0) {
-      copyLongOrOverlapping(window, from, to, length);
+    int end = to + length;
+    if (distance < Long.BYTES) {
+      copyBytes(window, to, end, distance);
       return;
     }
-    long second = (long) LONGS.get(window, from + Long.BYTES);
-    long first = (long) LONGS.get(window, from);
-    LONGS.set(window, to + Long.BYTES, second);
-    LONGS.set(window, to, first);
+    // Most matches take one turn, so the branch is seldom mispredicted.
+    int at = to;
+    do {
+      int from = at - distance;
+      LONGS.set(window, at, (long) LONGS.get(window, from));
+      LONGS.set(window, at + 8, (long) LONGS.get(window, from + 8));
+      LONGS.set(window, at + 16, (long) LONGS.get(window, from + 16));
+      LONGS.set(window, at + 24, (long) LONGS.get(window, from + 24));
+      at += 32;
+    } while (at < end);
   }
 
-  private static void copyLongOrOverlapping(byte[] window, int from, int to, int length) {
-    if (to - from >= length) {
-      System.arraycopy(window, from, window, to, length);
-      return;
-    }
-    for (int i = 0; i < length; i++) {
-      window[to + i] = window[from + i];
+  private static void copyBytes(byte[] window, int to, int end, int distance) {
+    for (int at = to; at < end; at++) {
+      window[at] = window[at - distance];
     }
   }
 }
