@@ -7,6 +7,7 @@ import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.zset.Segment;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,12 +39,14 @@ public final class FingerprintCache implements FingerprintLookup {
   /** Time earns a little credit too, so that a small store's small batches get markers. */
   private static final long NANOS_PER_CREDIT = 1000;
 
+  private static final int MOST_VIEWS = 4;
+
   private final Store store;
   private final Function<String, Shape> keyOf;
   private final long budgetBytes;
   private final int costOfAFile;
 
-  /** For each input, its newest version that was asked about, and perhaps the one before. */
+  /** For each input, the newest few versions that were asked about, newest first. */
   private final Map<String, List<View>> views = new ConcurrentHashMap<>();
 
   private final AtomicLong credit = new AtomicLong(FIRST_CREDIT);
@@ -68,11 +72,13 @@ public final class FingerprintCache implements FingerprintLookup {
   private static final class View {
     final long version;
     final List<Slot> slots;
+    final long tableBytes;
     final AtomicReferenceArray<Slot[]> byPartition;
 
     View(long version, List<Slot> slots, int partitions) {
       this.version = version;
       this.slots = slots;
+      tableBytes = slots.stream().mapToLong(it -> FingerprintTable.bytesFor(it.segment)).sum();
       byPartition = new AtomicReferenceArray<>(partitions);
     }
 
@@ -111,6 +117,12 @@ public final class FingerprintCache implements FingerprintLookup {
     return found;
   }
 
+  /** Returns whether all of a version's fingerprints would fit. */
+  public boolean hasRoomFor(long version, String input) {
+    View view = viewOf(version, input);
+    return view == null || view.tableBytes <= budgetBytes;
+  }
+
   private boolean has(View view, String input, Probe probe) {
     int weight = 0;
     for (Slot slot : view.slotsOf(probe.partition())) {
@@ -124,11 +136,12 @@ public final class FingerprintCache implements FingerprintLookup {
 
   /** Returns null for a version that is too old. */
   private View viewOf(long version, String input) {
-    List<View> known = views.getOrDefault(input, List.of());
-    if (known.isEmpty() || known.get(0).version < version) {
-      known = advanceTo(version, input);
-    }
-    for (View view : known) {
+    View view = knownView(version, input);
+    return view != null ? view : addView(version, input);
+  }
+
+  private View knownView(long version, String input) {
+    for (View view : views.getOrDefault(input, List.of())) {
       if (view.version == version) {
         return view;
       }
@@ -136,17 +149,32 @@ public final class FingerprintCache implements FingerprintLookup {
     return null;
   }
 
-  private synchronized List<View> advanceTo(long version, String input) {
+  private synchronized View addView(long version, String input) {
     List<View> known = views.getOrDefault(input, List.of());
-    if (!known.isEmpty() && known.get(0).version >= version) {
-      return known;
+    if (knownView(version, input) != null
+        || (known.size() == MOST_VIEWS && version < known.get(MOST_VIEWS - 1).version)) {
+      return knownView(version, input);
     }
     Map<Segment, Slot> old = new HashMap<>();
     known.forEach(view -> view.slots.forEach(slot -> old.put(slot.segment, slot)));
     List<Slot> slots =
         segmentsOf(version, input).stream().map(it -> old.computeIfAbsent(it, Slot::new)).toList();
-    View newest = new View(version, slots, store.partitions());
-    views.put(input, known.isEmpty() ? List.of(newest) : List.of(newest, known.get(0)));
+    View added = new View(version, slots, store.partitions());
+    views.put(
+        input,
+        Stream.concat(Stream.of(added), known.stream())
+            .sorted(Comparator.comparingLong(view -> -view.version))
+            .toList());
+    keepNewestViews(MOST_VIEWS);
+    long now = System.nanoTime();
+    long earned = (now - creditedNanos) / NANOS_PER_CREDIT;
+    credit.updateAndGet(before -> Math.min(MOST_CREDIT, before + earned));
+    creditedNanos = now;
+    return added;
+  }
+
+  private void keepNewestViews(int count) {
+    views.replaceAll((input, known) -> known.stream().limit(count).toList());
     usedBytes =
         views.values().stream()
             .flatMap(List::stream)
@@ -155,11 +183,6 @@ public final class FingerprintCache implements FingerprintLookup {
             .distinct()
             .mapToLong(slot -> FingerprintTable.bytesFor(slot.segment))
             .sum();
-    long now = System.nanoTime();
-    long earned = (now - creditedNanos) / NANOS_PER_CREDIT;
-    credit.updateAndGet(before -> Math.min(MOST_CREDIT, before + earned));
-    creditedNanos = now;
-    return views.get(input);
   }
 
   private List<Segment> segmentsOf(long version, String input) {
@@ -174,8 +197,11 @@ public final class FingerprintCache implements FingerprintLookup {
   /** A file that is damaged or cleaned up is paid for again at each try. */
   private boolean tryToLoad(Slot slot, String input) {
     long cost = costOfAFile + COST_OF_A_BYTE * slot.segment.bytes();
+    if (credit.get() < cost) {
+      return false;
+    }
     synchronized (slot) {
-      if (slot.table == null && credit.get() >= cost && tryToReserve(slot)) {
+      if (slot.table == null && tryToReserve(slot)) {
         credit.addAndGet(-cost);
         try {
           slot.table = new FingerprintTable(slot.segment, keyOf.apply(input), store.storage());
@@ -189,6 +215,9 @@ public final class FingerprintCache implements FingerprintLookup {
 
   private synchronized boolean tryToReserve(Slot slot) {
     long bytes = FingerprintTable.bytesFor(slot.segment);
+    if (usedBytes + bytes > budgetBytes && views.values().stream().anyMatch(it -> it.size() > 1)) {
+      keepNewestViews(1);
+    }
     if (!slot.isCounted && usedBytes + bytes <= budgetBytes) {
       usedBytes += bytes;
       slot.isCounted = true;

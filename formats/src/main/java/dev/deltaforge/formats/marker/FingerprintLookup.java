@@ -16,7 +16,7 @@ public interface FingerprintLookup {
   BitSet find(long version, String input, List<Probe> probes);
 
   /** Returns whether a call is so costly that it should ask about many records. */
-  default boolean isRemote() {
+  default boolean isRemote(long version, String input) {
     return false;
   }
 }

@@ -72,8 +72,8 @@ public final class Marking {
   }
 
   /** As {@link FingerprintLookup#isRemote}. */
-  public boolean isRemote() {
-    return lookup != null && lookup.isRemote();
+  public boolean isRemote(long version) {
+    return lookup.isRemote(version, input);
   }
 
   /** Returns the probe for a record of so many bytes, given its row of a part's index. */

@@ -8,10 +8,11 @@ import dev.deltaforge.store.Store;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.UnaryOperator;
 
 /** What all the uploads of one process share to make markers. Thread-safe. */
 public final class Markings {
@@ -19,7 +20,8 @@ public final class Markings {
   private static final int LEAST_BYTES = 256;
 
   private final Store store;
-  private final FingerprintCache cache;
+  private final Function<String, Shape> keyOf;
+  private final AtomicLong newestVersion = new AtomicLong();
   private final SeenLines seen = new SeenLines(Runtime.getRuntime().maxMemory() / 48);
   private final Map<String, Shape> keys = new ConcurrentHashMap<>();
 
@@ -33,17 +35,13 @@ public final class Markings {
   /** {@code keyOf} returns the layout of an input's keys. */
   public Markings(Store store, Function<String, Shape> keyOf) {
     this.store = store;
-    cache =
-        new FingerprintCache(
-            store,
-            input -> keys.computeIfAbsent(input, keyOf),
-            Runtime.getRuntime().maxMemory() / 8);
-    lookup = cache;
+    this.keyOf = input -> keys.computeIfAbsent(input, keyOf);
+    lookup = new FingerprintCache(store, this.keyOf, Runtime.getRuntime().maxMemory() / 8);
   }
 
-  /** Replaces this process's own cache by a lookup that may use it. */
-  public void lookUpThrough(UnaryOperator<FingerprintLookup> around) {
-    lookup = around.apply(cache);
+  /** Has uploads ask another lookup, which is given a cache of this size. */
+  public void lookUpThrough(long cacheBytes, Function<FingerprintCache, FingerprintLookup> around) {
+    lookup = around.apply(new FingerprintCache(store, keyOf, cacheBytes));
   }
 
   /**
@@ -56,13 +54,18 @@ public final class Markings {
   /**
    * Starts on an upload.
    *
-   * @param head returns the number of the newest version
+   * @param head returns the number of the newest version as the upload began
    * @param isBrief whether the batch will be accepted within moments, and so needs no lease
    */
   public Marking begin(String batchId, Input<?> input, LongSupplier head, boolean isBrief) {
     keys.put(input.name(), input.keyShape());
     LongConsumer lease = isBrief ? basis -> {} : basis -> lease(batchId, basis);
-    return new Marking(lookup, seen, input.name(), store.partitions(), leastBytes, head, lease);
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    LongSupplier newest =
+        () ->
+            newestVersion.accumulateAndGet(
+                isFirst.getAndSet(false) ? head.getAsLong() : store.peekHead(), Math::max);
+    return new Marking(lookup, seen, input.name(), store.partitions(), leastBytes, newest, lease);
   }
 
   /** Ends a batch's leases, if this process has taken any. */

@@ -160,7 +160,7 @@ final class PartWriter {
     waitingBytes += bytes;
     boolean gains =
         (keeper != null && !marking.equals(Marking.NONE))
-            || (!probes.isEmpty() && marking.isRemote());
+            || (!probes.isEmpty() && marking.isRemote(basis));
     if (!gains || waitingBytes >= MOST_WAITING_BYTES || waiting == MOST_WAITING_LINES) {
       flush(chunk);
     }

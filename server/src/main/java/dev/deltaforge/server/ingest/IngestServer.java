@@ -46,6 +46,7 @@ public final class IngestServer implements AutoCloseable {
     var peers = new Peers(store, address.tokens());
     var calls = new Calls(peers);
     var roster = new Roster(System::nanoTime);
+    OwnerLookup.install(store, ingest, peers, roster, Runtime.getRuntime().maxMemory() / 4);
     leader = new LeaderTracker(servers, calls, roster);
     var acceptor = new RemoteAcceptor(peers, calls, leader::servers, Optional.empty());
     peers.serve(ServerUploads.PARSE, ParseCall.class, call -> call.runIn(ingest));

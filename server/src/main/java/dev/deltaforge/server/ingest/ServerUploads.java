@@ -50,6 +50,7 @@ public final class ServerUploads implements AutoCloseable {
     this.election = election;
     storeName = BatchRoutes.nameOf(store);
     calls = new Calls(peers);
+    OwnerLookup.install(store, ingest, peers, roster, Runtime.getRuntime().maxMemory() / 8);
     Acceptor own = new LocalAcceptor(ingest, election::countUploads);
     var acceptor =
         new RemoteAcceptor(peers, calls, () -> otherLeader().stream().toList(), Optional.of(own));
