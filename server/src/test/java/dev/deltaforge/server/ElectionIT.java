@@ -23,9 +23,12 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -66,6 +69,22 @@ class ElectionIT extends ServerCase {
     assertThat(secondElection.members())
         .containsExactly(
             new Candidate(first.url(), true, false), new Candidate(second.url(), false, false));
+  }
+
+  @Test
+  void leaderCommitsWhatAFollowerHasRead() {
+    Queue<Boolean> areForAPeer = new ConcurrentLinkedQueue<>();
+    rig.onStorage =
+        method -> {
+          String stack = Arrays.toString(new Throwable().getStackTrace());
+          if (method.equals("putIfAbsent") && stack.contains("GroupCommitter")) {
+            areForAPeer.add(stack.contains("Peers.answer"));
+          }
+        };
+
+    submit(viaSecond, "2", "b");
+
+    assertThat(areForAPeer).contains(true);
   }
 
   @Test

@@ -1,0 +1,39 @@
+package dev.deltaforge.server.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class RosterTest {
+  private final AtomicLong seconds = new AtomicLong();
+  private final Roster leader = new Roster(() -> seconds.get() * 1_000_000_000);
+  private final Roster follower = new Roster(() -> seconds.get() * 1_000_000_000);
+
+  @Test
+  void aSilentProcessIsForgotten() {
+    List.of("b", "a").forEach(url -> leader.hear(follower.report(url, false)));
+    seconds.set(15);
+    leader.hear(follower.report("b", false));
+    assertThat(leader.urls()).containsExactly("a", "b");
+
+    seconds.set(21);
+
+    assertThat(leader.urls()).containsExactly("b");
+  }
+
+  @Test
+  void aListIsSentOnceAndOutlivesItsLeader() {
+    leader.hear(follower.report("a", false));
+    follower.follow(
+        new Roster.Reply(leader.hear(follower.report(null, false)).orElseThrow(), true));
+    seconds.set(15);
+    assertThat(leader.hear(follower.report(null, false))).isEmpty();
+    follower.follow(new Roster.Reply(null, true));
+
+    seconds.set(30);
+
+    assertThat(follower.urls()).containsExactly("a");
+  }
+}
