@@ -59,10 +59,31 @@
     <publish folder="hdfs"/>
   </target>
 
+  <target name="maven" depends="stage">
+    <property name="group" location="${home}/maven/dev/deltaforge"/>
+    <property name="version" value="${project.version}"/>
+    <delete dir="${home}/maven"/>
+    <copy todir="${group}">
+      <fileset dir="${staged}"/>
+      <regexpmapper from="^(deltaforge-.*)-${version}\.jar" to="\1/${version}/\0"/>
+    </copy>
+    <copy todir="${group}">
+      <fileset dir="${dist}/.." includes="*/pom.xml">
+        <present targetdir="${staged}"><globmapper from="*/pom.xml" to="deltaforge-*-${version}.jar"/></present>
+      </fileset>
+      <regexpmapper from="(.*)/" to="deltaforge-\1/${version}/deltaforge-\1-${version}.pom"/>
+    </copy>
+    <copy file="${dist}/../pom.xml" tofile="${group}/deltaforge/${version}/deltaforge-${version}.pom"/>
+    <checksum algorithm="SHA-1" fileext=".sha1"><fileset dir="${group}"/></checksum>
+    <delete dir="${staged}"/>
+    <touch file="${dist}/target/maven.built"/>
+  </target>
+
   <!-- Not compressed: jars are already. -->
   <target name="archive">
     <tar destfile="${dist}/target/deltaforge-${project.version}.tar" longfile="posix">
-      <tarfileset dir="${home}" prefix="deltaforge" includes="LICENSE,lib/*/*.jar,lib/*/*.options"/>
+      <tarfileset dir="${home}" prefix="deltaforge" includes="LICENSE,lib/*/*.jar,lib/*/*.options,maven/**"/>
+      <tarfileset dir="${dist}/.." prefix="deltaforge" includes="README.md,CHANGELOG.md,docs/**"/>
       <tarfileset dir="${home}" prefix="deltaforge" includes="deltaforge" filemode="755"/>
     </tar>
   </target>

@@ -23,6 +23,7 @@
     <module>spark</module>
     <module>shaded</module>
     <module>hdfs</module>
+    <module>maven</module>
     <module>archive</module>
   </modules>
 

@@ -33,6 +33,19 @@
     <!-- Only to be laid out first. -->
     <dependency>
       <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-dist-maven</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
       <artifactId>deltaforge-dist-opt-s3</artifactId>
       <version>${project.version}</version>
       <type>pom</type>

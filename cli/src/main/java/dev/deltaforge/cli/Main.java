@@ -33,6 +33,7 @@ import dev.deltaforge.cli.command.read.StatusCommand;
 import dev.deltaforge.cli.command.read.VerifyCommand;
 import dev.deltaforge.cli.command.sample.DemoCommand;
 import dev.deltaforge.cli.command.sample.GenerateCommand;
+import dev.deltaforge.cli.command.sample.NewProjectCommand;
 import dev.deltaforge.cli.terminal.Output;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.Product;
@@ -59,6 +60,7 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           DemoCommand.class,
+          NewProjectCommand.class,
           InitCommand.class,
           SubmitCommand.class,
           RunCommand.class,

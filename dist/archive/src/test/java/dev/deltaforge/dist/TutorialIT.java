@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -34,21 +35,23 @@ class TutorialIT {
   @Test
   void everyStepWorksAsWritten() throws Exception {
     Product product = new Product(folder);
-    Path work = Files.createDirectory(folder.resolve("empty"));
+    Path empty = Files.createDirectory(folder.resolve("empty"));
+    Path work = empty.resolve("takings");
     StringBuilder script = new StringBuilder();
+    Map<String, String> files = new HashMap<>();
     List<String> shown = new ArrayList<>();
     Matcher block = BLOCK.matcher(Files.readString(ROOT.resolve("docs/start/tutorial.md")));
     while (block.find()) {
       switch (block.group("kind")) {
         case "sh" -> script.append(block.group("text"));
         case "text" -> shown.addAll(block.group("text").lines().toList());
-        default -> save(work.resolve(block.group("file")), block.group("text"));
+        default -> files.put(block.group("file"), block.group("text"));
       }
     }
 
     Path log = folder.resolve("log");
     ProcessBuilder shell = new ProcessBuilder("bash", "-euxc", script.toString());
-    shell.directory(work.toFile()).redirectErrorStream(true).redirectOutput(log.toFile());
+    shell.directory(empty.toFile()).redirectErrorStream(true).redirectOutput(log.toFile());
     isolate(shell.environment());
     try {
       assertThat(shell.start().waitFor()).as(() -> contentOf(log.toFile())).isZero();
@@ -57,6 +60,8 @@ class TutorialIT {
       Product.system("find", folder.resolve("repository"), "-type", "l", "-delete");
     }
 
+    assertThat(files).isNotEmpty();
+    files.forEach((file, text) -> assertThat(work.resolve(file)).hasContent(text));
     assertThat(shown).isNotEmpty();
     assertThat(contentOf(log.toFile()).lines())
         .containsAll(shown)
@@ -66,25 +71,13 @@ class TutorialIT {
         .contains("Tests run: 3, Failures: 0, Errors: 0, Skipped: 0");
   }
 
-  /**
-   * Gives the reader a checkout and a Maven repository of their own, and the product ready built.
-   */
+  /** Gives the reader the unpacked archive, and a Maven repository that has nothing of ours. */
   private void isolate(Map<String, String> environment) throws IOException {
-    Path checkout = folder.resolve("checkout");
-    try (Stream<Path> files = Files.walk(ROOT)) {
-      for (Path file : files.filter(Files::isRegularFile).map(ROOT::relativize).toList()) {
-        if (file.toString().matches("(?!.*target/)(.*pom\\.xml|\\.mvn/.*|.*/src/main/.*)")) {
-          Files.createDirectories(checkout.resolve(file).getParent());
-          Files.copy(ROOT.resolve(file), checkout.resolve(file));
-        }
-      }
-    }
-    Files.createSymbolicLink(checkout.resolve("deltaforge"), folder.resolve("link"));
     Path repository = folder.resolve("repository");
     Path shared = Path.of(System.getProperty("repository"));
     linkAllBut("dev", shared, repository);
     linkAllBut("deltaforge", shared.resolve("dev"), repository.resolve("dev"));
-    environment.put("DELTAFORGE", checkout.toString());
+    environment.put("DELTAFORGE", folder.resolve("deltaforge").toString());
     environment.merge("MAVEN_OPTS", " -Dmaven.repo.local=" + repository, String::concat);
   }
 
@@ -95,10 +88,5 @@ class TutorialIT {
         Files.createSymbolicLink(to.resolve(entry), from.resolve(entry));
       }
     }
-  }
-
-  private static void save(Path file, String text) throws IOException {
-    Files.createDirectories(file.getParent());
-    Files.writeString(file, text);
   }
 }
