@@ -27,6 +27,7 @@ final class Calls {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(4);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(1);
   private static final int UPLOAD_AGAIN = 503;
 
   private final List<String> servers;
@@ -35,6 +36,7 @@ final class Calls {
   private final AtomicLong newestVersion = new AtomicLong();
   private final AtomicLong newestPublished = new AtomicLong();
   private final AtomicLong newestAcknowledged = new AtomicLong();
+  private volatile List<String> ingestProcesses = List.of();
 
   /** A request failed, which has been recorded. */
   static final class Unanswered extends RuntimeException {
@@ -67,12 +69,19 @@ final class Calls {
     return servers.get(ThreadLocalRandom.current().nextInt(servers.size()));
   }
 
-  /** Returns an ingest process that some server lists now, or a server if there is none. */
+  /**
+   * Returns one of the ingest processes that were last listed, or a server if there is none. This
+   * never fails, since its caller may have recorded a batch that it must now send.
+   */
   String anyIngestProcess() {
-    JsonNode urls = get(anyServer(), "/v1/ingest").json().required("urls");
+    Answer answer = http.get(anyServer(), "/v1/ingest", LISTING_TIMEOUT);
+    if (answer.isOk()) {
+      ingestProcesses = answer.json().required("urls").valueStream().map(JsonNode::asText).toList();
+    }
+    List<String> urls = ingestProcesses;
     return urls.isEmpty()
         ? anyServer()
-        : urls.get(ThreadLocalRandom.current().nextInt(urls.size())).asText();
+        : urls.get(ThreadLocalRandom.current().nextInt(urls.size()));
   }
 
   long newestVersion() {
