@@ -73,6 +73,17 @@ class BucketStoreTest {
   }
 
   @Test
+  void aWholeBucketCanBeSubmitted() throws IOException {
+    String crawl = "bucket://" + UUID.randomUUID();
+    Storage.at(crawl).putIfAbsent("day/a.jsonl", Files.readAllBytes(book.batch("c", "owl")));
+
+    json("submit", store, crawl);
+    json("run", store);
+
+    assertThat(wordsIn(store)).isEqualTo(book.expected());
+  }
+
+  @Test
   void aBackupGoesToADiskAndBack() throws IOException {
     String restored = bucket + "/restored";
     json("submit", store, book.batch("c", "pending"));

@@ -63,11 +63,12 @@ final class FileSources {
     stored.forEach(
         (location, files) -> {
           try (Storage storage = store.beside(location)) {
-            Optional<StoredFile> changed =
-                storage.confirm(
-                    () -> files.stream().filter(it -> !it.isUnchangedIn(storage)).findFirst());
-            if (changed.isPresent()) {
-              throw changed(changed.get().name());
+            int changed =
+                storage
+                    .confirm(() -> storage.each(files, it -> it.isUnchangedIn(storage)))
+                    .indexOf(false);
+            if (changed >= 0) {
+              throw changed(files.get(changed).name());
             }
           }
         });
@@ -103,24 +104,37 @@ final class FileSources {
 
   /** Returns the file at a path, or the files under it. */
   static List<StoredFile> under(Storage storage, String path) {
+    return fileAt(storage, path).map(List::of).orElseGet(() -> inFolder(storage, path));
+  }
+
+  /** Returns nothing for a folder. */
+  private static Optional<StoredFile> fileAt(Storage storage, String path) {
     OptionalLong stamp = storage.stamp(path);
     if (stamp.isEmpty()) {
       throw BatchFiles.unreadable(storage.location() + "/" + path, "it is not there", null);
     }
-    OptionalLong size = storage.size(path);
-    if (size.isPresent()) {
-      return List.of(new StoredFile(storage.location(), path, size.getAsLong(), stamp.getAsLong()));
-    }
+    return storage.size(path).stream()
+        .mapToObj(size -> new StoredFile(storage.location(), path, size, stamp.getAsLong()))
+        .findAny();
+  }
+
+  private static List<StoredFile> inFolder(Storage storage, String path) {
+    String prefix = path.isEmpty() ? "" : path + "/";
     List<String> entries = storage.list(path);
     List<String> names = entries.stream().filter(BatchFiles::isData).sorted().toList();
     for (String name : names) {
       if (name.indexOf(UNDECODABLE) >= 0
-          && (Collections.frequency(names, name) > 1
-              || storage.stamp(path + "/" + name).isEmpty())) {
-        throw BatchFiles.badlyNamed(storage.location() + "/" + path + "/" + name);
+          && (Collections.frequency(names, name) > 1 || storage.stamp(prefix + name).isEmpty())) {
+        throw BatchFiles.badlyNamed(storage.location() + "/" + prefix + name);
       }
     }
-    return names.stream().flatMap(name -> under(storage, path + "/" + name).stream()).toList();
+    List<Optional<StoredFile>> found = storage.each(names, name -> fileAt(storage, prefix + name));
+    List<StoredFile> files = new ArrayList<>();
+    for (int i = 0; i < names.size(); i++) {
+      String child = prefix + names.get(i);
+      found.get(i).ifPresentOrElse(files::add, () -> files.addAll(inFolder(storage, child)));
+    }
+    return files;
   }
 
   /** Returns whether a location gives its bytes only once. */
@@ -156,7 +170,8 @@ final class FileSources {
           .toList();
     }
     String url = location.replaceFirst("/+$", "");
-    int name = url.lastIndexOf('/') + 1;
+    // The top of a bucket has no parent.
+    int name = url.matches("[^/]*//[^/]*") ? url.length() : url.lastIndexOf('/') + 1;
     try (Storage parent = store.beside(url.substring(0, name))) {
       // A deposed NameNode lacks the newest files, so this connection must first leave it.
       parent.confirm(() -> null);

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -64,15 +65,19 @@ class S3ClusterIT {
           .doesNotContain("namenode", "datanode", "journal");
       try (Campaign campaign =
           new Campaign(cluster, Long.getLong("seed", 1), folder.resolve("history.jsonl"))) {
+        // First, because the lease of a killed leader's deployment keeps versions for ten minutes.
+        sleepThroughACleanUp(campaign, s3);
         campaign.addAdminTasks();
+        Runnable fiveVersions =
+            () -> IntStream.range(0, 5).forEach(i -> campaign.load().awaitProgress());
         for (Fault fault :
             List.of(
                 Fault.of("kill", Aim.WORKER, Signals::kill),
                 Fault.of("kill", Aim.LEADING_SERVER, Signals::kill),
                 failing("storm", SHARE_IN_A_STORM))) {
-          assertThat(campaign.round(List.of(fault), campaign.load()::awaitProgress)).hasSize(1);
+          assertThat(campaign.round(List.of(fault), fiveVersions)).hasSize(1);
         }
-        sleepThroughACleanUp(campaign, s3);
+
         assertThat(campaign.round(List.of(failing("outage", 1)), () -> Clock.pause(OUTAGE_MILLIS)))
             .hasSize(1);
         Fault restart =

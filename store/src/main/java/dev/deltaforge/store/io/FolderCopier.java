@@ -104,7 +104,10 @@ public record FolderCopier(
   }
 
   private boolean copy(String from, String to, long size, int triesLeft) {
-    target.delete(List.of(to));
+    // A delete that a bucket receives twice, and late, would take the new file.
+    if (target.folders().isPresent() || target.size(to).isPresent()) {
+      target.delete(List.of(to));
+    }
     if (leftOut.test(from)) {
       return true;
     }
