@@ -35,7 +35,8 @@ class MistakesTest {
   @Test
   void whatIsNoStoreIsNamedForWhatItIs() throws IOException {
     run("submit", book.batch("a", "x"), book.store).failed(2, "is a file");
-    run("backup", "http://localhost:1", folder.resolve("copy")).failed(2, "folder or hdfs://");
+    run("backup", "http://localhost:1", folder.resolve("copy"))
+        .failed(2, "folder, hdfs://… or s3://");
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.deltaforge.faults.strike.Signals;
 import dev.deltaforge.s3server.Relay;
 import dev.deltaforge.s3server.Relay.Fate;
 import dev.deltaforge.s3server.S3Server;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +39,7 @@ class S3ClusterIT {
       List.of(Fate.THROTTLE, Fate.FAIL, Fate.LOSE_REPLY, Fate.CUT_REPLY, Fate.CONFLICT);
   private static final double USUAL_SHARE = 0.05;
   private static final double SHARE_IN_A_STORM = 0.3;
+  private static final long LEASE_MILLIS = 20_000;
   private static final long OUTAGE_MILLIS = 20_000;
 
   private final Random random = new Random(Long.getLong("seed", 1));
@@ -119,12 +121,22 @@ class S3ClusterIT {
           for (int versions = 0; !slots.stream().allMatch(S3ClusterIT::isDropped); versions++) {
             assertThat(versions).as("versions until clean-up drops %s", slots).isLessThan(200);
             campaign.load().awaitProgress();
+            endLeasesOfCutOffUploads(slots.get(0).resolve("../../../../logs").normalize());
           }
           release.complete(null);
           Clock.await("a late commit to land", () -> slots.stream().anyMatch(Files::exists));
         };
     assertThat(campaign.round(List.of(Fault.of("sleep", Aim.LEADING_SERVER, strike)), meanwhile))
         .hasSize(1);
+  }
+
+  /** They would keep their versions for an hour. No promise may depend on them. */
+  private static void endLeasesOfCutOffUploads(Path logs) {
+    for (File lease : logs.toFile().listFiles((parent, name) -> name.startsWith("basis_"))) {
+      if (lease.lastModified() < System.currentTimeMillis() - LEASE_MILLIS && lease.delete()) {
+        System.out.println("Ended " + lease.getName());
+      }
+    }
   }
 
   private static boolean isDropped(Path slot) {
