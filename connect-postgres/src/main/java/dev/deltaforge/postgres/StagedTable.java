@@ -8,8 +8,10 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * The statements that turn a staging table into the live one, or merge it into that.
@@ -53,11 +55,19 @@ final class StagedTable {
 
   /** Removes the rows of writers that do not count, and checks that the others are all there. */
   void keepOnly(List<Sink.Receipt> receipts) {
-    database.run(
-        "LOCK TABLE %1$s; DELETE FROM %1$s WHERE %2$s <> ALL (?::bigint[])"
-            .formatted(staging, WRITER),
-        receipts.stream().map(Sink.Receipt::note).collect(joining(",", "{", "}")));
-    long staged = Long.parseLong(database.value("SELECT count(*) FROM " + staging).orElseThrow());
+    database.run("LOCK TABLE " + staging);
+    Set<String> counted = receipts.stream().map(Sink.Receipt::note).collect(Collectors.toSet());
+    long staged = 0;
+    for (List<String> writer :
+        database.run("SELECT %s, count(*) FROM %s GROUP BY 1".formatted(WRITER, staging))) {
+      if (counted.contains(writer.get(0))) {
+        staged += Long.parseLong(writer.get(1));
+      } else {
+        database.run(
+            "DELETE FROM %s WHERE %s = (SELECT ?::bigint)".formatted(staging, WRITER),
+            writer.get(0));
+      }
+    }
     if (staged != receipts.stream().mapToLong(Sink.Receipt::changes).sum()) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,

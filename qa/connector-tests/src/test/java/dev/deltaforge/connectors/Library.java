@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 
 /** A store whose job publishes its books as they are, and counts their words. */
@@ -42,6 +43,7 @@ final class Library implements AutoCloseable {
 
   private final Path folder;
   final Store store;
+  final AtomicInteger stages = new AtomicInteger();
   private JobCode job;
   final LocalService service;
 
@@ -96,7 +98,12 @@ final class Library implements AutoCloseable {
 
   /** Syncs as a process of its own would, which shares no lock with any other. */
   ConnectorStatus sync(String sink, boolean reload, String password) {
-    var sinks = new Sinks(store, service::runner, () -> job, /* largeBytes= */ 100_000);
+    var sinks =
+        new Sinks(
+            store,
+            () -> new TwiceRunner(service.runner(), stages),
+            () -> job,
+            /* largeBytes= */ 100_000);
     try (var connectors =
         new Connectors(store, Map.of(ConnectorSpec.Kind.SINK, sinks), variable -> password)) {
       return connectors.sync(ConnectorSpec.Kind.SINK, sink, reload);

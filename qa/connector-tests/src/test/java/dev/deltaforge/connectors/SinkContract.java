@@ -172,15 +172,16 @@ abstract class SinkContract<S extends TargetServer> {
   }
 
   @Test
-  void largeChangesAreWrittenByTasks() throws Exception {
+  void largeChangesAreWrittenByTasksAndCountOnceIfThoseRunTwice() throws Exception {
     add(Map.of(), Map.of("writers", "4"));
     for (int round = 0; round < 2; round++) {
       library.publish(
-          IntStream.range(0, 3000)
+          IntStream.range(0, 4000)
               .boxed()
               .flatMap(i -> Stream.of("b" + i, noise(2)))
               .toArray(String[]::new));
       syncAndCompare();
+      assertThat(library.stages.getAndSet(0)).isPositive();
     }
   }
 
