@@ -11,6 +11,7 @@ import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.RunPhase;
 import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.run.Verifier;
+import dev.deltaforge.engine.slice.RunSize;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -21,11 +22,13 @@ import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Verification;
+import dev.deltaforge.store.Draft;
 import dev.deltaforge.store.OpenDrafts;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -62,6 +65,9 @@ public final class Engine {
 
   /** The head after which a run of this engine last lost its draft or its race. */
   private long lostAfter = -1;
+
+  /** The head after which a run of this engine last failed in any way. */
+  private long failedAfter = -1;
 
   /**
    * How many bytes background compaction may read next. Each run adds to it in proportion to what
@@ -275,8 +281,10 @@ public final class Engine {
     if (choice.mode() == Mode.NONE) {
       return RunReport.none(head.number(), head.inputVersion()).withVersionId(head.id());
     }
-    try (NextVersion next = nextAfter(head).claim()) {
-      prepared = null;
+    boolean mayHaveSlices =
+        !hasPublished || failedAfter == head.number() || isLarge(batches, choice);
+    NextVersion next = claimAfter(head, mayHaveSlices ? store.resumeDraft(head) : Optional.empty());
+    try (next) {
       // A run gives way only once, or overlapping processes could end each other's runs for ever.
       if (head.number() != lostAfter && (!hasPublished || isLarge(batches, choice))) {
         next.allowAbandoning();
@@ -299,6 +307,11 @@ public final class Engine {
       compactionBudget.addAndGet(Compactor.budgetFor(report.bytesWritten()));
       return report;
     } catch (DeltaForgeException e) {
+      failedAfter = head.number();
+      if (e.code().isLasting() || e instanceof DiskFullException) {
+        // Each repeat would leave more files beside the checkpoints.
+        next.giveUp();
+      }
       if (e instanceof DiskFullException) {
         freeSpace(OpenDrafts::abandonAll);
       } else if (e.code() == ErrorCode.LOST_RACE) {
@@ -329,6 +342,16 @@ public final class Engine {
 
   private List<Batch> pendingAfter(Version head) {
     return store.batches(head.inputVersion(), store.accepted());
+  }
+
+  private NextVersion claimAfter(Version head, Optional<Draft> resumed) {
+    NextVersion own = nextAfter(head).claim();
+    prepared = null;
+    if (resumed.isEmpty()) {
+      return own;
+    }
+    own.close();
+    return new NextVersion(resumed.get(), store.state(head.number())).claim();
   }
 
   private NextVersion nextAfter(Version head) {

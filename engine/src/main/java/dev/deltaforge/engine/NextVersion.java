@@ -12,6 +12,7 @@ import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.RunPhase;
 import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.run.RunResult;
+import dev.deltaforge.engine.slice.SlicedRun;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.errors.DamagedFileException;
@@ -51,6 +52,9 @@ public final class NextVersion implements AutoCloseable {
   private Compactor compacting;
   private DamagedFileException damage;
   private boolean claimed;
+
+  /** The state from which the run started, or its last slice. */
+  private State lastStart;
 
   NextVersion(Store store, Version base) {
     this(store.draft(base), store.state(base.number()));
@@ -97,6 +101,10 @@ public final class NextVersion implements AutoCloseable {
     return this;
   }
 
+  void giveUp() {
+    draft.giveUp();
+  }
+
   void allowAbandoning() {
     draft.allowAbandoning();
   }
@@ -129,9 +137,9 @@ public final class NextVersion implements AutoCloseable {
       if (!choice.isFull()) {
         checkUndamaged();
       }
-      return phases
-          .around(start, NextVersion::run)
-          .withOverdueCompactions(start.run().compactor(), state(), destination());
+      lastStart = state();
+      RunResult result = phases.around(start, this::run);
+      return result.withOverdueCompactions(start.run().compactor(), lastStart, destination());
     } catch (DamagedFileException e) {
       draft.checkNotOvertaken();
       if (choice.isFull() || !Folders.isDerived(e.path())) {
@@ -180,9 +188,15 @@ public final class NextVersion implements AutoCloseable {
   }
 
   /** The end of the chain. What a phase should have taken care of must not get past here. */
-  private static RunResult run(Start start) {
+  private RunResult run(Start start) {
     refuseIf(start.has(Batch.Kind.ROLLBACK), "a rollback is pending");
     refuseIf(!start.keepsAnswers() && start.hasCostlyMaps(), "the job has a costly map");
+    if (SlicedRun.isNeeded(start)) {
+      SlicedRun slices = new SlicedRun(start, draft, state());
+      RunResult result = slices.compute();
+      lastStart = slices.lastStart();
+      return result;
+    }
     return start
         .run()
         .compute(

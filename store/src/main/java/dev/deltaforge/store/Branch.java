@@ -15,11 +15,13 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -53,23 +55,45 @@ public final class Branch implements AutoCloseable {
   private final Clock clock;
   private final Limits limits;
   private final DraftFolders folders;
-  private final String name = Folders.randomPartOf(Folders.uniqueName(0));
+  private final String name;
   private final Version base;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Branch::daemon);
   private volatile boolean closed;
+  private volatile boolean isGivenUp;
 
-  /** Starts from the newest version. */
-  Branch(Storage storage, StoreLogs logs, OpenDrafts drafts, Clock clock, Limits limits) {
+  /**
+   * Starts from the newest version, unless it can join a branch that is shared for this purpose.
+   */
+  Branch(
+      Storage storage,
+      StoreLogs logs,
+      OpenDrafts drafts,
+      Clock clock,
+      Limits limits,
+      String purpose) {
     this.limits = limits;
     this.logs = logs;
     this.clock = clock;
     releaser = new LeaseReleaser(storage);
-    base = leaseHead();
-    // A cleaner that has not seen the lease knows no later version than this, so it stays away.
-    folders =
-        new DraftFolders(
-            storage, drafts, logs.versions().after(logs.versions().head().number()) + "-" + name);
+    Set<String> leased = logs.retentionState().peek().branches().keySet();
+    Optional<String> shared =
+        leased.isEmpty()
+            ? Optional.empty()
+            : drafts.joinShared(folder -> leased.contains(Folders.randomPartOf(folder)), purpose);
+    Optional<Version> itsBase = shared.map(Folders::randomPartOf).flatMap(this::joinLease);
+    if (itsBase.isPresent()) {
+      name = Folders.randomPartOf(shared.get());
+      base = itsBase.get();
+      folders = new DraftFolders(storage, drafts, shared.get(), purpose).joined();
+    } else {
+      shared.ifPresent(drafts::close);
+      name = Folders.randomPartOf(Folders.uniqueName(0));
+      base = leaseHead();
+      // A cleaner that has not seen the lease knows no later version than this, so it stays away.
+      long number = logs.versions().after(logs.versions().head().number());
+      folders = new DraftFolders(storage, drafts, number + "-" + name, purpose);
+    }
     long period = RENEWAL.toMillis();
     var unused = timer.scheduleWithFixedDelay(this::renew, period, period, TimeUnit.MILLISECONDS);
   }
@@ -126,15 +150,28 @@ public final class Branch implements AutoCloseable {
     return folders.mayBeNamed();
   }
 
-  /** Deletes its files and ends its lease, unless it was published, or may have been. */
+  /** Has {@link #close} end the lease even if the branch has checkpoints, and deletes those. */
+  public void giveUp() {
+    isGivenUp = true;
+    folders.giveUp();
+  }
+
+  /**
+   * Deletes its files and ends its lease, unless it was published, or may have been. If it has
+   * checkpoints, they stay for another process until the lease runs out.
+   */
   @Override
   public void close() {
     closed = true;
     timer.shutdown();
     folders.close();
+    if (folders.isShared() && !folders.mayBeNamed() && !isGivenUp) {
+      return;
+    }
+    // Another process may have published a branch that is shared.
     UnaryOperator<RetentionState> end =
         retentionState ->
-            folders.mayBeNamed()
+            folders.mayBeNamed() || folders.isShared()
                 ? retentionState.lapsing(List.of(name))
                 : retentionState.withoutPin(name);
     releaser.release(name, base.number(), () -> logs.retentionState().update(end));
@@ -149,10 +186,35 @@ public final class Branch implements AutoCloseable {
     if (folders.mayBeNamed()) {
       throw new IllegalStateException("A branch that may have been published is at its end.");
     }
-    require(change(lease -> RetentionState.Lease.ofBranch(base.number(), lease.until(), version)));
+    // An aim never falls, since another process may have published the branch at a higher one.
+    require(
+        change(
+            lease ->
+                RetentionState.Lease.ofBranch(
+                    base.number(), lease.until(), Math.max(version, lease.branchAim()))));
     if (!folders.seal()) {
       throw lost();
     }
+  }
+
+  /** Renews another process's lease and returns its version, unless it has ended or has an aim. */
+  private Optional<Version> joinLease(String lease) {
+    Instant until = clock.instant().plus(LEASE);
+    Function<RetentionState, Optional<Long>> versionIn =
+        state ->
+            Optional.ofNullable(state.branches().get(lease))
+                .filter(it -> it.branchAim() == 0)
+                .map(RetentionState.Lease::version);
+    RetentionState renewed =
+        logs.retentionState()
+            .update(
+                state ->
+                    versionIn
+                        .apply(state)
+                        .map(
+                            it -> state.withPin(lease, RetentionState.Lease.ofBranch(it, until, 0)))
+                        .orElse(state));
+    return versionIn.apply(renewed).flatMap(logs.versions()::version);
   }
 
   /** Tries again if clean-up has freed the derived files of the version that seemed the newest. */

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.slf4j.LoggerFactory;
 
 /**
  * An attempt to publish the version after its base: folders for new files, and one commit. It may
@@ -87,6 +88,22 @@ public final class Draft implements AutoCloseable {
     }
   }
 
+  /** Returns the way to save states that outlast this process, and to find those of others. */
+  public Checkpoints checkpoints() {
+    return new Checkpoints(folders, versions.manifests(), limits, origin());
+  }
+
+  /** Deletes the files of a draft that has {@link Checkpoints}, which closing it does not. */
+  public void giveUp() {
+    folders.giveUp();
+  }
+
+  private SavedState origin() {
+    return branch == null
+        ? versions.saved(base.number()).orElseThrow(this::lostRace)
+        : branch.baseState();
+  }
+
   /**
    * Publishes the version, or throws {@code LOST_RACE}. Its state may name finished files of this
    * draft, and files that the base names. After {@code UNAVAILABLE} the outcome is unknown: close
@@ -103,7 +120,7 @@ public final class Draft implements AutoCloseable {
    */
   public synchronized void commit(Version version, State state, Collection<Segment> written) {
     SavedState before = check(version);
-    SavedState origin = branch == null ? before : branch.baseState();
+    SavedState origin = origin();
     Map<String, List<Segment>> delta = addedTo(origin.state(), state);
     Set<Segment> own = new HashSet<>(written);
     // Clean-up looks for a delta's files in this folder alone.
@@ -127,7 +144,7 @@ public final class Draft implements AutoCloseable {
     }
   }
 
-  /** Deletes its files, unless it was published, or may have been. */
+  /** Deletes its files, unless it has checkpoints, or was published, or may have been. */
   @Override
   public synchronized void close() {
     if (branch == null) {
@@ -214,10 +231,16 @@ public final class Draft implements AutoCloseable {
     private final Workspace workspace;
     private final OpenDrafts drafts;
     private final String name;
+    private final Storage storage;
+    private final String purpose;
+    private boolean shared;
     private boolean opened;
     private boolean sealed;
 
-    DraftFolders(Storage storage, OpenDrafts drafts, String name) {
+    /** Only a process with the same {@code purpose} may go on from their checkpoints. */
+    DraftFolders(Storage storage, OpenDrafts drafts, String name, String purpose) {
+      this.storage = storage;
+      this.purpose = purpose;
       this.workspace = new Workspace(storage);
       this.drafts = drafts;
       this.name = name;
@@ -230,6 +253,40 @@ public final class Draft implements AutoCloseable {
         opened = true;
         drafts.open(name);
       }
+    }
+
+    /** Must come before each checkpoint. */
+    synchronized void share() {
+      input();
+      // Noted first, since a marker whose making fails may appear all the same.
+      joined();
+      drafts.share(name, purpose);
+    }
+
+    /** Notes that other processes may be using the folders too. */
+    synchronized DraftFolders joined() {
+      shared = true;
+      opened = true;
+      return this;
+    }
+
+    synchronized boolean isShared() {
+      return shared;
+    }
+
+    void giveUp() {
+      try {
+        if (isShared()) {
+          drafts.abandon(name);
+        }
+      } catch (DeltaForgeException e) {
+        LoggerFactory.getLogger(Draft.class)
+            .warn("Left the draft {} to clean-up: {}", name, e.getMessage());
+      }
+    }
+
+    Storage storage() {
+      return storage;
     }
 
     String input() {
@@ -270,7 +327,9 @@ public final class Draft implements AutoCloseable {
     /** Deletes the folders, if surely nothing names them. */
     void close() {
       drafts.close(name);
-      workspace.tidy();
+      if (!isShared()) {
+        workspace.tidy();
+      }
     }
   }
 }

@@ -5,13 +5,16 @@ import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.StoreLogs;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -68,6 +71,31 @@ public final class OpenDrafts {
     mark(name, OPEN);
   }
 
+  /** Lets other processes with the same purpose go on with a draft of this one. */
+  void share(String name, String purpose) {
+    own.add(name);
+    mark(name, sharedFor(purpose));
+  }
+
+  /**
+   * Returns the name of a draft that is shared for this purpose, and counts it as this process's.
+   */
+  Optional<String> joinShared(Predicate<String> names, String purpose) {
+    Optional<String> found =
+        storage.list(Folders.INPUT).stream()
+            .filter(name -> Folders.numberIn(name) >= 0 && names.test(name))
+            .filter(name -> has(name, sharedFor(purpose)) && !has(name, ABANDONED))
+            .max(Comparator.comparingLong(this::lastChangeOf));
+    found.ifPresent(own::add);
+    return found;
+  }
+
+  /** A copy of the store may have caught the draft's files half written, so it sees no marker. */
+  private String sharedFor(String purpose) {
+    String key = storage.location() + " " + logs.versions().lineage() + " " + purpose;
+    return "/shared-" + UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8));
+  }
+
   /** Returns whether the draft is now safe from being abandoned, and so may be committed. */
   boolean seal(String name) {
     return markUnopposed(name, SEALED, ABANDONED);
@@ -113,18 +141,22 @@ public final class OpenDrafts {
         .reduce(0, Math::max);
   }
 
-  /** The markers stay until the version is published, since the writer may yet wake up. */
   private int abandon(Found draft) {
-    String folder = inputFolder(draft.name);
-    if (!markUnopposed(draft.name, ABANDONED, SEALED)
+    return abandon(draft.name);
+  }
+
+  /** The markers stay until the version is published, since the writer may yet wake up. */
+  int abandon(String name) {
+    String folder = inputFolder(name);
+    if (!markUnopposed(name, ABANDONED, SEALED)
         // The clean-up after a version deletes its markers, so a missing one proves nothing then.
         || logs.versions().has(Folders.numberIn(folder))) {
       return 0;
     }
     List<String> garbage = new ArrayList<>();
-    storage.list(folder).forEach(name -> garbage.add(folder + "/" + name));
+    storage.list(folder).forEach(file -> garbage.add(folder + "/" + file));
     garbage.removeAll(List.of(folder + OPEN, folder + SEALED, folder + ABANDONED));
-    storage.status(stateFolder(draft.name)).ifPresent(it -> garbage.add(stateFolder(draft.name)));
+    storage.status(stateFolder(name)).ifPresent(it -> garbage.add(stateFolder(name)));
     storage.delete(garbage);
     return garbage.size();
   }

@@ -450,7 +450,18 @@ public final class Store implements AutoCloseable {
   public Draft draft(Version base) {
     logs.versions().prepareToPublish(clock.instant());
     String name = Folders.uniqueName(numberAfter(base.number()));
-    return new Draft(new DraftFolders(storage, drafts, name), logs.versions(), limits, base, null);
+    DraftFolders folders = new DraftFolders(storage, drafts, name, base.id());
+    return new Draft(folders, logs.versions(), limits, base, null);
+  }
+
+  /** Joins an earlier attempt at the version after {@code base}, if one has {@link Checkpoints}. */
+  public Optional<Draft> resumeDraft(Version base) {
+    logs.versions().prepareToPublish(clock.instant());
+    long number = numberAfter(base.number());
+    return drafts
+        .joinShared(name -> Folders.numberIn(name) == number, base.id())
+        .map(name -> new DraftFolders(storage, drafts, name, base.id()).joined())
+        .map(folders -> new Draft(folders, logs.versions(), limits, base, null));
   }
 
   /** Returns the way to free the drafts of runs that were killed. */
@@ -460,8 +471,13 @@ public final class Store implements AutoCloseable {
 
   /** Starts a state that grows from the newest version, while later ones are published. */
   public Branch branch() {
+    return branch(UUID.randomUUID().toString());
+  }
+
+  /** As {@link #branch()}, but joins one for the same purpose, if that has {@link Checkpoints}. */
+  public Branch branch(String purpose) {
     logs.versions().prepareToPublish(clock.instant());
-    return new Branch(storage, logs, drafts, clock, limits);
+    return new Branch(storage, logs, drafts, clock, limits, purpose);
   }
 
   /**

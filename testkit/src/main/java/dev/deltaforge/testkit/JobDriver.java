@@ -60,6 +60,7 @@ public final class JobDriver implements AutoCloseable {
   private Runner runner;
   private Engine engine;
   private Ingest ingest;
+  private int linesAFile = Integer.MAX_VALUE;
   private final Map<String, SentInput> inputs = new HashMap<>();
 
   /** What the inputs held in each version, for a rollback to return to. */
@@ -121,6 +122,14 @@ public final class JobDriver implements AutoCloseable {
   public void restart(Store reopened, Runner newRunner) {
     detach();
     attach(reopened, newRunner);
+  }
+
+  /** Sends later batches of one input as files of at most so many lines. */
+  public void sendFilesOf(int lines) {
+    if (lines < 1) {
+      throw new IllegalArgumentException("A file has at least one line, not " + lines + ".");
+    }
+    linesAFile = lines;
   }
 
   /** Submits one batch. */
@@ -291,11 +300,17 @@ public final class JobDriver implements AutoCloseable {
   }
 
   private void submit(String name, List<Change> changes, Submission.Kind kind) {
-    ingest.submit(
-        Submission.fresh().withInput(name).withKind(kind),
-        FILE,
-        StreamCompression.UNSTATED,
-        linesOf(name, changes));
+    Submission submission = Submission.fresh().withInput(name).withKind(kind);
+    if (changes.size() <= linesAFile) {
+      ingest.submit(submission, FILE, StreamCompression.UNSTATED, linesOf(name, changes));
+    } else {
+      List<Ingest.StagedBatch> files = new ArrayList<>();
+      for (int from = 0; from < changes.size(); from += linesAFile) {
+        List<Change> own = changes.subList(from, Math.min(changes.size(), from + linesAFile));
+        files.add(ingest.stage(name, FILE, StreamCompression.UNSTATED, linesOf(name, own)));
+      }
+      ingest.accept(submission, files);
+    }
     if (kind != Submission.Kind.CHANGES) {
       inputs.put(name, new SentInput());
     }

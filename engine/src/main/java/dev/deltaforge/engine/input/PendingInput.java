@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -34,12 +35,14 @@ import java.util.TreeSet;
  * @param superseded by input, the parts before its last snapshot, which matter only to quarantine
  * @param operations by input, where its snapshots, quarantines and releases fall among all its
  *     parts
+ * @param share what is to be mapped, if this is a slice of a full run
  */
 public record PendingInput(
     Map<String, List<Part>> parts,
     Set<String> replaced,
     Map<String, List<Part>> superseded,
-    Map<String, PendingOperations> operations) {
+    Map<String, PendingOperations> operations,
+    Optional<MapShare> share) {
   /** What a marker counts as in estimates of work, since its key is still compared. */
   public static final int MARKER_BYTES = 256;
 
@@ -61,7 +64,11 @@ public record PendingInput(
     }
     Map<String, PendingOperations> operations = new HashMap<>();
     byInput.forEach((input, own) -> operations.put(input, PendingOperations.of(own)));
-    return new PendingInput(parts, replaced, superseded, operations);
+    return new PendingInput(parts, replaced, superseded, operations, Optional.empty());
+  }
+
+  public PendingInput mapping(MapShare only) {
+    return new PendingInput(parts, replaced, superseded, operations, Optional.of(only));
   }
 
   /**

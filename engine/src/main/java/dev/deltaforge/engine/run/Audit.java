@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.OperatorStats;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.run.ResultAccumulator.Additions;
@@ -60,12 +61,14 @@ final class Audit {
     }
   }
 
-  static void checkState(Plan plan, ResultAccumulator totals, State start, State next) {
+  static void checkState(
+      Plan plan, ResultAccumulator totals, State start, State next, boolean isAllMapped) {
     checkExpectedChanges(plan, totals, start, next);
     checkAllWrittenIsKept(plan, totals, start, next);
     for (Plan.PlanNode planNode : plan.planNodes()) {
       Optional<String> violation = planNode.operator().violationIn(next);
-      if (violation.isPresent()) {
+      if (violation.isPresent()
+          && (isAllMapped || planNode.operator().role() != Operator.Role.MAPS_RECORDS)) {
         throw refusal(violation.get());
       }
     }

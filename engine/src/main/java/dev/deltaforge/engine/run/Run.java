@@ -3,6 +3,7 @@ package dev.deltaforge.engine.run;
 import dev.deltaforge.engine.compaction.Compactor;
 import dev.deltaforge.engine.cost.CostModel;
 import dev.deltaforge.engine.input.InputChange;
+import dev.deltaforge.engine.input.MapShare;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.SourceCoordinator;
 import dev.deltaforge.engine.job.JobCode;
@@ -65,6 +66,11 @@ public record Run(
     if (requested.jobChanged()) {
       // No phase has made the state this job's.
       return compute(base, pending, ModeChoice.full(requested.reason()), destination);
+    }
+    long shareBytes = pending.share().map(MapShare::bytes).orElse(0L);
+    if (shareBytes > 0) {
+      Parallelism wide = Parallelism.of(runner, partitions(), requested, shareBytes);
+      return compute(base, pending, destination, new Launch(requested, wide, false, shareBytes));
     }
     boolean readsAll = requested.isFull() || !pending.replaced().isEmpty();
     long bytes =

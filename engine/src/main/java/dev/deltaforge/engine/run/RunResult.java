@@ -6,6 +6,7 @@ import dev.deltaforge.engine.report.ProgressTracker;
 import dev.deltaforge.engine.state.DeadBytes;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.TaskCounts;
 import dev.deltaforge.store.model.Batch;
@@ -14,6 +15,7 @@ import dev.deltaforge.store.model.Table;
 import dev.deltaforge.zset.Segment;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The state that a run computed, and how it went. */
@@ -31,15 +33,25 @@ public final class RunResult {
    * backfill, or from before a restart on more shards.
    */
   public record Prelude(
-      List<RunReport.StageReport> stages, TaskCounts tasks, long bytesRead, long bytesWritten) {
-    private static final Prelude NONE = new Prelude(List.of(), TaskCounts.NONE, 0, 0);
+      List<RunReport.StageReport> stages,
+      TaskCounts tasks,
+      long bytesRead,
+      long bytesWritten,
+      long changedRecords) {
+    public static final Prelude NONE = new Prelude(List.of(), TaskCounts.NONE, 0, 0);
+
+    public Prelude(
+        List<RunReport.StageReport> stages, TaskCounts tasks, long bytesRead, long bytesWritten) {
+      this(stages, tasks, bytesRead, bytesWritten, 0);
+    }
 
     private Prelude then(Prelude later) {
       return new Prelude(
           Stream.concat(stages.stream(), later.stages.stream()).toList(),
           tasks.plus(later.tasks),
           bytesRead + later.bytesRead,
-          bytesWritten + later.bytesWritten);
+          bytesWritten + later.bytesWritten,
+          changedRecords + later.changedRecords);
     }
   }
 
@@ -122,6 +134,30 @@ public final class RunResult {
             new Prelude(first.stages(), backfill.tasks, first.bytesRead(), first.bytesWritten()));
   }
 
+  /** Returns the cost of earlier slices with that of this one, which counts as one stage. */
+  public Prelude addedTo(Prelude slices) {
+    List<RunReport.StageReport> own =
+        Stream.concat(prelude.stages.stream(), totals.stages().stream()).toList();
+    long wall = Math.round(1e9 * own.stream().mapToDouble(RunReport.StageReport::wallS).sum());
+    long cpu = Math.round(1e9 * own.stream().mapToDouble(RunReport.StageReport::cpuS).sum());
+    String name = "slice " + (slices.stages.size() + 1);
+    return slices.then(
+        new Prelude(
+            List.of(RunReport.StageReport.of(name, wall, cpu, LongStream.of(wall), List.of())),
+            tasks.plus(prelude.tasks),
+            totals.bytesRead() + prelude.bytesRead,
+            totals.bytesWritten(),
+            totals.changes().changedRecords()));
+  }
+
+  /** Returns the result of a whole run in this mode, whose last slice this is. */
+  public RunResult afterSlices(Prelude slices, Mode mode, String reason) {
+    String why = "%s; in %d slices".formatted(reason, slices.stages.size() + 1);
+    return new RunResult(
+            kept, state, new ModeChoice(mode, why), totals, tasks, prelude, laterBatches)
+        .after(slices);
+  }
+
   public RunResult withState(State noted) {
     return new RunResult(kept, noted, choice, totals, tasks, prelude, laterBatches);
   }
@@ -158,7 +194,7 @@ public final class RunResult {
         inputVersion,
         choice.mode(),
         choice.reason(),
-        totals.changes().changedRecords(),
+        totals.changes().changedRecords() + prelude.changedRecords(),
         SetNames.recordsIn(state),
         SetNames.quarantinedIn(state, job),
         RunReport.seconds(wall.toNanos()),

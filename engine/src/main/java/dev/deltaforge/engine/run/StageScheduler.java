@@ -2,6 +2,7 @@ package dev.deltaforge.engine.run;
 
 import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.input.InputChange;
+import dev.deltaforge.engine.input.MapShare;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.SourceCoordinator;
 import dev.deltaforge.engine.job.Dependencies;
@@ -104,8 +105,12 @@ final class StageScheduler implements AutoCloseable {
     State start =
         pending.resetOrders(choice.isFull() ? StateEdit.inputOf(tasks.base()) : tasks.base());
     State next = totals.applyTo(start, tasks.coordinators());
-    Audit.checkState(plan, totals, start, next);
-    State measured = guard.recordCosts(withDependencies(next), choice, totals);
+    Audit.checkState(plan, totals, start, next, pending.share().map(MapShare::isLast).orElse(true));
+    // A later slice of a full run says nothing of what either kind of run costs.
+    State measured =
+        pending.share().isPresent() && !choice.isFull()
+            ? guard.costs().resized(totals.mapped()).savedIn(withDependencies(next))
+            : guard.recordCosts(withDependencies(next), choice, totals);
     if (!choice.isFull()) {
       measured = Parallelism.recordForecast(measured, pending, source.found().work.mappedBytes());
     }
@@ -119,7 +124,7 @@ final class StageScheduler implements AutoCloseable {
     run(Role.PROPAGATES);
     State next = totals.applyTo(start, tasks.coordinators());
     Audit.checkReplays(plan, totals, needed);
-    Audit.checkState(plan, totals, start, next);
+    Audit.checkState(plan, totals, start, next, /* isAllMapped= */ true);
     return new RunResult(start, withDependencies(next), choice, totals, workflow.counts());
   }
 

@@ -59,7 +59,7 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
    * process published that version.
    */
   public RunReport to(Request request, Progress progress) {
-    try (Branch branch = store.branch();
+    try (Branch branch = store.branch(request.deployment() + " " + request.job().identity());
         ProgressTracker tracker =
             new ProgressTracker(store.numberAfter(branch.base().number()), progress)) {
       if (isOf(request, branch.base())) {
@@ -73,6 +73,9 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
       } catch (DeltaForgeException e) {
         if (e.code().blame() != ErrorCode.Blame.JOB) {
           branch.checkHeld();
+        }
+        if (e.code().isLasting()) {
+          branch.giveUp();
         }
         throw e;
       }

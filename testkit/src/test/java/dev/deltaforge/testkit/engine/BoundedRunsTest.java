@@ -106,7 +106,7 @@ class BoundedRunsTest {
     driver.checkAgainstRerun();
   }
 
-  private static boolean isSound(Scoring.Word word) {
+  static boolean isSound(Scoring.Word word) {
     if (word.word().equals("poison")) {
       throw new IllegalArgumentException("poison");
     }

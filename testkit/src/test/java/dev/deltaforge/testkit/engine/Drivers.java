@@ -17,6 +17,7 @@ import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -27,6 +28,8 @@ import java.util.stream.LongStream;
 final class Drivers {
   /** From no lookup cache, through ones that evict all the time, to one that holds everything. */
   private static final long[] CACHE_BUDGETS = {0, 4 << 10, 32 << 10, 256 << 10, 32 << 20};
+
+  private static final String SLICED_AT = "sliced-at-";
 
   private Drivers() {}
 
@@ -53,12 +56,30 @@ final class Drivers {
         : LongStream.concat(some, seeds(more).map(seed -> RandomJob.SEMI_JOINS_ANYWHERE + seed));
   }
 
+  /**
+   * Returns a folder whose store has tiny limits: runs of a few batches, slices of about so many
+   * bytes, and small manifests. Its driver cuts batches into parts to match.
+   */
+  static Path slicedAt(int bytes, Path folder) {
+    return folder.resolve(SLICED_AT + bytes);
+  }
+
+  private static Optional<Integer> sliceBytesIn(Path folder) {
+    return Optional.of(folder.getFileName().toString())
+        .filter(name -> name.startsWith(SLICED_AT))
+        .map(name -> Integer.valueOf(name.substring(SLICED_AT.length())));
+  }
+
   static Store newStore(Path folder, int partitions) {
-    return Store.create(new LocalStorage(folder.resolve("store")), partitions);
+    Limits limits =
+        sliceBytesIn(folder)
+            .map(it -> new Limits(1000, 4, it, 2, 64))
+            .orElseGet(Limits::ofThisProcess);
+    return newStore(folder, partitions, limits);
   }
 
   static Store newStore(Path folder, int partitions, Limits limits) {
-    newStore(folder, partitions).close();
+    Store.create(new LocalStorage(folder.resolve("store")), partitions).close();
     return Store.open(new LocalStorage(folder.resolve("store")), limits);
   }
 
@@ -66,7 +87,7 @@ final class Drivers {
   static JobDriver anyShape(Job job, Path folder, Random random, UnaryOperator<Runner> wrap) {
     int partitions = new int[] {1, 2, 7, 64, 2000}[random.nextInt(5)];
     long memory = random.nextBoolean() ? 6 << 10 : 32 << 20;
-    return start(job, newStore(folder, partitions), memory, random, wrap);
+    return start(job, folder, partitions, memory, random, wrap);
   }
 
   /** Starts a job whose thresholds are drawn anew for each run, mostly in ample memory. */
@@ -86,18 +107,27 @@ final class Drivers {
     long seed = random.nextLong();
     return start(
         job,
-        newStore(folder, partitions),
+        folder,
+        partitions,
         memory,
         random,
         runner -> new WithThresholds(runner, thresholds.apply(seed)));
   }
 
   private static JobDriver start(
-      Job job, Store store, long memory, Random random, UnaryOperator<Runner> wrap) {
+      Job job,
+      Path folder,
+      int partitions,
+      long memory,
+      Random random,
+      UnaryOperator<Runner> wrap) {
+    Store store = newStore(folder, partitions);
     long seed = random.nextLong();
     BlockCache cache = new BlockCache(CACHE_BUDGETS[Math.floorMod(seed, CACHE_BUDGETS.length)]);
     Runner threads = new ThreadRunner(store.storage(), 3, memory, cache);
-    return new JobDriver(job, store, wrap.apply(new AnyShards(threads, seed)));
+    JobDriver driver = new JobDriver(job, store, wrap.apply(new AnyShards(threads, seed)));
+    sliceBytesIn(folder).ifPresent(bytes -> driver.sendFilesOf(1 + bytes / 20));
+    return driver;
   }
 
   /** Returns how many records a version keeps as differences. */

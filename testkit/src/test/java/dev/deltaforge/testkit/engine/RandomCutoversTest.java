@@ -94,6 +94,16 @@ class RandomCutoversTest {
     }
   }
 
+  static LongStream fewSeeds() {
+    return Drivers.seeds(4);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("fewSeeds")
+  void theSameHoldsInSlices(long seed, @TempDir Path folder) {
+    everyVersionEqualsARerunOfTheJobThatItNames(seed, Drivers.slicedAt(700, folder));
+  }
+
   private JobCode draw() {
     long seed = random.nextLong();
     Job job = random.nextBoolean() ? new RandomJob(seed) : new RandomTotals(seed);
@@ -119,7 +129,7 @@ class RandomCutoversTest {
     assertThat(version.inputVersion()).isEqualTo(report.inputVersion()).isEqualTo(store.accepted());
     CAUGHT_UP.addAndGet(report.stages().get(0).name().equals("catch up") ? 1 : 0);
     DIFFERENCES.addAndGet(Drivers.differencesIn(store, version.number()));
-    TOOK_PENDING.addAndGet(version.batchIds().size());
+    TOOK_PENDING.addAndGet(store.batchIdsOf(version).size());
     check();
   }
 

@@ -163,6 +163,16 @@ class RandomOrdersTest {
     }
   }
 
+  static LongStream fewSeeds() {
+    return Drivers.seeds(12);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("fewSeeds")
+  void theSameHoldsInSlices(long seed, @TempDir Path folder) throws IOException {
+    everyVersionHasTheRecordsAndValuesOfTheModel(seed, Drivers.slicedAt(19, folder));
+  }
+
   private void acceptAnyBatch() {
     long id = random.nextInt(KEYS);
     Quarantines quarantines = new Quarantines(store, driver.job());

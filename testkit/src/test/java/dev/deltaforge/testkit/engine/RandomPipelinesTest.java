@@ -126,6 +126,24 @@ class RandomPipelinesTest {
     return first[0] == Byte.MIN_VALUE;
   }
 
+  static LongStream fewSeeds() {
+    return Drivers.seeds(12);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("fewSeeds")
+  void soDoesEveryVersionThatWasMadeInSlices(long seed, @TempDir Path folder) {
+    Random random = new Random(~seed);
+    Job job =
+        List.of(
+                new RandomJob(seed),
+                new RandomTotals(seed),
+                new RandomAggregates(seed),
+                new RandomJob(-seed))
+            .get((int) seed % 4);
+    checkEveryVersion(Drivers.anyThresholds(job, Drivers.slicedAt(700, folder), random), random);
+  }
+
   private static void checkEveryVersion(JobDriver driver, Random random) {
     try (driver) {
       RunReport report = null;

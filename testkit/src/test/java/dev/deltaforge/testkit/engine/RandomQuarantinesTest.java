@@ -94,6 +94,12 @@ class RandomQuarantinesTest {
     checkEdits(seed, folder, Draft::withSemiJoins);
   }
 
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("fewSeeds")
+  void theSameHoldsInSlices(long seed, @TempDir Path folder) {
+    theSameHoldsWhateverTheThresholds(seed, Drivers.slicedAt(30, folder));
+  }
+
   private void checkEdits(long seed, Path folder, UnaryOperator<Draft> kind) throws IOException {
     random = new Random(~seed * 17);
     List<Draft> drafts = new ArrayList<>();

@@ -45,6 +45,19 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
         usual.lists());
   }
 
+  static Thresholds nothingOverdue() {
+    Thresholds usual = Thresholds.DEFAULT;
+    return new Thresholds(
+        usual.layout(),
+        usual.skew(),
+        usual.topK(),
+        usual.spills(),
+        new Thresholds.Compaction(16 << 20, 6, 10_000, 32 << 20, 32 << 20, 0.7, 0.1, 10_000),
+        usual.blobs(),
+        usual.fanOut(),
+        usual.lists());
+  }
+
   static Thresholds of(Thresholds others, Thresholds.FanOut fanOut) {
     return new Thresholds(
         others.layout(),

@@ -7,6 +7,7 @@ import dev.deltaforge.engine.input.DeclaredOrder;
 import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.input.InputStore;
 import dev.deltaforge.engine.input.InputStores;
+import dev.deltaforge.engine.input.MapShare;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.PendingInput.PendingOperations;
 import dev.deltaforge.engine.input.SampleRotation;
@@ -107,7 +108,7 @@ public final class InputCoordinator
       }
     } else if ((operator instanceof ChangeDetector detector
             && pending.replaced().contains(detector.input()))
-        || (operator instanceof Mapper && full)) {
+        || (operator instanceof Mapper && (full || pending.share().isPresent()))) {
       // These pass over all that is kept, whether or not a line names it.
       busy.set(0, run.shards().count());
     } else if (operator instanceof Mapper) {
@@ -141,6 +142,7 @@ public final class InputCoordinator
         found.needsBases && operator.role().writes() ? stores.basesFor(input, shard) : Bases.NONE,
         salt,
         0,
+        pending.share().orElse(null),
         operator instanceof Mapper && !full ? slicesOf(operator, shard) : List.of());
   }
 
@@ -278,6 +280,7 @@ public final class InputCoordinator
    * @param salt a secret of the store's, for hashes in which crafted input must not be able to
    *     cause collisions
    * @param sampleEvery in a sample, of how many changed records one is mapped; otherwise 0
+   * @param share what a slice of a full run is to map; otherwise null
    * @param toCheck the kept records that a mapper is to map again
    */
   record InputConfig(
@@ -289,6 +292,7 @@ public final class InputCoordinator
       Bases bases,
       long salt,
       int sampleEvery,
+      MapShare share,
       List<SampleRotation.Slice> toCheck)
       implements Serializable {
     static InputConfig of(OperatorContext context) {
@@ -297,7 +301,7 @@ public final class InputCoordinator
 
     InputConfig sampling(int stride) {
       return new InputConfig(
-          parts, operations, replaced, store, order, bases, salt, stride, List.of());
+          parts, operations, replaced, store, order, bases, salt, stride, share, List.of());
     }
   }
 }

@@ -12,6 +12,7 @@ import dev.deltaforge.engine.cost.MapWork.InputVolume;
 import dev.deltaforge.engine.input.Bases;
 import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.input.InputStore;
+import dev.deltaforge.engine.input.MapShare;
 import dev.deltaforge.engine.input.SampleRotation;
 import dev.deltaforge.engine.operator.GroupCursor;
 import dev.deltaforge.engine.operator.Operator;
@@ -31,6 +32,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Cursor;
+import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.ZSetCursor;
 import java.util.Arrays;
 import java.util.List;
@@ -119,17 +121,31 @@ public record Mapper<T>(
   }
 
   private void walk(GroupCursor changes, Pass pass, OperatorContext context) {
-    if (context.shardInput().full()) {
-      KeptAndPending all = new KeptAndPending(context, SetNames.records(input()), changes, key);
-      while (all.next()) {
-        context.withKey(all.keyed(), () -> pass.mapAgain(all, changes));
-      }
+    MapShare share = InputConfig.of(context).share();
+    if (context.shardInput().full() || share != null) {
+      walkAll(changes, pass, context, share);
       return;
     }
     int stride = Math.max(1, InputConfig.of(context).sampleEvery());
     for (long seen = 0; changes.nextKey(); seen++) {
       if (seen % stride == 0) {
         context.withKey(changes, () -> pass.update(changes));
+      }
+    }
+  }
+
+  private void walkAll(GroupCursor changes, Pass pass, OperatorContext context, MapShare share) {
+    KeptAndPending all = new KeptAndPending(context, SetNames.records(input()), changes, key);
+    int partition = -1;
+    long place = 0;
+    while (all.next()) {
+      int next = Partitions.of(all.keyed().key().bytes());
+      place = next == partition ? place + 1 : 0;
+      partition = next;
+      if (share == null || share.includes(partition, place)) {
+        context.withKey(all.keyed(), () -> pass.mapAgain(all, changes));
+      } else if (all.isPending()) {
+        context.withKey(changes, () -> pass.replaceRecord(all.kept(), changes));
       }
     }
   }

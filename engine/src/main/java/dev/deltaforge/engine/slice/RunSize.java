@@ -1,21 +1,21 @@
-package dev.deltaforge.engine;
+package dev.deltaforge.engine.slice;
 
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Limits;
 import dev.deltaforge.store.Store;
 
 /** How many bytes of records fit in a run. It asks for the runner's cores only if they matter. */
-final class RunSize {
+public final class RunSize {
   private final Limits limits;
   private final Runner runner;
   private long bytes;
 
-  RunSize(Store store, Runner runner) {
+  public RunSize(Store store, Runner runner) {
     this.limits = store.limits();
     this.runner = runner;
   }
 
-  boolean fits(long rawBytes) {
+  public boolean fits(long rawBytes) {
     return rawBytes <= limits.runBytesPerCore() || rawBytes <= bytes();
   }
 

@@ -1,0 +1,33 @@
+package dev.deltaforge.engine.input;
+
+import java.io.Serializable;
+
+/**
+ * The kept records that one slice of a full run maps. Each partition's records are dealt out to
+ * {@code count} shares in the order of their keys, so all shards have work in every slice.
+ *
+ * @param from the first of the slice's shares
+ * @param until the one after its last
+ * @param bytesEach about how large a share is
+ */
+public record MapShare(int from, int until, int count, long bytesEach) implements Serializable {
+  /** For a slice that only changes the kept records. */
+  public static final MapShare NOTHING = new MapShare(0, 0, 1, 0);
+
+  /** So many neighbours stay together, since their bodies lie side by side. */
+  private static final int NEIGHBOURS = 64;
+
+  /** Returns whether it has the record at this place in a partition. */
+  public boolean includes(int partition, long place) {
+    long share = (partition + place / NEIGHBOURS) % count;
+    return from <= share && share < until;
+  }
+
+  public boolean isLast() {
+    return until == count;
+  }
+
+  public long bytes() {
+    return bytesEach * (until - from);
+  }
+}

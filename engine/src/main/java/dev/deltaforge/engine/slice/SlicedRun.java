@@ -1,0 +1,202 @@
+package dev.deltaforge.engine.slice;
+
+import dev.deltaforge.api.graph.InputLayout;
+import dev.deltaforge.engine.cost.CostModel;
+import dev.deltaforge.engine.input.MapShare;
+import dev.deltaforge.engine.input.PendingInput;
+import dev.deltaforge.engine.run.ModeChoice;
+import dev.deltaforge.engine.run.RunPhase.Start;
+import dev.deltaforge.engine.run.RunResult;
+import dev.deltaforge.engine.run.RunResult.Prelude;
+import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.PoisonRecordException;
+import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.store.Checkpoints;
+import dev.deltaforge.store.Checkpoints.Saved;
+import dev.deltaforge.store.Draft;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.State;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a huge run as a chain of smaller ones, and saves a checkpoint after each. A run on the same
+ * batches, or on those and more, goes on from the furthest checkpoint, in any process.
+ *
+ * <p>An incremental run applies its batches piece by piece. A full run first brings the kept input
+ * up to date in that way, without mapping it, so that the job never sees a record which is
+ * replaced. It then maps the kept input share by share.
+ *
+ * <p>The job may fail on a state in between and yet pass on the last one. So a slice that fails is
+ * tried again together with all the later ones.
+ */
+public final class SlicedRun {
+  private static final Logger LOG = LoggerFactory.getLogger(SlicedRun.class);
+  private static final ModeChoice LATER = new ModeChoice(Mode.INCREMENTAL, "much is pending");
+
+  private final Start start;
+  private final Draft draft;
+  private final Checkpoints checkpoints;
+  private final Pieces pieces;
+  private final long sliceBytes;
+  private final State origin;
+  private Position position;
+  private Saved<Prelude> reached;
+
+  /** What a slice does, and where it leads. */
+  private record Slice(PendingInput pending, ModeChoice choice, Position end) {}
+
+  /** {@code origin} is the draft's state from before any phase. */
+  public SlicedRun(Start start, Draft draft, State origin) {
+    this.start = start;
+    this.draft = draft;
+    this.origin = origin;
+    checkpoints = draft.checkpoints();
+    pieces = new Pieces(start.batches(), identityOf(start));
+    sliceBytes = sizeOf(start).bytes();
+  }
+
+  /** The answers of a costly map would be lost with a checkpoint, so its job has no slices. */
+  public static boolean isNeeded(Start start) {
+    long pending = start.batches().stream().mapToLong(Batch::rawBytes).sum();
+    return !sizeOf(start).fits(pending + (start.choice().isFull() ? keptBytes(start) : 0))
+        && !start.choice().jobChanged()
+        && !start.hasCostlyMaps();
+  }
+
+  /** Returns the result of the whole run. */
+  public RunResult compute() {
+    while (true) {
+      List<Position> saved =
+          checkpoints.names().stream()
+              .flatMap(it -> Position.named(it, pieces).stream())
+              // Only a slice that runs has a result.
+              .filter(it -> !isEnd(it))
+              .toList();
+      Position first = saved.stream().max(Position.BY_PROGRESS).orElse(Position.START);
+      try {
+        return computeFrom(first);
+      } catch (DeltaForgeException e) {
+        List<Position> suspects = saved.stream().filter(it -> mayHaveCaused(e, it)).toList();
+        if (!suspects.contains(first)) {
+          throw e;
+        }
+        draft.checkNotOvertaken();
+        LOG.warn("The run repeats its earlier slices. {}", e.getMessage());
+        checkpoints.forget(suspects.stream().map(it -> it.nameIn(pieces)).toList());
+      }
+    }
+  }
+
+  /** Returns the state from which the last slice started, up to which dead bytes are counted. */
+  public State lastStart() {
+    return position.equals(Position.START) ? origin : reached.state();
+  }
+
+  /** A checkpoint may be damaged, or may have begun to map before a batch came to correct it. */
+  private boolean mayHaveCaused(DeltaForgeException failure, Position checkpoint) {
+    return failure.code().blame() == ErrorCode.Blame.DATA
+        || (failure.code().isLasting()
+            && checkpoint.mapped() > 0
+            && checkpoint.pieces() < pieces.count());
+  }
+
+  private RunResult computeFrom(Position first) {
+    position = first;
+    reached =
+        first.equals(Position.START)
+            ? new Saved<>(start.state(), Prelude.NONE)
+            : checkpoints.read(first.nameIn(pieces), Prelude.class);
+    while (true) {
+      Slice slice = next(sliceBytes);
+      RunResult result;
+      try {
+        result = run(slice);
+      } catch (DeltaForgeException e) {
+        Slice rest = next(Long.MAX_VALUE);
+        boolean isInFinalInput = e instanceof PoisonRecordException && isMapping();
+        if (!e.code().isLasting() || isInFinalInput || rest.end.equals(slice.end)) {
+          throw e;
+        }
+        LOG.warn("The run takes all its later slices at once. {}", e.getMessage());
+        slice = rest;
+        result = run(rest);
+      }
+      if (isEnd(slice.end)) {
+        ModeChoice whole = start.choice().isOpen() ? LATER : start.choice();
+        return result.afterSlices(reached.summary(), whole.mode(), whole.reason());
+      }
+      save(result, slice.end);
+    }
+  }
+
+  private void save(RunResult result, Position end) {
+    RunResult compacted =
+        result.withOverdueCompactions(start.run().compactor(), lastStart(), start.destination());
+    position = end;
+    reached = new Saved<>(compacted.state(), result.addedTo(reached.summary()));
+    checkpoints.save(end.nameIn(pieces), reached);
+    LOG.info("Slice {} of version {} is saved.", reached.summary().stages().size(), draft.number());
+  }
+
+  private Slice next(long mostBytes) {
+    ModeChoice choice = position.mapped() == 0 && start.choice().isFull() ? start.choice() : LATER;
+    if (isMapping()) {
+      long bytes = keptBytes(start) + pieces.bytesBefore(position.pieces());
+      int count =
+          position.shares() > 0 ? position.shares() : Math.toIntExact(bytes / sliceBytes + 1);
+      int until = mostBytes > sliceBytes ? count : position.mapped() + 1;
+      MapShare share = new MapShare(position.mapped(), until, count, bytes / count + 1);
+      return new Slice(
+          PendingInput.of(List.of()).mapping(share),
+          choice,
+          new Position(position.pieces(), until, count));
+    }
+    int end = pieces.endOfSlice(position.pieces(), mostBytes);
+    PendingInput pending = PendingInput.of(pieces.between(position.pieces(), end));
+    return new Slice(
+        choice.isFull() ? pending.mapping(MapShare.NOTHING) : pending,
+        choice,
+        new Position(end, position.mapped(), position.shares()));
+  }
+
+  private boolean isMapping() {
+    return position.mapped() < position.shares() || position.pieces() == pieces.count();
+  }
+
+  private boolean isEnd(Position at) {
+    return at.pieces() == pieces.count()
+        && at.mapped() == at.shares()
+        && (at.shares() > 0 || !start.choice().isFull());
+  }
+
+  private RunResult run(Slice slice) {
+    draft.checkNotOvertaken();
+    return start.run().compute(reached.state(), slice.pending, slice.choice, start.destination());
+  }
+
+  /** Derived state follows from the job and from what is kept. */
+  private static String identityOf(Start start) {
+    State state = start.state();
+    List<String> kept =
+        state.sets().keySet().stream()
+            .filter(set -> SetNames.isSourceOfTruth(set) && state.digest(set).rows() != 0)
+            .sorted()
+            .map(set -> set + state.contentDigest(set))
+            .toList();
+    List<String> inputs =
+        start.job().graph().storedInputs().stream().map(InputLayout::name).toList();
+    return start.job().identity() + inputs + start.choice().isFull() + kept;
+  }
+
+  private static long keptBytes(Start start) {
+    return CostModel.inputBytesIn(start.state());
+  }
+
+  private static RunSize sizeOf(Start start) {
+    return new RunSize(start.store(), start.run().runner());
+  }
+}
