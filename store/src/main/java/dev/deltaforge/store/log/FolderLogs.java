@@ -30,7 +30,9 @@ record FolderLogs(FolderStorage storage) implements LogStore {
       throw new DamagedFileException(home, "something else is writing to this copy");
     }
     storage.delete(List.of(Folders.LOGS));
-    home().orElseThrow(() -> new DamagedFileException(Folders.LOGS, "it is missing"));
+    if (home().isEmpty()) {
+      throw new DamagedFileException(Folders.LOGS, "it is missing");
+    }
   }
 
   @Override
