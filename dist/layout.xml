@@ -83,7 +83,7 @@
   <target name="archive">
     <tar destfile="${dist}/target/deltaforge-${project.version}.tar" longfile="posix">
       <tarfileset dir="${home}" prefix="deltaforge" includes="LICENSE,lib/*/*.jar,lib/*/*.options,maven/**"/>
-      <tarfileset dir="${dist}/.." prefix="deltaforge" includes="README.md,CHANGELOG.md,docs/**"/>
+      <tarfileset dir="${dist}/.." prefix="deltaforge" includes="README.md,CHANGELOG.md,docs/**,python/*.toml,python/src/*/*.py,python/src/*/py.typed"/>
       <tarfileset dir="${home}" prefix="deltaforge" includes="deltaforge" filemode="755"/>
     </tar>
   </target>

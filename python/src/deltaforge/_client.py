@@ -1,0 +1,250 @@
+import contextlib
+import dataclasses
+import gzip
+import io
+import os
+import random
+import shutil
+import ssl
+import tempfile
+import time
+import urllib.parse
+import uuid
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import IO, Any, NamedTuple, Union
+
+from ._lines import Row, line_of, parse, text_of
+from ._servers import DeltaForgeError, Failover, NoVerdict, Request, Server
+
+Content = Union[str, "os.PathLike[str]", Iterable[Mapping[str, Any]]]
+
+MOST_BYTES_IN_MEMORY = 8 << 20
+LARGE_UPLOAD_BYTES = 64 << 10
+INGEST_LIST_SECONDS = 10
+ROWS_IN_A_SPLIT = 250_000
+
+
+class Position(NamedTuple):
+    """A version, with the id that tells it from the same number in another history."""
+    version: int = 0
+    version_id: str | None = None
+
+
+class Page(NamedTuple):
+    """Rows, all of one version."""
+    position: Position
+    rows: list[Row]
+
+
+class Step(NamedTuple):
+    """The changes that lead to `position`, by table. They can be read once, until the next step is taken."""
+    position: Position
+    changes: dict[str, Iterator[Row]]
+
+
+class Client:
+    """Talks to the servers of one store, and fails over among them. Threads may share it, but forks may not."""
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        token: str | None = None,
+        retry_seconds: float = 120,
+        tls: ssl.SSLContext | None = None,
+    ) -> None:
+        """Takes URLs, perhaps joined by commas. The token is by default that in DELTAFORGE_TOKEN."""
+        self._token = token or os.environ.get("DELTAFORGE_TOKEN")
+        self._tls = tls
+        each = urls.split(",") if isinstance(urls, str) else urls or [""]
+        self._servers = Failover([Server(url, self._token, tls) for url in each], retry_seconds)
+        self._ingest: Row = {"urls": []}
+        self._ingest_due = 0.0
+        self._highest_seen = 0
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *failure: object) -> None:
+        for server in self._servers.servers:
+            server.close()
+
+    def submit(
+        self,
+        content: Content,
+        *,
+        input: str = "-",
+        id: str | None = None,
+        snapshot: bool = False,
+        confirm: bool = False,
+        skip_revisits: bool = False,
+    ) -> Row:
+        """Sends records, or the file at a path, as one batch. Returns its `input_version`, among other things."""
+        with _opened(content) as (body, name):
+            target = _target(
+                "inputs", input, "batches", uuid.uuid4().hex if id is None else id,
+                name=name, snapshot=snapshot, confirm=confirm, skip_revisits=skip_revisits)
+            return self._upload(Request("PUT", target, body))
+
+    def submit_all(self, contents: Mapping[str, Content], *, id: str | None = None) -> Row:
+        """Sends changes of several inputs as one batch, so that no version has only some of them."""
+        receipts = []
+        for input, content in contents.items():
+            with _opened(content) as (body, name):
+                staged = self._upload(Request("POST", _target("inputs", input, "files", name=name), body))
+                receipts.append(staged["receipt"])
+        target = _target("batches", uuid.uuid4().hex if id is None else id)
+        return self._ask(Request("POST", target, io.BytesIO(line_of({"receipts": receipts}))))
+
+    def run(self, mode: str = "auto") -> Row:
+        """Returns the report of a run, once all batches accepted so far are published."""
+        return self._ask(Request("POST", _target("runs", mode=mode)))
+
+    def status(self, after: int | None = None) -> Row:
+        """With `after`, it first waits up to ten seconds for a later version than that."""
+        return self._ask(Request("GET", _target("status", after=after)))
+
+    def wait_for(self, input_version: int, timeout_seconds: float | None = None) -> int:
+        """Returns a version that has a batch, or raises TimeoutError. It starts no run."""
+        started = time.monotonic()
+        status = self.status()
+        while status["input_version"] < input_version:
+            if status["accepted"] < input_version:
+                raise DeltaForgeError("NOT_FOUND", f"This store has accepted only {status['accepted']} batches.")
+            if timeout_seconds is not None and time.monotonic() - started >= timeout_seconds:
+                raise TimeoutError(f"Batch {input_version} is still pending. The status is {status}")
+            status = self.status(after=status["version"])
+        return int(status["version"])
+
+    def get(self, table: str, *key: object, version: int | None = None, at_least: int | None = None) -> Page:
+        """Returns all rows under a key or its leading fields, by default of the latest version.
+
+        `at_least` is faster. It takes any recent version from that one on, and none older than this client has seen.
+        """
+        least = None if at_least is None else max(at_least, self._highest_seen)
+        page = self._ask(Request("GET", _target("tables", table, "rows", key=key, version=version, at_least=least)))
+        whole = Page(Position(page["version"], page["version_id"]), page["rows"])
+        while page["next"]:
+            page = self._ask(Request("GET", _target("tables", table, "rows", key=key, after=page["next"], limit=10**4)))
+            whole.rows.extend(page["rows"])
+        return whole
+
+    def follow(
+        self, *tables: str, since: Position = Position(), upserts: bool = False, consumer: str | None = None
+    ) -> Iterator[Step]:
+        """Yields for ever the changes up to each newest version. A step is fetched whole before it is yielded.
+
+        A `consumer` is noted in the store after each step, which then keeps the versions that it needs.
+        """
+        at = Position(*since)
+        while True:
+            status = self.status(after=at.version)
+            head = Position(status["version"], status["version_id"])
+            if head == at or head.version == at.version == 0:
+                continue
+            with contextlib.ExitStack() as files:
+                changes: dict[str, Iterator[Row]] = {}
+                for table in tables:
+                    target = _target(
+                        "tables", table, "changes", from_id=at.version_id, to=head.version,
+                        format="upsert" if upserts else None, **{"from": at.version})
+                    changes[table] = map(parse, files.enter_context(self._download(target, head)))
+                yield Step(head, changes)
+            at = head
+            if consumer:
+                self._ask(Request("PUT", _target("consumers", consumer, **at._asdict())))
+
+    def arrow(self, table: str, version: int | None = None) -> Any:
+        """Returns one version of a table as a `pyarrow.Table`, with the types of a Parquet export."""
+        import pyarrow.parquet  # type: ignore[import]
+
+        number = self.status()["version"] if version is None else version
+        described = self._ask(Request("GET", _target("versions", number)))
+        rows = sum(it["rows"] for it in described["tables"] if it["name"] == table)
+        splits = min(2000, 1 + rows // ROWS_IN_A_SPLIT)
+
+        def load(split: int) -> Any:
+            self._ask(Request("POST", _target("versions", number, "pins")))
+            target = _target("tables", table, "splits", split, of=splits, version=number, format="parquet")
+            with self._download(target, Position(number, described["id"])) as file:
+                return pyarrow.parquet.ParquetFile(pyarrow.BufferReader(file.read())).read()
+
+        with ThreadPoolExecutor(4) as threads:
+            return pyarrow.concat_tables(threads.map(load, range(splits)))
+
+    def _ask(self, request: Request, was_sent: bool = False) -> Row:
+        body = io.BytesIO()
+        self._servers.send(request, body, was_sent)
+        answer = parse(body.read())
+        self._highest_seen = max(self._highest_seen, answer.get("version", 0))
+        return _checked(request, answer)
+
+    @contextlib.contextmanager
+    def _download(self, target: str, of: Position) -> Iterator[IO[bytes] | gzip.GzipFile]:
+        with tempfile.SpooledTemporaryFile(MOST_BYTES_IN_MEMORY) as file:
+            headers = self._servers.send(Request("GET", target, headers={"Accept-Encoding": "gzip"}), file)
+            if headers["DeltaForge-Version-Id"] != of.version_id:
+                raise DeltaForgeError("EXPIRED", f"The store now has another version {of.version}. Start again from 0.")
+            yield gzip.GzipFile(fileobj=file, mode="rb") if headers["Content-Encoding"] == "gzip" else file
+
+    def _upload(self, request: Request) -> Row:
+        """Offers a large upload to one of the workers' ingest processes, and falls back on the servers."""
+        is_large = request.body is not None and request.body.seek(0, io.SEEK_END) >= LARGE_UPLOAD_BYTES
+        listed = self._ingest_processes() if is_large else {"urls": []}
+        if not listed["urls"]:
+            return self._ask(request)
+
+        url = random.choice(listed["urls"])
+        body = io.BytesIO()
+        try:
+            with contextlib.closing(Server(url, self._token, self._tls)) as worker:
+                worker.send(dataclasses.replace(request, headers={"DeltaForge-Store": listed["store"]}), body)
+            return _checked(request, parse(body.read()))
+        except NoVerdict:
+            pass
+        except DeltaForgeError as refusal:
+            if refusal.code in ("BAD_USAGE", "BAD_INPUT", "ID_REUSED"):
+                raise
+        self._ingest = {**listed, "urls": [other for other in listed["urls"] if other != url]}
+        return self._ask(request, was_sent=True)
+
+    def _ingest_processes(self) -> Row:
+        if time.monotonic() >= self._ingest_due:
+            listed = self._ask(Request("GET", _target("ingest")))
+            # A token that is meant for TLS must not travel without it.
+            if any(server.url.strip().lower().startswith("https:") for server in self._servers.servers):
+                listed["urls"] = [url for url in listed["urls"] if url.startswith("https:")]
+            self._ingest, self._ingest_due = listed, time.monotonic() + INGEST_LIST_SECONDS
+        return self._ingest
+
+
+def _checked(request: Request, answer: Row) -> Row:
+    if request.body is not None and "input_version" not in answer and "receipt" not in answer:
+        raise DeltaForgeError("UNAVAILABLE", f"The answer to {request.target} is not DeltaForge's. Repeat the batch.")
+    return answer
+
+
+def _target(*path: object, **query: object) -> str:
+    pairs = [
+        (name, text_of(value))
+        for name, given in query.items()
+        if given is not None and given is not False
+        for value in (given if isinstance(given, tuple) else [given])
+    ]
+    quoted = "/".join(urllib.parse.quote(str(part), safe="") for part in path)
+    return f"/v1/{quoted}?{urllib.parse.urlencode(pairs)}".rstrip("?")
+
+
+@contextlib.contextmanager
+def _opened(content: Content) -> Iterator[tuple[IO[bytes], str | None]]:
+    """Yields bytes that can be sent again, and the name that tells their format."""
+    with tempfile.SpooledTemporaryFile(MOST_BYTES_IN_MEMORY) as copy:
+        if isinstance(content, (str, os.PathLike)):
+            with open(content, "rb") as file:
+                if not file.seekable():
+                    shutil.copyfileobj(file, copy)
+                yield file if file.seekable() else copy, os.path.basename(content)
+        else:
+            for record in content:
+                copy.write(line_of(record))
+            yield copy, None

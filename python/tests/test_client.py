@@ -1,0 +1,111 @@
+"""Runs the client against real servers. DELTAFORGE names the command."""
+import collections
+import decimal
+import gzip
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+from deltaforge import Client, DeltaForgeError, Position
+
+COMMAND = os.environ["DELTAFORGE"]
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self) -> None:
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.folder = Path(folder.name)
+        self.store = str(self.folder / "store")
+        self.processes: list[subprocess.Popen[bytes]] = []
+
+    def start(self, command: str, *options: str) -> str:
+        process = subprocess.Popen(
+            [COMMAND, command, self.store, "--port", "0", "--json", *options], stdout=subprocess.PIPE)
+        self.processes.append(process)
+        self.addCleanup(process.communicate)
+        self.addCleanup(process.kill)
+        assert process.stdout
+        return str(json.loads(process.stdout.readline())["url"])
+
+    def connect(self, *schedules: str, job: str = "wordcount") -> Client:
+        subprocess.run([COMMAND, "init", self.store, "--pipeline", job], check=True, capture_output=True)
+        self.urls = [self.start("serve", "--every", every) for every in schedules]
+        client = Client(",".join(self.urls))
+        self.addCleanup(client.__exit__)
+        return client
+
+    def test_reads_followers_and_arrow_have_the_rows_of_an_export(self) -> None:
+        client = self.connect("now")
+        self.start("ingest", "--servers", self.urls[0])
+        file = self.folder / "é.jsonl.gz"
+        lines = [json.dumps({"id": str(n), "text": f"all {os.urandom(24).hex()}"}) for n in range(3000)]
+        file.write_bytes(gzip.compress("\n".join(lines).encode()))
+
+        copy: collections.Counter[tuple[str, int]] = collections.Counter()
+        steps = client.follow("words", consumer="copy")
+        for is_first in (True, False):
+            batch = client.submit(file if is_first else [{"id": "1", "deleted": True}, {"id": "a", "text": "é"}])
+            version = client.wait_for(batch["input_version"])
+            step = next(steps)
+            self.assertEqual(step.position.version, version)
+            for change in step.changes["words"]:
+                copy[change["row"]["word"], change["row"]["count"]] += 1 if change["op"] == "+" else -1
+
+        subprocess.run([COMMAND, "export", self.store, "--out", self.folder / "out"], check=True, capture_output=True)
+        rows = [json.loads(it) for part in self.folder.glob("out/words/*") for it in part.read_bytes().splitlines()]
+        expected = sorted((row["word"], row["count"]) for row in rows)
+        self.assertGreater(len(expected), 1000)
+        self.assertEqual(sorted(copy.elements()), expected)
+        for found in (client.get("words").rows, client.arrow("words").to_pylist()):
+            self.assertEqual(sorted((row["word"], row["count"]) for row in found), expected)
+        self.assertEqual(client.get("words", "all", at_least=0).rows, [{"word": "all", "count": 2999}])
+        self.assertEqual(client.get("words", "all", version=1).rows, [{"word": "all", "count": 3000}])
+
+    def test_a_batch_counts_once_though_servers_freeze_and_die(self) -> None:
+        client = self.connect("off", "off", "off")
+        client.status()
+        self.processes[0].send_signal(signal.SIGSTOP)
+        self.processes[1].kill()
+
+        client.submit({"id": name, "text": "old"} for name in "ab")
+        client.submit([{"id": "a", "text": "new"}])
+        self.processes[0].send_signal(signal.SIGCONT)
+        self.processes[2].kill()
+        self.assertEqual(client.run()["input_version"], 2)
+        self.assertEqual(client.get("words", "old").rows, [{"word": "old", "count": 1}])
+
+    def test_several_inputs_are_one_batch_and_decimals_stay_exact(self) -> None:
+        client = self.connect("now", job="orders")
+        amount = decimal.Decimal("123456789012.10")
+        batch = client.submit_all({
+            "customers": [{"id": "c", "name": "Ada", "country": "NO"}],
+            "orders": [{"id": "o", "customer": "c", "amount": amount}]})
+
+        self.assertEqual(client.wait_for(batch["input_version"]), 1)
+        self.assertEqual(client.get("accounts", "c").rows[0]["revenue"], amount)
+        steps = client.follow("accounts", "countries", upserts=True)
+        step = next(steps)
+        self.assertEqual([it["op"] for changes in step.changes.values() for it in changes], ["upsert", "upsert"])
+
+    def test_refusals_have_the_servers_code(self) -> None:
+        client = self.connect("off")
+        client.submit([{"id": "a", "text": "x"}], id="a/b")
+        self.assertTrue(client.submit([{"id": "a", "text": "x"}], id="a/b")["duplicate"])
+        self.assertRaises(TimeoutError, client.wait_for, 1, timeout_seconds=0)
+        self.assertRaises(TypeError, client.submit, {"id": "a", "text": "x"})
+        client.run()
+        client.submit([{"id": "b", "text": "x"}])
+        client.run()
+
+        with self.assertRaises(DeltaForgeError) as reused:
+            client.submit([{"id": "a", "text": "y"}], id="a/b")
+        with self.assertRaisesRegex(DeltaForgeError, "text") as bad:
+            client.submit([{"id": "a"}])
+        with self.assertRaises(DeltaForgeError) as foreign:
+            next(client.follow("words", since=Position(1, "another")))
+        self.assertEqual([it.exception.code for it in (reused, bad, foreign)], ["ID_REUSED", "BAD_INPUT", "EXPIRED"])
