@@ -77,7 +77,7 @@ class ClusterIT {
                 .run("cluster", "up", cluster, "--workers=2", "--pipeline=wordcount", "--every=off")
                 .json());
 
-    assertThat(up.pids()).hasSize(3 + 3 + 2 + 2 + 5 + 2 + 2 + 3);
+    assertThat(up.pids()).hasSize(3 + 3 + 2 + 2 + 5 + 2 + 2 + 3 + 2);
     assertThat(status().pids()).isEqualTo(up.pids());
     submit(up);
     assertAllBatchesArePublished(up);
