@@ -1,6 +1,7 @@
 package dev.deltaforge.hdfs;
 
 import java.net.URI;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
@@ -12,6 +13,8 @@ import org.apache.hadoop.hdfs.server.namenode.ha.HAProxyFactory;
  * calls go to the same NameNode. Hadoop makes these by reflection, so the count is the process's.
  */
 public final class CountedFailovers<T> extends ConfiguredFailoverProxyProvider<T> {
+  static final NameNodeHint HINT = new NameNodeHint();
+
   private static final AtomicLong COUNT = new AtomicLong();
 
   public CountedFailovers(
@@ -27,8 +30,18 @@ public final class CountedFailovers<T> extends ConfiguredFailoverProxyProvider<T
   public synchronized ProxyInfo<T> getProxy() {
     ProxyInfo<T> plain = super.getProxy();
     return plain.proxy instanceof ClientProtocol nameNode
-        ? new ProxyInfo<>(getInterface().cast(JournalledBlocks.before(nameNode)), plain.proxyInfo)
+        ? new ProxyInfo<>(
+            getInterface()
+                .cast(JournalledBlocks.before(HINT.before(nameNode, plain.proxyInfo, this::named))),
+            plain.proxyInfo)
         : plain;
+  }
+
+  private synchronized Optional<ClientProtocol> named(String name) {
+    return proxies.stream()
+        .filter(it -> it.proxyInfo.equals(name))
+        .findFirst()
+        .map(it -> (ClientProtocol) createProxyIfNeeded(it).proxy);
   }
 
   @Override

@@ -119,6 +119,16 @@ final class HdfsStorage implements FolderStorage {
   }
 
   @Override
+  public String route() {
+    return CountedFailovers.HINT.lastAnswered();
+  }
+
+  @Override
+  public void follow(String route) {
+    CountedFailovers.HINT.prefer(route);
+  }
+
+  @Override
   public boolean move(String from, String to) {
     return hdfs.call("rename", from, false, () -> rename(from, to));
   }

@@ -7,6 +7,9 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
@@ -77,6 +80,32 @@ class FailoverSettingsIT {
     assertThatThrownBy(() -> new HdfsStorage(url, floating))
         .isInstanceOf(DeltaForgeException.class)
         .hasMessageContainingAll("IPFailoverProxyProvider", "dfs.ha.namenodes");
+  }
+
+  @Test
+  void aHintSparesAClientTheFrozenNameNodeAndAWrongOneDoesNoHarm() throws IOException {
+    try (var frozen = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Storage driver = hdfs.connect("store")) {
+      Configuration settings = new Configuration(hdfs.client);
+      settings.set(
+          "dfs.namenode.rpc-address.mini.n1", settings.get("dfs.namenode.rpc-address.mini.n0"));
+      settings.set("dfs.namenode.rpc-address.mini.n0", "127.0.0.1:" + frozen.getLocalPort());
+      hdfs.failOver();
+      assertThat(Store.exists(driver)).isTrue();
+      String outdated = driver.route();
+      hdfs.failOver();
+
+      try (Storage misled = hdfs.connect("store");
+          Storage executor = new HdfsStorage("hdfs://mini/store", settings)) {
+        misled.follow(outdated);
+        assertThat(misled.putIfAbsent("one", new byte[1])).isTrue();
+        executor.follow(misled.route());
+        assertThat(executor.putIfAbsent("two", new byte[1])).isTrue();
+      }
+
+      frozen.setSoTimeout(1);
+      assertThatThrownBy(frozen::accept).isInstanceOf(SocketTimeoutException.class);
+    }
   }
 
   /** Like a Router, it serves the clients' protocol alone, and passes each call to a NameNode. */

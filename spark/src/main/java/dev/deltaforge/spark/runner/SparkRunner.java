@@ -145,7 +145,7 @@ final class SparkRunner implements Runner {
     if (announcedJars.addAll(jars)) {
       storage.expectReaders(jars, current.registry().present().size());
     }
-    return new SparkWorkflow(current, job, shards, reads, isBackground);
+    return new SparkWorkflow(current, storage::route, job, shards, reads, isBackground);
   }
 
   private synchronized Application application() {

@@ -31,6 +31,7 @@ import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.util.CollectionAccumulator;
 
@@ -46,6 +47,7 @@ final class SparkWorkflow implements Workflow {
 
   private final Application application;
   private final SparkContext spark;
+  private final Supplier<String> route;
   private final JobName job;
   private final int shards;
   private final Reads reads;
@@ -71,8 +73,14 @@ final class SparkWorkflow implements Workflow {
   private volatile WorkflowStatus statusAtClose;
 
   SparkWorkflow(
-      Application application, JobCode job, int shards, Reads reads, boolean isBackground) {
+      Application application,
+      Supplier<String> route,
+      JobCode job,
+      int shards,
+      Reads reads,
+      boolean isBackground) {
     this.isBackground = isBackground;
+    this.route = route;
     this.application = application;
     this.job = JobName.of(job);
     this.shards = shards;
@@ -257,6 +265,7 @@ final class SparkWorkflow implements Workflow {
         routing,
         application.registry().tasksPerHeap(),
         reads,
+        route.get(),
         Settings.faults(application.conf()),
         outcomes);
   }

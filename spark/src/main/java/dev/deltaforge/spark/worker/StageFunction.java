@@ -34,6 +34,7 @@ import scala.Tuple2;
  * instead, and the driver ends the workflow before any later stage can use what is missing.
  *
  * @param tasks how many the stage has
+ * @param route the driver's {@linkplain dev.deltaforge.store.io.Storage#route way to the storage}
  */
 public record StageFunction<R extends Serializable>(
     JobName job,
@@ -43,6 +44,7 @@ public record StageFunction<R extends Serializable>(
     Routing routing,
     int tasksPerHeap,
     Reads reads,
+    String route,
     FaultInjection faults,
     CollectionAccumulator<Checksummed<Outcome<R>>> outcomes)
     implements TaskFunction<Task<R>> {
@@ -55,6 +57,7 @@ public record StageFunction<R extends Serializable>(
     spark.addTaskCompletionListener((TaskCompletionListener) ended -> sent.close());
     List<ShuffleBlock> inbox = new ArrayList<>();
     try (Spool received = resources.spool()) {
+      resources.storage().follow(route);
       faults.inject(FaultInjection.Moment.BEFORE_WORK, spark);
       bundles.forEachRemaining(
           bundle -> Bundles.unpack(bundle, block -> inbox.add(received.add(block))));

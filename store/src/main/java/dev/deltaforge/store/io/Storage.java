@@ -171,6 +171,17 @@ public interface Storage extends ObjectStore {
     return Watch.NONE;
   }
 
+  /** Returns which of the storage's servers last answered this process, if it has a choice. */
+  default String route() {
+    return "";
+  }
+
+  /**
+   * Takes another process's {@link #route}, so as not to wait for a server that it has given up.
+   * This is a hint, and never fails.
+   */
+  default void follow(String route) {}
+
   /** Returns how many more bytes fit, if that is known. This is a hint, and never fails. */
   default OptionalLong freeBytes() {
     return OptionalLong.empty();
