@@ -155,6 +155,20 @@ class StoreElectionIT {
     assertThat(folder.resolve("store/servers").toFile().list()).containsOnly("term-5", "term-6");
   }
 
+  @Test
+  void twoWinnersOfATermWhoseFileWasLostDoNotBothStay() throws Exception {
+    second.close();
+    first.storageWorks = new CompletableFuture<>();
+    first.linkWorks = first.storageWorks;
+    Files.delete(folder.resolve("store/servers/term-1"));
+    Node third = new Node("third", "store", "secret");
+    await(third.election::leads);
+
+    first.storageWorks.complete(null);
+
+    await(() -> first.election.leads() != third.election.leads());
+  }
+
   /** The copy has the original's key, and lists its servers. */
   @Test
   void aCopyHasItsOwnLeaderAndALinkDoesNot() throws Exception {

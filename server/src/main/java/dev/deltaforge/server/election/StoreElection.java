@@ -315,12 +315,15 @@ public final class StoreElection implements Election {
 
   private void onNews() {
     peers.all().forEach(peer -> terms.learn(peer.status().term()));
-    // Kept, so that the last failure outlasts its leader.
-    Optional<Activity> heard = otherLeader().map(leader -> leader.status().activity());
-    if (heard.isPresent()) {
-      announced = heard.get();
-    } else if (!leads()) {
-      wakeUp.release();
+    Optional<Peer> other = otherLeader();
+    if (!leads()) {
+      // Kept, so that the last failure outlasts its leader.
+      other
+          .map(it -> it.status().activity())
+          .ifPresentOrElse(it -> announced = it, wakeUp::release);
+    } else if (other.isPresent() && other.get().member().id().compareTo(id) < 0) {
+      LOG.warn("Another server has won this term too, since the store lost the term's file.");
+      resign();
     }
     listener.run();
   }
