@@ -150,7 +150,8 @@ class StoreElectionIT {
       first.election.resign();
       await(first.election::leads);
     }
-    first.close();
+    first.election.close();
+    await(() -> folder.resolve("store/servers").toFile().list().length == 2);
 
     assertThat(folder.resolve("store/servers").toFile().list()).containsOnly("term-5", "term-6");
   }
@@ -201,6 +202,7 @@ class StoreElectionIT {
   private final class Node {
     final AtomicInteger statuses = new AtomicInteger();
     final Listener port;
+    private boolean closed;
     final StoreElection election;
     volatile CompletableFuture<Void> storageWorks = CompletableFuture.completedFuture(null);
     volatile CompletableFuture<Void> linkWorks = CompletableFuture.completedFuture(null);
@@ -211,7 +213,13 @@ class StoreElectionIT {
           Intercepted.storage(
               (proxy, method, arguments) -> {
                 CompletableFuture.anyOf(storageWorks, end).join();
-                return method.invoke(real, arguments);
+                // A late call must not change files while the test's are deleted.
+                synchronized (this) {
+                  if (closed) {
+                    throw new IllegalStateException("The test is over.");
+                  }
+                  return method.invoke(real, arguments);
+                }
               });
       election = new StoreElection(hanging);
       var tokens = new Tokens(Map.of(AccessRole.WRITE.variable(), token));
@@ -237,6 +245,9 @@ class StoreElectionIT {
     void close() {
       election.close();
       port.close();
+      synchronized (this) {
+        closed = true;
+      }
     }
 
     private Route overTheLink(Route route) {

@@ -28,10 +28,13 @@ import java.util.function.Predicate;
  * mapped before.
  */
 public final class Rehearsal {
-  private static final double LONGEST_RUN_S = 30;
+  private static final double LONGEST_RUN_S = 15;
+
+  /** A larger run, such as a slice of a build, would take the leader's cores and memory. */
+  private static final long MOST_WRITTEN_BYTES_A_WORKER = 8 << 20;
 
   /** Compaction of the kept input makes a small change costly to find. */
-  private static final long MOST_BYTES_A_WORKER = 32 << 20;
+  private static final long MOST_REPLACED_BYTES_A_WORKER = 32 << 20;
 
   private static final ModeChoice CHOICE = new ModeChoice(Mode.INCREMENTAL, "a rehearsal");
 
@@ -40,11 +43,11 @@ public final class Rehearsal {
   /** Returns false, having done nothing, unless the last run was small and is free to repeat. */
   public static boolean run(Store store, Runner runner, JobCode job) {
     Version head = store.head();
+    int workers = Math.max(1, runner.preferredWorkers().size());
     if (!CostlyVersions.mapsOf(job.graph()).isEmpty()
-        || !isSmallChangeBy(job, head)
+        || !isSmallChangeBy(job, head, workers)
         || !store.version(head.number() - 1).job().equals(head.job())
-        || replacedInputBytes(store, head)
-            > MOST_BYTES_A_WORKER * Math.max(1, runner.preferredWorkers().size())) {
+        || replacedInputBytes(store, head) > MOST_REPLACED_BYTES_A_WORKER * workers) {
       return false;
     }
     Batch undo = Batch.of("", "", "", Instant.EPOCH, new Operation.Rollback(head.number() - 1));
@@ -59,11 +62,12 @@ public final class Rehearsal {
     return true;
   }
 
-  private static boolean isSmallChangeBy(JobCode job, Version version) {
+  private static boolean isSmallChangeBy(JobCode job, Version version, int workers) {
     JsonNode report = version.report();
     return report.path("mode").asText().equals(Mode.INCREMENTAL.toString())
         && report.path("changed_records").asLong() > 0
         && report.path("wall_s").asDouble() < LONGEST_RUN_S
+        && report.path("bytes_written").asLong() < MOST_WRITTEN_BYTES_A_WORKER * workers
         && version.job().equals(job.identity());
   }
 
