@@ -4,12 +4,12 @@ package dev.deltaforge.zset;
 public final class SegmentCursor extends Cursor {
   private final BlockReader blocks;
   private final Varints in = new Varints();
+  private final BlockPiece piece = new BlockPiece();
   private BlockIndex root;
   private BlockIndex chunk;
   private int chunkNumber = -1;
   private int blockNumber = -1;
   private int blocksInARow;
-  private int blockEnd;
   private State state = State.BEFORE;
 
   private enum State {
@@ -24,7 +24,7 @@ public final class SegmentCursor extends Cursor {
 
   @Override
   public boolean next() {
-    if (state == State.ON_ROW && in.position < blockEnd) {
+    if (state == State.ON_ROW && (in.position < piece.end || loadPiece(null, 0, 0))) {
       shared = in.readInt();
       readRow(shared);
       return true;
@@ -32,6 +32,9 @@ public final class SegmentCursor extends Cursor {
     if (state == State.AFTER || !loadNextBlock()) {
       state = State.AFTER;
       return false;
+    }
+    if (piece.end == 0) {
+      loadPiece(null, 0, 0);
     }
     // A block's first row is whole, so what it shares with the last must be found out.
     in.readInt();
@@ -62,7 +65,14 @@ public final class SegmentCursor extends Cursor {
       matched = 0;
     }
     // Invariant: the last row passed is below the target, and agrees with it in `matched` bytes.
-    while (skipRowsBelow(matched, target, targetLength)) {
+    while (true) {
+      if (!skipRowsBelow(matched, target, targetLength)) {
+        if (!loadPiece(target, targetLength, matched)) {
+          break;
+        }
+        matched = piece.matched;
+        continue;
+      }
       int kept = in.readInt();
       int sizeAt = in.position;
       int size = in.readInt();
@@ -91,6 +101,7 @@ public final class SegmentCursor extends Cursor {
     byte[] bytes = in.bytes;
     int wanted = matched < targetLength ? target[matched] & 0xFF : -1;
     int at = in.position;
+    int blockEnd = piece.end;
     while (at < blockEnd) {
       int kept = bytes[at];
       int size = bytes[at + 1];
@@ -171,16 +182,30 @@ public final class SegmentCursor extends Cursor {
     }
   }
 
-  /** Reads further ahead the longer the run of blocks that were wanted one after another. */
   private void loadBlock(int number) {
-    if (number != blockNumber) {
+    if (number != blockNumber || piece.start > 0) {
       blocksInARow = number == blockNumber + 1 ? blocksInARow + 1 : 0;
-      int last = Math.min(chunk.size() - 1, number + blocksInARow / 2);
-      blockEnd = blocks.readRows(root, chunkNumber, chunk, number, last);
-      in.bytes = blocks.rows();
       blockNumber = number;
+      piece.end = 0;
+      piece.endsBlock = false;
     }
     in.position = 0;
     state = State.ON_ROW;
+  }
+
+  /**
+   * Goes on to more of the block, and returns whether there is any. Reads further ahead the longer
+   * the run of blocks that were wanted one after another.
+   */
+  private boolean loadPiece(byte[] target, int targetLength, int matched) {
+    if (piece.endsBlock) {
+      return false;
+    }
+    piece.want(target, targetLength, matched);
+    int last = Math.min(chunk.size() - 1, blockNumber + blocksInARow / 2);
+    blocks.readRows(root, chunkNumber, chunk, blockNumber, last, piece);
+    in.bytes = piece.rows;
+    in.position = piece.start;
+    return true;
   }
 }
