@@ -1,6 +1,7 @@
 package dev.deltaforge.zset;
 
 import dev.deltaforge.api.codec.RowWriter;
+import java.nio.ByteBuffer;
 
 /**
  * The rows of a block that a cursor has at hand, at their offsets in that block. A block from a
@@ -18,6 +19,8 @@ final class BlockPiece {
 
   byte[] rows = {};
   byte[] restarts = {};
+  ByteBuffer page;
+  int inPage;
   int start;
   int end;
   boolean endsBlock;

@@ -108,6 +108,12 @@ final class BlockReader {
     }
   }
 
+  void locate(int n, int block, BlockPiece piece) {
+    if (cachedBlocks != null) {
+      cachedBlocks.locate(n, block, piece);
+    }
+  }
+
   /** Brings a block into the window, verifies its checksum, and returns where it starts there. */
   private int load(long offset, int size, int ahead) {
     if (!holds(offset, size)) {

@@ -63,6 +63,16 @@ final class CachedBlocks extends BlockCache.Entry {
     return true;
   }
 
+  /** Says where a kept block starts, as a hint that may be stale by the time that it is used. */
+  synchronized void locate(int chunk, int block, BlockPiece piece) {
+    long[] slots = slotsByChunk.get(chunk);
+    if (slots != null && slots[block] > 0) {
+      long position = slots[block] >>> SIZE_BITS + RESTART_BITS;
+      piece.page = pageAt(position);
+      piece.inPage = inPage(position);
+    }
+  }
+
   private void get(long position, byte[] into, int from, int to) {
     for (int done = from, part; done < to; done += part) {
       part = Math.min(to - done, PAGE_BYTES - inPage(position + done));

@@ -2,6 +2,8 @@ package dev.deltaforge.zset;
 
 /** Walks or searches one segment, with one block of rows and two of index in memory. */
 public final class SegmentCursor extends Cursor {
+  static final int IN_NEW_BLOCK = -2;
+
   private final BlockReader blocks;
   private final Varints in = new Varints();
   private final BlockPiece piece = new BlockPiece();
@@ -51,6 +53,17 @@ public final class SegmentCursor extends Cursor {
    * @return how many leading bytes that row has in common with the target, or -1 if there is none
    */
   public int seek(byte[] target, int targetLength) {
+    int found = beginSeek(target, targetLength);
+    return found == IN_NEW_BLOCK ? scan(target, targetLength, 0) : found;
+  }
+
+  /** Reads a byte of the block that {@link #beginSeek} has found, if that is cached. */
+  int touch() {
+    return piece.page == null ? 0 : piece.page.get(piece.inPage);
+  }
+
+  /** As {@link #seek}, but leaves the {@link #scan} of another block to the caller. */
+  int beginSeek(byte[] target, int targetLength) {
     if (state == State.AFTER) {
       return -1;
     }
@@ -62,8 +75,14 @@ public final class SegmentCursor extends Cursor {
       }
     }
     if (loadBlockOf(target, targetLength)) {
-      matched = 0;
+      blocks.locate(chunkNumber, blockNumber, piece);
+      return IN_NEW_BLOCK;
     }
+    return scan(target, targetLength, matched);
+  }
+
+  int scan(byte[] target, int targetLength, int matchedSoFar) {
+    int matched = matchedSoFar;
     // Invariant: the last row passed is below the target, and agrees with it in `matched` bytes.
     while (true) {
       if (!skipRowsBelow(matched, target, targetLength)) {
