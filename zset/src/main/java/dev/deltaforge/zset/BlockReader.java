@@ -13,6 +13,7 @@ final class BlockReader {
   private final SegmentReader reader;
   private final Segment segment;
   private final int atOnce;
+  private byte[] rows = {};
 
   // Either is null if the cache has no room for it.
   private final CachedIndexes cachedIndexes;
@@ -87,31 +88,38 @@ final class BlockReader {
   }
 
   /**
-   * Fills in the wanted piece of a block of the root's n-th chunk. A read from the file takes in
-   * the blocks up to {@code last}.
+   * Puts a block of the root's n-th chunk into {@link #rows}, and returns its raw size. A read from
+   * the file takes in the blocks up to {@code last}.
    */
-  void readRows(BlockIndex root, int n, BlockIndex chunk, int block, int last, BlockPiece piece) {
-    if (cachedBlocks != null && cachedBlocks.copy(n, block, piece)) {
-      return;
+  int readRows(BlockIndex root, int n, BlockIndex chunk, int block, int last) {
+    int rawSize = cachedBlocks == null ? 0 : cachedBlocks.copy(n, block, rows);
+    if (rawSize > rows.length) {
+      makeRoom(rawSize);
+      rawSize = cachedBlocks.copy(n, block, rows);
+    }
+    if (rawSize > 0) {
+      return rawSize;
     }
     int size = chunk.bytes(block);
     int ahead = (int) (chunk.offset(block) - chunk.offset(last)) + chunk.bytes(last);
     int at = load(root.offset(n) - chunk.offset(block), size, ahead);
-    int rawSize = Blocks.rawSize(window, at, size);
-    if (rawSize > piece.rows.length) {
-      piece.rows = new byte[reader.allow(rawSize) + rawSize / 8];
-    }
-    Blocks.unpack(window, at, size, piece.rows);
-    piece.cut(rawSize, 0);
+    rawSize = Blocks.rawSize(window, at, size);
+    makeRoom(rawSize);
+    Blocks.unpack(window, at, size, rows);
     if (cachedBlocks != null && !cacheIsFull) {
-      cacheIsFull = !cachedBlocks.offer(n, chunk.size(), block, piece.rows, rawSize);
+      cacheIsFull = !cachedBlocks.offer(n, chunk.size(), block, rows, rawSize);
+    }
+    return rawSize;
+  }
+
+  private void makeRoom(int rawSize) {
+    if (rawSize > rows.length) {
+      rows = new byte[reader.allow(rawSize) + rawSize / 8];
     }
   }
 
-  void locate(int n, int block, BlockPiece piece) {
-    if (cachedBlocks != null) {
-      cachedBlocks.locate(n, block, piece);
-    }
+  byte[] rows() {
+    return rows;
   }
 
   /** Brings a block into the window, verifies its checksum, and returns where it starts there. */

@@ -3,7 +3,6 @@ package dev.deltaforge.zset;
 import static dev.deltaforge.zset.CachedBlocks.PagePool.PAGE_BYTES;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import dev.deltaforge.api.codec.RowWriter;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -24,12 +23,9 @@ import java.util.Map;
 final class CachedBlocks extends BlockCache.Entry {
   private static final int SIZE_BITS = 16;
   private static final int LARGEST_BLOCK = (1 << SIZE_BITS) - 1;
-  private static final int RESTART_BITS = 11;
-  private static final int MOST_RESTART_BYTES = (1 << RESTART_BITS) - 1;
   private static final int CHUNK_OBJECT_BYTES = 80;
 
-  // A block's slot holds one of these, or else its position on the pages, the size of its restart
-  // points, and its own.
+  // A block's slot holds one of these, or else its position on the pages and its size.
   private static final long NEVER_READ = 0;
   private static final long READ_ONCE = -1;
 
@@ -42,49 +38,21 @@ final class CachedBlocks extends BlockCache.Entry {
     this.cache = cache;
   }
 
-  /** Copies the wanted piece of a block, and returns whether the block is kept. */
-  synchronized boolean copy(int chunk, int block, BlockPiece piece) {
+  /** Returns the size of the block, having copied it if it fits; or 0 if it is not kept. */
+  synchronized int copy(int chunk, int block, byte[] into) {
     long[] slots = slotsByChunk.get(chunk);
     if (slots == null || slots[block] <= 0) {
-      return false;
+      return 0;
     }
-    int size = (int) slots[block] & LARGEST_BLOCK;
-    int restartBytes = (int) (slots[block] >>> SIZE_BITS) & MOST_RESTART_BYTES;
-    long position = slots[block] >>> SIZE_BITS + RESTART_BITS;
-    if (size > piece.rows.length) {
-      piece.rows = new byte[size + size / 8];
+    int size = (int) slots[block] & (1 << SIZE_BITS) - 1;
+    if (size <= into.length) {
+      long position = slots[block] >>> SIZE_BITS;
+      for (int done = 0, part; done < size; done += part, position += part) {
+        part = Math.min(size - done, PAGE_BYTES - inPage(position));
+        pageAt(position).get(inPage(position), into, done, part);
+      }
     }
-    if (restartBytes > piece.restarts.length) {
-      piece.restarts = new byte[2 * restartBytes];
-    }
-    get(position, piece.restarts, 0, restartBytes);
-    piece.cut(size, restartBytes);
-    get(position + restartBytes, piece.rows, piece.start, piece.end);
-    return true;
-  }
-
-  /** Says where a kept block starts, as a hint that may be stale by the time that it is used. */
-  synchronized void locate(int chunk, int block, BlockPiece piece) {
-    long[] slots = slotsByChunk.get(chunk);
-    if (slots != null && slots[block] > 0) {
-      long position = slots[block] >>> SIZE_BITS + RESTART_BITS;
-      piece.page = pageAt(position);
-      piece.inPage = inPage(position);
-    }
-  }
-
-  private void get(long position, byte[] into, int from, int to) {
-    for (int done = from, part; done < to; done += part) {
-      part = Math.min(to - done, PAGE_BYTES - inPage(position + done));
-      pageAt(position + done).get(inPage(position + done), into, done, part);
-    }
-  }
-
-  private void append(byte[] bytes, int size) {
-    for (int done = 0, part; done < size; done += part, end += part) {
-      part = Math.min(size - done, PAGE_BYTES - inPage(end));
-      pageAt(end).put(inPage(end), bytes, done, part);
-    }
+    return size;
   }
 
   /** Notes that a block was read from the file. Returns false if the cache has no room for more. */
@@ -131,15 +99,15 @@ final class CachedBlocks extends BlockCache.Entry {
     } else if (slots[block] == NEVER_READ) {
       slots[block] = READ_ONCE;
       return true;
-    } else if (end + MOST_RESTART_BYTES + size > (long) pages.size() * PAGE_BYTES) {
+    } else if (end + size > (long) pages.size() * PAGE_BYTES) {
       return false;
     }
-    RowWriter restarts = BlockPiece.restartsOf(rows, size);
-    int restartBytes = restarts.length() > MOST_RESTART_BYTES ? 0 : restarts.length();
     long start = end;
-    append(restarts.bytes(), restartBytes);
-    append(rows, size);
-    slots[block] = (start << RESTART_BITS | restartBytes) << SIZE_BITS | size;
+    for (int done = 0, part; done < size; done += part, end += part) {
+      part = Math.min(size - done, PAGE_BYTES - inPage(end));
+      pageAt(end).put(inPage(end), rows, done, part);
+    }
+    slots[block] = start << SIZE_BITS | size;
     return true;
   }
 

@@ -2,16 +2,14 @@ package dev.deltaforge.zset;
 
 /** Walks or searches one segment, with one block of rows and two of index in memory. */
 public final class SegmentCursor extends Cursor {
-  static final int IN_NEW_BLOCK = -2;
-
   private final BlockReader blocks;
   private final Varints in = new Varints();
-  private final BlockPiece piece = new BlockPiece();
   private BlockIndex root;
   private BlockIndex chunk;
   private int chunkNumber = -1;
   private int blockNumber = -1;
   private int blocksInARow;
+  private int blockEnd;
   private State state = State.BEFORE;
 
   private enum State {
@@ -26,7 +24,7 @@ public final class SegmentCursor extends Cursor {
 
   @Override
   public boolean next() {
-    if (state == State.ON_ROW && (in.position < piece.end || loadPiece(null, 0, 0))) {
+    if (state == State.ON_ROW && in.position < blockEnd) {
       shared = in.readInt();
       readRow(shared);
       return true;
@@ -34,9 +32,6 @@ public final class SegmentCursor extends Cursor {
     if (state == State.AFTER || !loadNextBlock()) {
       state = State.AFTER;
       return false;
-    }
-    if (piece.end == 0) {
-      loadPiece(null, 0, 0);
     }
     // A block's first row is whole, so what it shares with the last must be found out.
     in.readInt();
@@ -53,17 +48,6 @@ public final class SegmentCursor extends Cursor {
    * @return how many leading bytes that row has in common with the target, or -1 if there is none
    */
   public int seek(byte[] target, int targetLength) {
-    int found = beginSeek(target, targetLength);
-    return found == IN_NEW_BLOCK ? scan(target, targetLength, 0) : found;
-  }
-
-  /** Reads a byte of the block that {@link #beginSeek} has found, if that is cached. */
-  int touch() {
-    return piece.page == null ? 0 : piece.page.get(piece.inPage);
-  }
-
-  /** As {@link #seek}, but leaves the {@link #scan} of another block to the caller. */
-  int beginSeek(byte[] target, int targetLength) {
     if (state == State.AFTER) {
       return -1;
     }
@@ -75,23 +59,10 @@ public final class SegmentCursor extends Cursor {
       }
     }
     if (loadBlockOf(target, targetLength)) {
-      blocks.locate(chunkNumber, blockNumber, piece);
-      return IN_NEW_BLOCK;
+      matched = 0;
     }
-    return scan(target, targetLength, matched);
-  }
-
-  int scan(byte[] target, int targetLength, int matchedSoFar) {
-    int matched = matchedSoFar;
     // Invariant: the last row passed is below the target, and agrees with it in `matched` bytes.
-    while (true) {
-      if (!skipRowsBelow(matched, target, targetLength)) {
-        if (!loadPiece(target, targetLength, matched)) {
-          break;
-        }
-        matched = piece.matched;
-        continue;
-      }
+    while (skipRowsBelow(matched, target, targetLength)) {
       int kept = in.readInt();
       int sizeAt = in.position;
       int size = in.readInt();
@@ -120,7 +91,6 @@ public final class SegmentCursor extends Cursor {
     byte[] bytes = in.bytes;
     int wanted = matched < targetLength ? target[matched] & 0xFF : -1;
     int at = in.position;
-    int blockEnd = piece.end;
     while (at < blockEnd) {
       int kept = bytes[at];
       int size = bytes[at + 1];
@@ -201,30 +171,16 @@ public final class SegmentCursor extends Cursor {
     }
   }
 
+  /** Reads further ahead the longer the run of blocks that were wanted one after another. */
   private void loadBlock(int number) {
-    if (number != blockNumber || piece.start > 0) {
+    if (number != blockNumber) {
       blocksInARow = number == blockNumber + 1 ? blocksInARow + 1 : 0;
+      int last = Math.min(chunk.size() - 1, number + blocksInARow / 2);
+      blockEnd = blocks.readRows(root, chunkNumber, chunk, number, last);
+      in.bytes = blocks.rows();
       blockNumber = number;
-      piece.end = 0;
-      piece.endsBlock = false;
     }
     in.position = 0;
     state = State.ON_ROW;
-  }
-
-  /**
-   * Goes on to more of the block, and returns whether there is any. Reads further ahead the longer
-   * the run of blocks that were wanted one after another.
-   */
-  private boolean loadPiece(byte[] target, int targetLength, int matched) {
-    if (piece.endsBlock) {
-      return false;
-    }
-    piece.want(target, targetLength, matched);
-    int last = Math.min(chunk.size() - 1, blockNumber + blocksInARow / 2);
-    blocks.readRows(root, chunkNumber, chunk, blockNumber, last, piece);
-    in.bytes = piece.rows;
-    in.position = piece.start;
-    return true;
   }
 }

@@ -20,7 +20,6 @@ public final class ZSetCursor extends MergingCursor {
   /** For each in the partition, what its last seek returned. */
   private final int[] agreed;
 
-  int touched;
   private int partition = -1;
   private byte[] lastPrefix = new byte[64];
   private int lastPrefixLength;
@@ -59,16 +58,7 @@ public final class ZSetCursor extends MergingCursor {
     for (int i = 0; i < inPartition.size(); i++) {
       // A row that rose above the last prefix where this one is the same is above this one too.
       if (agreed[i] >= kept) {
-        agreed[i] = inPartition.get(i).beginSeek(from, fromLength);
-      }
-    }
-    // These reads miss the processor's cache together.
-    for (int i = 0; i < inPartition.size(); i++) {
-      touched += agreed[i] == SegmentCursor.IN_NEW_BLOCK ? inPartition.get(i).touch() : 0;
-    }
-    for (int i = 0; i < inPartition.size(); i++) {
-      if (agreed[i] == SegmentCursor.IN_NEW_BLOCK) {
-        agreed[i] = inPartition.get(i).scan(from, fromLength, 0);
+        agreed[i] = inPartition.get(i).seek(from, fromLength);
       }
       if (agreed[i] >= prefixLength) {
         matching[count++] = inPartition.get(i);
