@@ -52,7 +52,7 @@ public final class DeltaForgeServer extends Program {
     JavaCommand serve =
         deltaforge("serve", cluster.topology().storeUrl())
             .tuned("-XX:+UseG1GC -XX:MaxGCPauseMillis=50 -XX:+ExplicitGCInvokesConcurrent")
-            .tuned("-XX:MaxInlineLevel=8 -XX:InlineSmallCode=600 -XX:FreqInlineSize=80")
+            .tuned("-XX:MaxInlineLevel=8 -XX:InlineSmallCode=1000 -XX:FreqInlineSize=80")
             .tuned("-Xms256m -XX:MaxRAMPercentage=40")
             .arguments("--spark", cluster.topology().sparkUrl())
             .arguments("--elect")
