@@ -63,7 +63,7 @@ No load may cost over a tenth more. **WARC ticks miss that, at 1.15, and web tic
 | 24 web ticks | 8.2 | 9.0 | 1.106 (1.04 to 1.17) | 1.054 (0.98 to 1.14) | 1.032 (1.00 to 1.07) |
 | 24 WARC ticks | 6.4 | 7.5 | 1.146 (1.11 to 1.19) | 1.130 (1.09 to 1.18) | 1.056 (1.01 to 1.11) |
 
-WARC ticks cost 1.13 with neither part, so most of their 40 ms more has another cause, which we have not traced.
+WARC ticks cost 1.13 with neither part, so most of their 40 ms more has another cause. [A later profile](tick-overheads.md) traced that of small ticks, but not of these.
 The build of the divided `webindex` had [looked 4% dearer](modules.md). On small pages that does not show here; on web pages the build costs 3 to 4% more.
 These figures leave out a process's start, where one that loads a job pays 0.2 to 0.7 core-seconds more. In earlier runs that made [a cold `submit`](guard.md#what-it-costs) 11% dearer, which is a miss too.
 We did not measure memory, Spark, saved pages of the open web, noisy ticks or recrawls.
