@@ -199,9 +199,7 @@ public final class DeltaForgeServer extends Program {
         .forEach(
             (name, file) -> init.arguments("--file", name + "=" + cluster.folder().resolve(file)));
     init.arguments(description.initOptions().toArray());
-    if (description.partitions() != null) {
-      init.arguments("--partitions", description.partitions());
-    }
+    init.arguments("--partitions", cluster.topology().partitions());
     int outcome = init.run();
     if (outcome == BAD_USAGE) {
       throw new DeltaForgeException(

@@ -11,6 +11,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -33,10 +34,15 @@ public final class Topology {
    */
   public static final int PORTS_A_SET = Role.SERVER.firstPort() + Role.PORTS_EACH;
 
+  private static final int LEAST_PARTITIONS = 64;
+  private static final int MOST_PARTITIONS = 32_768;
+  private static final int PARTITIONS_A_CORE = 8;
+
   private static final Pattern LOOPBACK = Pattern.compile("localhost|127(\\.\\d+){3}");
 
   private final Map<Role, List<Daemon>> daemons = new EnumMap<>(Role.class);
   private final int firstPort;
+  private final int partitions;
   private final String store;
 
   public Topology(Description description) {
@@ -53,12 +59,23 @@ public final class Topology {
       boolean isNeeded = hasHdfs() || !role.isOfHdfs();
       daemons.put(role, place(role, isNeeded ? hostsOf(role, description.hosts()) : List.of()));
     }
+    long cores = (long) daemons.get(Role.WORKER).size() * whole.workerCores();
+    int enough = LEAST_PARTITIONS;
+    while (enough < PARTITIONS_A_CORE * cores && enough < MOST_PARTITIONS) {
+      enough *= 2;
+    }
+    partitions = Objects.requireNonNullElse(whole.partitions(), enough);
     requireCount(Role.ZOOKEEPER, 3, 7);
     if (hasHdfs()) {
       requireCount(Role.JOURNAL, 3, 7);
       requireCount(Role.NAMENODE, 2, 5);
       requireCount(Role.DATANODE, REPLICAS, Integer.MAX_VALUE);
     }
+  }
+
+  /** Returns those of a new store: as described, or else at least eight for each worker's core. */
+  public int partitions() {
+    return partitions;
   }
 
   /** Returns false if the store is on S3. */

@@ -33,6 +33,13 @@ class TopologyTest {
   }
 
   @Test
+  void aNewStoreGetsPartitionsForAllWorkers() {
+    assertThat(topology("c[1-3]", "w[1-3]").partitions()).isEqualTo(64);
+    assertThat(topology("c[1-3]", "w[1-30]").partitions()).isEqualTo(256);
+    assertThat(topology("c[1-3]", "w[1-1200]").partitions()).isEqualTo(16_384);
+  }
+
+  @Test
   void workersThatJoinChangeNoOtherDaemon() {
     Topology small = topology("127.0.0.1*3", "127.0.1.[1-3]");
     Topology grown = topology("127.0.0.1*3", "127.0.1.[1-9]");
