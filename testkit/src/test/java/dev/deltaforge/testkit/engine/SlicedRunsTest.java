@@ -16,7 +16,11 @@ import dev.deltaforge.lifecycle.deploy.Cutover;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
+import dev.deltaforge.store.Limits;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.faults.Crash;
+import dev.deltaforge.store.faults.Disk;
+import dev.deltaforge.store.faults.FaultyStorage;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
@@ -25,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -212,6 +217,34 @@ class SlicedRunsTest {
 
     assertThat(driver.run().mode()).isEqualTo(Mode.INCREMENTAL);
     assertExactAndTidy();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void slicesOutlastALossOfPowerAtAnyStep(long seed) {
+    Random random = new Random(seed);
+    Disk disk = new Disk(seed);
+    Store.create(disk.connect(), 16).close();
+    Limits limits = store.limits();
+    for (Mode mode : List.of(Mode.AUTO, Mode.INCREMENTAL, Mode.FULL)) {
+      store = Store.open(disk.connect(), limits);
+      driver.restart(store, new ThreadRunner(store.storage(), 1));
+      driver.submitSnapshot("notes", notes(mode.name(), NOTES));
+      long head = store.head().number();
+      int lives = 0;
+      while (store.head().number() == head) {
+        assertThat(++lives).isLessThan(200);
+        ((FaultyStorage) store.storage()).faults().crashAt(random.nextInt(150 + 20 * lives));
+        Throwable end = catchThrowable(() -> driver.run(mode));
+        assertThat(end == null || end instanceof Crash).as("%s", end).isTrue();
+        disk.losePower();
+        store = Store.open(disk.connect(), limits);
+        driver.restart(store, new ThreadRunner(store.storage(), 1));
+      }
+      assertThat(lives).isGreaterThan(1);
+      store.clean(1);
+      driver.checkAgainstRerun();
+    }
   }
 
   /** Repeats the work in new processes, each of which is killed as it begins its second slice. */
