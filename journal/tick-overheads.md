@@ -39,8 +39,8 @@ On 500,000 pages, lookups are 16% of a tick: copying blocks from the cache 5.3, 
 | on 200,000 pages | tick | its lookups | day | its lookups | code |
 | --- | --- | --- | --- | --- | --- |
 | **whole blocks** | 1 | 11.2% | 1 | 15.6% | |
-| restart points in cached blocks, so that a lookup copies and scans 400 bytes | 1.04 | 11.4% | 1.05 | 16.1% | "Copy only the piece of a cached block that a lookup needs" |
-| and a key's blocks found in all segments first, so that their misses overlap | 1.04 | 11.8% | 1.02 | 15.9% | "Find a key's block in all segments before reading any" |
+| restart points in cached blocks, so that a lookup copies and scans 400 bytes | 1.04 | 11.4% | 1.05 | 16.1% | `aa22a5c6` |
+| and a key's blocks found in all segments first, so that their misses overlap | 1.04 | 11.8% | 1.02 | 15.9% | `125a46e8` |
 | whole blocks, with glibc asked for huge pages | 1.00 | 10.7% | 1.00 | 13.7% | |
 
 On 500,000 pages, restart points gave 0.99 and 1.06. They halved the skipping, but two small copies took longer than one large one. So a lookup seems to pay for reaching a block at all, and hardly for its bytes.

@@ -8,8 +8,10 @@ import dev.deltaforge.zset.Segment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -36,6 +38,10 @@ final class BlobCompactionPolicy {
   private static final int STRANDED = 4;
 
   private final DeadBytes deadBytes;
+
+  /** Sorting asks for each file many times, and {@link DeadBytes#in} takes its path apart. */
+  private final Map<String, Long> deadByFile = new HashMap<>();
+
   private final double leastLiveShare;
   private final int fanIn;
   private final long jobBytes;
@@ -163,7 +169,7 @@ final class BlobCompactionPolicy {
    * stranded.
    */
   private long heldBytes(BlobFile file) {
-    long others = deadBytes.in(file.file());
+    long others = deadByFile.computeIfAbsent(file.file(), deadBytes::in);
     return file.bytes() + (others > STRANDED * file.bytes() ? others : 0);
   }
 
