@@ -33,7 +33,7 @@ Folders (`FolderStorage`) and the moving inbox (`Inbox`) are optional, and `Arch
 ## How it was checked
 
 An earlier model had two writers, a reader and a repeated request, and its search with two cleaners did not finish: a second try was stopped at 200 million states and 11 GB, without an error. `objects.pml` watches one process and one slot, and lets all others fill emptied slots at any time,
-which covers any number of them. With two cleaners and five slots Spin finds no error in 2.2 million states, and finds one for each of eight shortcuts. With eight slots it finds none in 22 million.
+which covers any number of them. With two cleaners and eight slots Spin finds no error in 6.4 million states, and finds one for each of six shortcuts.
 A first version that recorded every slot and marker was stopped after 62 million states.
 
 The tests that put a fault at each step, and the simulation, also run on a bucket in memory. `BucketStoreTest` runs the commands on it.
@@ -41,5 +41,4 @@ The tests that put a fault at each step, and the simulation, also run on a bucke
 ## What is left
 
 - Disk and HDFS keep `FolderLog`. `ObjectLog` assumes that a visible file is durable and that no read is stale, so it would need their barriers, markers for existing stores, and the fault campaigns. That would save about 150 lines, and add two looks to each confirmation.
-- A file that a late task puts beside live files stays until its folder next loses a file. An interrupted export leaves its staged files, and a killed `init` its few logs.
-- If late duplicates bring back every file of an adopted upload after its entry was archived, another batch can adopt it, while a cleaner that slept could still delete it.
+- [S3](s3.md) closed the gaps for late files and late duplicates, and lists what remains.

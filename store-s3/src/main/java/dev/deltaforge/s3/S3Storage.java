@@ -132,8 +132,8 @@ final class S3Storage implements Storage {
    * process checks before its first commit, since a store can be copied to another server.
    */
   private void checkServer(String probe) {
-    if (new NewObject(bucket, probe).put(RequestBody.empty())
-        && new NewObject(bucket, probe).put(RequestBody.empty())) {
+    boolean wasMissing = new NewObject(bucket, probe).put(RequestBody.empty());
+    if (wasMissing && new NewObject(bucket, probe).put(RequestBody.empty())) {
       delete(List.of(probe));
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,

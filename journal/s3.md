@@ -1,0 +1,48 @@
+# Stores on S3
+
+## The problem
+
+[The log for buckets](object-store.md) had only met a bucket in memory. S3 adds lost replies, throttling, multipart uploads, and 20 to 50 ms for each request.
+
+## The client
+
+| question | choice | what lost |
+| --- | --- | --- |
+| The SDK turns a lost reply into 412 | Each object has a random mark in its metadata, which is read only after a repeated try | ETags cannot tell two writers of the same bytes apart |
+| 409 on completing an upload | Abort and fail, and the task writes the file again | To start again we would have to keep all its parts |
+| Hundreds of open files | A part above 1 MiB waits in an unlinked temporary file | Buffers of 8 MiB in the heap |
+| Checksums | In headers | The SDK's signed chunks: rclone saved their frames as content |
+
+The SDK retries neither a body nor a listing that is cut off. Tests through a faulty relay found both.
+
+## Round trips
+
+A trace of a warm tick showed about twenty confirmations in a row, each of four looks: the next slot, the epoch's marker, the era's marker and the slot.
+Eras existed only so that epochs' markers could be deleted. Now those stay, at one empty object for 32 commits, and a confirmation takes two round trips and a poll one. `9c5940a7` still has eras.
+One round trip would need a cleaner that waits between marking and deleting, so safety would rest on clocks. One listing of slots and marker would need listings to be atomic.
+
+Cold, a small run has one task, whose 16 threads fetched pages. It now has up to 64, which share a fetch of the same page. A new process reads an epoch of the batch log at once.
+
+| three runs each, in turns | `9c5940a7` | `62ec00e2` |
+| --- | --- | --- |
+| warm tick | 2.1 to 2.8 s, 330 to 372 requests | 1.2 to 1.7 s, 163 to 238 |
+| of that, after the last upload is accepted | 1.1 to 1.3 s | 0.7 to 1.0 s |
+| cold tick | 10.1 to 11.8 s | 7.2 to 7.6 s |
+
+These changes were not timed one by one, and the second commit also packs uploads.
+
+## Late duplicates and late files
+
+Late duplicates could bring back a deleted upload for a second batch to adopt. A tombstone costs one put and one look for each adopted upload. To keep its entry until the fence passes would keep the log for a day.
+A draft's folder is searched for late files at the ages of 16, 256, 4,096 versions and so on. A daily sweep of everything would need a saved time, and every kept version's state at once.
+
+## The campaign
+
+`S3ClusterIT` passed with 22,000 faults in 295,000 requests. Its first two versions never reached the clean-up that the leader was to sleep through, because leases kept all versions:
+ten minutes for a killed leader's deployment, and over an hour for uploads that were cut off. The test now sleeps first, and ends the uploads' leases itself. No independent review has checked that change yet.
+
+## What is left
+
+- An interrupted export leaves its staged files, and a killed `init` its few logs.
+- A cluster cannot switch to a restored store, as it can on HDFS, since nothing fences the old one.
+- Keys do not start with a hash, so cold reads share a few prefixes.
