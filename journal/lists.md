@@ -24,9 +24,11 @@ Servers ran side by side on a very busy machine, with 8 threads each, on 200,000
 | | cold build | day | warm full run |
 | --- | --- | --- | --- |
 | lists and rankings, against `9c6ee86f` | 0.98 | 0.97 | **0.87** |
+| lists, against that code without them | 0.98 | | 0.95 |
+| rankings on bytes, likewise | 0.99 | | 0.93 |
 
-We did not time the two apart. By the profiles, scaled to the parser's samples, lists save about 5% of a warm full run: 6 at the sender, less 1 at the receiver. Rankings save about 6%, a third of that by no longer making rows for a copy between modules that had no consumer.
-Lists save nothing in a day, whose runs are short. [The page on the tick](tick-overheads.md#against-e6e3e644) compares the whole with the last release.
+The first row also has 2% from no longer making rows for a copy between modules that had no consumer.
+By the profile, lists save nothing in a day, whose runs are short. [The page on the tick](tick-overheads.md#against-e6e3e644) compares the whole with the last release.
 
 Each of these jobs makes 24 million rows for one published count and sum. The figures are its tasks' CPU time in a cold build, against `9c6ee86f`.
 

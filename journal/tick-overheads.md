@@ -1,6 +1,6 @@
 # A third pass over the tick
 
-Ticks had become [8% dearer](sampled-check.md#against-e6e3e644) than in `e6e3e644`, and the target is 0.75 of that release. **This pass wins that loss back at most, and misses the target.** [Two earlier passes](tick-cost.md) came to much the same end.
+Ticks had become [8% dearer](sampled-check.md#against-e6e3e644) than in `e6e3e644`, and the target is 0.75 of that release. **This pass wins back only part of that loss, and misses the target.** [Two earlier passes](tick-cost.md) came to much the same end.
 Unless stated, figures are single rounds of servers that ran side by side on a very busy machine, with equal digests. A tick was eight staged gzip files. Two copies of one variant differ by about 3%.
 
 ## Why ticks and starts had become dearer
@@ -53,9 +53,12 @@ So the fixed cost of a run is small, and no part of it exceeds 1%. Filters in th
 
 ## Against `e6e3e644`
 
-One round under the profiler, with both lower limits on inlining, and with the markers for unchanged records.
+These are shares of that release's core-seconds, in three rounds side by side on 200,000 small pages. They include the markers for unchanged records, the manifests and the other work up to `d9e8907e`.
 
-| | cold build | first 24 ticks | later ticks | day | warm full run |
-| --- | --- | --- | --- | --- | --- |
-| 200,000 small pages | 0.80 | 1.05 | 1.04 | 1.02 | 0.90 |
-| 5,000 web pages, without the profiler | 0.87 | 0.96 | 1.08; noisy 1.02 | | 0.94 |
+| cold build | first 24 ticks | next 72 ticks | day | warm full run |
+| --- | --- | --- | --- | --- |
+| 0.79, 0.80, 0.79 | 1.02, 0.97, 1.01 | **1.06, 1.08, 1.02** | **0.96, 0.99, 0.96** | **0.88, 0.90, 0.81** |
+
+The targets are 0.8 for a cold build, 0.75 for a tick, 0.8 for a day and 0.7 for a warm build, so the bold figures miss.
+If staged files do not name their batch, later ticks cost 1.10 and 1.14, since each file then takes a lease of its own, which is 2.5% of the tick.
+One earlier round on 5,000 generated web pages, with such files, gave 0.87 for the cold build, 1.08 for later ticks, 1.02 for noisy ones and 0.94 for a warm full run. We did not measure saved pages or a cluster.
