@@ -11,6 +11,7 @@ import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
@@ -84,6 +85,8 @@ public final class BackupCheck {
     PendingRollback.of(pending)
         .toVersion()
         .ifPresent(version -> checkBeyond(newest, StateEdit.inputOf(copy.state(version))));
+    Part.basesOf(pending.stream().flatMap(batch -> batch.parts().stream()).toList())
+        .forEach(basis -> checkBeyond(newest, StateEdit.inputOf(copy.state(basis))));
     try {
       checkOlderInput(head.number());
     } catch (DamagedFileException e) {
