@@ -82,6 +82,7 @@ public record ParseCall(
   static List<ParsedFile> runAll(
       List<Target> processes, Ingest ingest, BatchIngestion ingestion, List<StoredFile> files) {
     Store store = ingest.store();
+    ingest.markings().share(ingestion.submission().id());
     ParseConfig config = ingestion.config(List.copyOf(files));
     Outlook outlook =
         new Outlook(

@@ -68,7 +68,12 @@ public final class Markings {
     return new Marking(lookup, seen, input.name(), store.partitions(), leastBytes, newest, lease);
   }
 
-  /** Ends a batch's leases, if this process has taken any. */
+  /** Notes that other processes parse files of a batch for this one, and may take leases. */
+  public void share(String batchId) {
+    leases.asMap().putIfAbsent(batchId, ConcurrentHashMap.newKeySet());
+  }
+
+  /** Ends a batch's leases, if this process has taken any or has shared the batch. */
   public void end(String batchId) {
     if (leases.asMap().remove(batchId) != null) {
       store.bases().release(batchId);
