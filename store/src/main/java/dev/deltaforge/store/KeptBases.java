@@ -11,6 +11,7 @@ import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Version;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,11 +35,8 @@ import org.slf4j.LoggerFactory;
 public final class KeptBases {
   private static final Logger LOG = LoggerFactory.getLogger(KeptBases.class);
 
-  /** A batch keeps all its leases until it has taken none for so long. */
-  private static final Duration LEASE = Duration.ofHours(1);
-
-  /** The files of a batch that are read within such a period share one lease. */
-  private static final long PERIOD_MILLIS = Duration.ofMinutes(10).toMillis();
+  private static final Duration SHORTEST_LEASE = Duration.ofSeconds(10);
+  private static final Duration LONGEST_LEASE = Duration.ofHours(1);
 
   private static final String PREFIX = "basis_";
   private static final Pattern NAME = Pattern.compile(PREFIX + "(.+)_([0-9]{1,18})_([0-9]{1,18})");
@@ -59,27 +57,50 @@ public final class KeptBases {
     this.clock = clock;
   }
 
+  /** Returns what takes this process's leases for a batch that is being uploaded. */
+  public Holder holderFor(String batchId) {
+    return new Holder(nameOf(batchId));
+  }
+
   /**
-   * Asks clean-up to keep a version for a batch that is being uploaded.
-   *
-   * @param taken the leases that the caller has taken for the batch, to which this adds
+   * Each lease lasts as long again as its batch has been under way, and a batch keeps all its
+   * leases until the last has run out. So a long batch may pause, and one that is cut off soon lets
+   * go.
    */
-  public void lease(String batchId, long version, Set<String> taken) {
-    long until = (clock.millis() / PERIOD_MILLIS + 1) * PERIOD_MILLIS + LEASE.toMillis();
-    String path = new Lease(nameOf(batchId), version, until).path();
-    if (taken.add(path)) {
-      storage.putIfAbsent(path, new byte[0]);
+  public final class Holder {
+    private final String batch;
+    private final long beganMillis = clock.millis();
+    private long oldest = Long.MAX_VALUE;
+    private long dueMillis;
+
+    private Holder(String batch) {
+      this.batch = batch;
+    }
+
+    /** Asks clean-up to keep this version, and those that it was given before. */
+    public synchronized void keep(long version) {
+      long now = clock.millis();
+      if (version < oldest || now >= dueMillis) {
+        long age = Math.max(0, now - beganMillis);
+        long length = Math.min(SHORTEST_LEASE.toMillis() + age, LONGEST_LEASE.toMillis());
+        oldest = Math.min(oldest, version);
+        storage.putIfAbsent(new Lease(batch, oldest, now + length).path(), new byte[0]);
+        dueMillis = now + length / 4;
+      }
     }
   }
 
-  /** Ends a batch's leases. Never fails, since they also run out. */
-  public void release(String batchId) {
-    String batch = nameOf(batchId);
+  /** Ends the leases of these batches. Never fails, since they also run out. */
+  public void release(Collection<String> batchIds) {
+    if (batchIds.isEmpty()) {
+      return;
+    }
+    Set<String> batches = batchIds.stream().map(KeptBases::nameOf).collect(Collectors.toSet());
     try {
       storage.delete(
-          leases().stream().filter(it -> it.batch.equals(batch)).map(Lease::path).toList());
+          leases().stream().filter(it -> batches.contains(it.batch)).map(Lease::path).toList());
     } catch (DeltaForgeException e) {
-      LOG.warn("Batch '{}' keeps old versions for an hour: {}", batchId, e.getMessage());
+      LOG.warn("A batch keeps old versions until its leases run out: {}", e.getMessage());
     }
   }
 
@@ -116,7 +137,8 @@ public final class KeptBases {
     List<Lease> leases = leases();
     Set<String> active =
         leases.stream()
-            .filter(it -> now < it.untilMillis && it.untilMillis < now + 2 * LEASE.toMillis())
+            .filter(
+                it -> now < it.untilMillis && it.untilMillis < now + 2 * LONGEST_LEASE.toMillis())
             .map(Lease::batch)
             .collect(Collectors.toSet());
     Map<Boolean, List<Lease>> byActivity =

@@ -258,6 +258,11 @@ public final class JobDriver implements AutoCloseable {
     }
   }
 
+  /** Returns what takes its batches in, for what this class does not offer. */
+  public Ingest ingest() {
+    return ingest;
+  }
+
   /** Returns the engine, for what this class does not offer, such as {@code explain}. */
   public Engine engine() {
     return engine;

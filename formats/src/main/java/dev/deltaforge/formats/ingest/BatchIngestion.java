@@ -165,7 +165,8 @@ record BatchIngestion(
             .map(LateChecks::nameOf)
             .toList(),
         partialExport,
-        fileKey);
+        fileKey,
+        submission.id());
   }
 
   /**

@@ -436,11 +436,14 @@ public final class Ingest implements AutoCloseable {
                     keys,
                     ingestion ->
                         accept(ingestion, keys, files, checksOf(job.get()), ErrorCode.BAD_INPUT)));
-    if (files.stream()
-        .flatMap(List::stream)
-        .anyMatch(it -> !Part.basesOf(it.lines().parts()).isEmpty())) {
-      store.bases().release(shares.get(0).id());
-    }
+    store
+        .bases()
+        .release(
+            files.stream()
+                .flatMap(List::stream)
+                .filter(it -> !Part.basesOf(it.lines().parts()).isEmpty())
+                .map(StagedBatch::readFor)
+                .toList());
     return submitted;
   }
 
@@ -791,6 +794,7 @@ public final class Ingest implements AutoCloseable {
    * @param checkedBy names the jobs whose checks its lines have passed
    * @param partialExport the name of an uploaded file if an export left records out of it, or null
    * @param fileKey the key by which a refusal knows an uploaded file, or null
+   * @param readFor the batch id under which it was read, and may have taken a lease
    */
   public record StagedBatch(
       String input,
@@ -802,7 +806,8 @@ public final class Ingest implements AutoCloseable {
       boolean repeat,
       List<String> checkedBy,
       @JsonInclude(JsonInclude.Include.NON_NULL) String partialExport,
-      FileKey fileKey) {}
+      FileKey fileKey,
+      String readFor) {}
 
   /**
    * An input as it was last deployed, which is enough to read its batches without its job.

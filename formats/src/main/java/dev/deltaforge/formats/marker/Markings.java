@@ -4,9 +4,10 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.store.KeptBases;
 import dev.deltaforge.store.Store;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,7 +27,7 @@ public final class Markings {
   private final Map<String, Shape> keys = new ConcurrentHashMap<>();
 
   /** By batch id, the leases that this process has taken. */
-  private final Cache<String, Set<String>> leases =
+  private final Cache<String, KeptBases.Holder> leases =
       Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build();
 
   private volatile FingerprintLookup lookup;
@@ -70,17 +71,17 @@ public final class Markings {
 
   /** Notes that other processes parse files of a batch for this one, and may take leases. */
   public void share(String batchId) {
-    leases.asMap().putIfAbsent(batchId, ConcurrentHashMap.newKeySet());
+    leases.asMap().computeIfAbsent(batchId, store.bases()::holderFor);
   }
 
   /** Ends a batch's leases, if this process has taken any or has shared the batch. */
   public void end(String batchId) {
     if (leases.asMap().remove(batchId) != null) {
-      store.bases().release(batchId);
+      store.bases().release(List.of(batchId));
     }
   }
 
   private void lease(String batchId, long basis) {
-    store.bases().lease(batchId, basis, leases.get(batchId, id -> ConcurrentHashMap.newKeySet()));
+    leases.get(batchId, store.bases()::holderFor).keep(basis);
   }
 }

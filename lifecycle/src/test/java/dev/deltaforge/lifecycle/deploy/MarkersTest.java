@@ -20,6 +20,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,9 +46,13 @@ class MarkersTest {
   @TempDir Path folder;
   private ChangingStore site;
 
+  /** No lease runs out by this clock. */
+  private final Clock clock = Clock.fixed(Instant.now(), ZoneOffset.UTC);
+
   @BeforeEach
   void publishThreeRecords() {
-    site = new ChangingStore(folder);
+    Store.create(new LocalStorage(folder.resolve("store")), 4).close();
+    site = new ChangingStore(folder, Store.open(new LocalStorage(folder.resolve("store")), clock));
     site.deploy(ROW);
     site.submit(line(1, "a"), line(2, "a"), line(3, "a"));
     site.run();
@@ -112,13 +118,21 @@ class MarkersTest {
   }
 
   @Test
+  void aFileThatWasStagedWithoutItsBatchsIdEndsItsLeaseToo() {
+    site.ingest.accept(Submission.fresh(), List.of(stage(Submission.fresh(), line(1, "a"))));
+    publishAndClean(line(1, "b"));
+
+    assertThat(site.store.kept().oldest()).isEqualTo(2);
+  }
+
+  @Test
   void afterItsLeaseAFileIsSentAgainOnlyIfOneOfItsRecordsIsGone() {
     Submission intact = Submission.fresh();
     Submission overtaken = Submission.fresh();
     var first = stage(intact, line(2, "a"));
     var second = stage(overtaken, line(1, "a"));
     publishAndClean(line(1, "b"));
-    Clock later = Clock.offset(Clock.systemUTC(), Duration.ofHours(2));
+    Clock later = Clock.offset(clock, Duration.ofSeconds(11));
     try (Store cleaner = Store.open(new LocalStorage(folder.resolve("store")), later)) {
       cleaner.clean(1);
     }

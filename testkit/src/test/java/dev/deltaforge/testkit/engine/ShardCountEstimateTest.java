@@ -24,6 +24,7 @@ class ShardCountEstimateTest {
     Store store = Drivers.newStore(folder, 8);
     ThreadRunner runner = new ThreadRunner(store.storage(), 8, 48L << 20);
     try (JobDriver driver = new JobDriver(new Pages(new AtomicLong()), store, runner)) {
+      driver.ingest().markings().markFrom(Integer.MAX_VALUE);
       resend(driver, 0);
       driver.run();
 
@@ -31,6 +32,19 @@ class ShardCountEstimateTest {
       assertThat(shardsAfterChanging(40, driver)).as("as predicted").isEqualTo(1);
       assertThat(shardsAfterChanging(PAGES, driver)).as("against the prediction").isEqualTo(8);
       assertThat(shardsAfterChanging(PAGES - 20, driver)).as("after a large change").isEqualTo(8);
+    }
+  }
+
+  @Test
+  void markersTellAtOnceThatABatchNeedsFewShards() {
+    Store store = Drivers.newStore(folder, 8);
+    ThreadRunner runner = new ThreadRunner(store.storage(), 8, 48L << 20);
+    try (JobDriver driver = new JobDriver(new Pages(new AtomicLong()), store, runner)) {
+      resend(driver, 0);
+      driver.run();
+
+      assertThat(shardsAfterChanging(20, driver)).isEqualTo(1);
+      assertThat(shardsAfterChanging(PAGES, driver)).isEqualTo(8);
     }
   }
 
