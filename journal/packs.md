@@ -1,0 +1,36 @@
+# Packs, one committer, and ingest processes
+
+**The problem.** Every byte passed through three servers, each upload cost a folder and a file, and the servers raced for each slot of the batch log. Eight racing processes accepted 32 batches a second, and one alone 1,275.
+
+**The design.** An upload has two halves. Any process *reads* it: it parses the lines and makes them durable. One server *accepts* it: it runs the guards and commits. `UploadReader` and `Acceptor` are those halves, also within a lone server.
+
+## Where to cut
+
+| option | verdict |
+| --- | --- |
+| Forward only the commit | Each worker would follow the batch log for receipts and guards: 1,200 readers of every entry. A guard must hold at the batch's very place, so it cannot run far from the committer |
+| Send the receipts of staged files | To adopt a staged file takes a listing of all uploads in each commit, and a folder for each file |
+| Take uploads in the executor | A record that kills the executor would stop them, and stock Spark gives executors back when idle |
+| **A process of its own, with two calls to the leader for each upload** | Chosen. It reads no batch log, and at rest makes one call in 5 s |
+
+Only the last was built. Snapshots and archives with revisits go to any server, and so still race, because their guards read many keys.
+
+## When a pack may go
+
+The first design deleted a pack once it was behind the upload fence. But that fence trails by a day, for the sake of staged files, and a day of packs is 48 ticks. A second, quick fence would have cost commits, and would have refused uploads that wait under a hold.
+So a pack's name says how many members it has, and entries count them. An id is accepted once, so a full count proves that nobody can name the pack again. Batches that may well be refused share no pack.
+
+## What we met on the way
+
+- **A copy of a store has the same secret.** An ingest process on the copy could have had the original acknowledge files that it lacks. A server therefore looks for each process's first pack, and for that of any upload which began elsewhere.
+- **A small heap must give no verdict.** Refusals are final, so an ingest process answers 503 to a record that only its heap rules out.
+- **A second server's failure is no verdict either,** since the first may yet commit. The reader deletes its file only after the answer of the only server that it asked.
+- **Archived ids were read under the log's lock,** three times for an upload, and thread dumps showed commits waiting for that. They are now read as the upload begins, sixteen at a time. That change was not timed by itself.
+- The pause that gave other writers a turn is now taken only if one has written lately.
+- The first fault campaign reported four batches as never taken. Its new writers had recorded them, failed to list the ingest processes, and forgotten them. With that corrected, and the same seed, every promise held through 21 faults on ingest processes and the leader, and 3,179 batches.
+
+## Measurements
+
+On a local S3 server with Amazon's latency, one server took a warm tick of 990 uploads in 19 packs and 9 log entries. Accepting them cost 426 to 582 requests, and the whole tick 610 to 784. Those uploads had two pages each.
+Where each of 990 workers takes one upload, each writes its own pack.
+
