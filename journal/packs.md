@@ -34,3 +34,8 @@ So a pack's name says how many members it has, and entries count them. An id is 
 On a local S3 server with Amazon's latency, one server took a warm tick of 990 uploads in 19 packs and 9 log entries. Accepting them cost 426 to 582 requests, and the whole tick 610 to 784. Those uploads had two pages each.
 Where each of 990 workers takes one upload, each writes its own pack.
 
+On 32 quiet cores, a local cluster of 8 workers accepted 1,187 batches a second from 1,000 senders, while it published them, and `verify` agreed. That is one run of 25 s, after 20 s of warm-up.
+Half were acknowledged in 0.7 s, and 99% in 2.3 s. A batch cost 16 core-ms: 7.6 in the ingest processes, 4.1 in HDFS, 3.4 in the servers and 1.0 in runs. A profile of an ingest process was flat.
+The build before was not measured beside it, nor were packs and the one committer measured apart.
+
+**Ingest processes start cold.** With 16 workers and 200,000 pages, in one try each, the first tick after the build took 4.2 s, where it took 2.7 s before. Warm ticks have not been compared.

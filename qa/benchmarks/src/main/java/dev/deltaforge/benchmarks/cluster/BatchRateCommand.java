@@ -43,7 +43,9 @@ public final class BatchRateCommand implements Callable<Integer> {
   @Option(names = "--seconds")
   int seconds = 600;
 
-  @Option(names = "--to-servers", description = "Send to the servers, and not to the workers.")
+  @Option(
+      names = "--to-servers",
+      description = "Send to the servers. A build without ingest processes needs this.")
   boolean toServers;
 
   private final Set<Long> numbers = ConcurrentHashMap.newKeySet();
