@@ -33,7 +33,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * and has the leader commit them. It never leads, runs or answers a read, and it polls no storage.
  */
 public final class IngestServer implements AutoCloseable {
-  private record Health(String status, boolean listed) {}
+  private record Health(String status, boolean listed, boolean rejected) {}
 
   private final ProcessHeader process = new ProcessHeader();
   private final Metrics metrics = new Metrics();
@@ -81,6 +81,9 @@ public final class IngestServer implements AutoCloseable {
 
   private void health(Context request) {
     process.addTo(request);
-    DeferredBody.send(request, ContentType.JSON, WIRE.write(new Health("ok", leader.isListed())));
+    DeferredBody.send(
+        request,
+        ContentType.JSON,
+        WIRE.write(new Health("ok", leader.isListed(), leader.isRejected())));
   }
 }

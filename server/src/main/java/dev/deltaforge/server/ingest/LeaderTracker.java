@@ -2,6 +2,7 @@ package dev.deltaforge.server.ingest;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.server.peer.Calls;
+import dev.deltaforge.server.peer.Peers;
 import dev.deltaforge.server.peer.Roster;
 import dev.deltaforge.server.schedule.DaemonThreads;
 import java.time.Duration;
@@ -21,6 +22,7 @@ final class LeaderTracker implements AutoCloseable {
   private final Thread thread = DaemonThreads.named("roster").newThread(this::keepReporting);
   private volatile List<String> servers;
   private volatile boolean isListed;
+  private volatile boolean isRejected;
   private String ownUrl;
 
   LeaderTracker(List<String> servers, Calls calls, Roster roster) {
@@ -39,6 +41,11 @@ final class LeaderTracker implements AutoCloseable {
   /** Returns the servers, and first the last one that was seen to lead. */
   List<String> servers() {
     return servers;
+  }
+
+  /** Returns whether it is not listed because a server has another store, or other tokens. */
+  boolean isRejected() {
+    return !isListed && isRejected;
   }
 
   boolean isListed() {
@@ -81,6 +88,7 @@ final class LeaderTracker implements AutoCloseable {
   /** Returns the problem, if no server answers as the leader. */
   private Optional<String> report() {
     String problem = "The servers have elected none.";
+    boolean rejected = false;
     for (String url : servers) {
       try {
         Roster.Reply reply =
@@ -94,8 +102,10 @@ final class LeaderTracker implements AutoCloseable {
         }
       } catch (DeltaForgeException e) {
         problem = e.getMessage();
+        rejected |= e instanceof Peers.NoReplyException none && none.isFromAStranger();
       }
     }
+    isRejected = rejected;
     isListed = false;
     return Optional.of(problem);
   }

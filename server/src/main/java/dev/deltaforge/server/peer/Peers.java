@@ -44,6 +44,7 @@ import java.util.function.UnaryOperator;
  * reply fits only its own call. A call may be replayed, so every handler must be safe to repeat.
  */
 public final class Peers {
+  private static final String STRANGER = "it has another store, or other tokens";
   private static final String PROOF = "DeltaForge-Peer";
   private static final int TAG_BYTES = 28;
   private static final byte RESULT = 0;
@@ -79,6 +80,11 @@ public final class Peers {
           ErrorCode.UNAVAILABLE,
           "There is no reply from %s: %s. Send the request again.".formatted(url, why));
       this.isRefused = isRefused;
+    }
+
+    /** Returns whether the process there has another store, or other tokens. */
+    public boolean isFromAStranger() {
+      return getMessage().contains(STRANGER);
     }
 
     /** Returns whether nothing listens there, or only a process that is stopping. */
@@ -157,7 +163,7 @@ public final class Peers {
                     new NoReplyException(
                         url,
                         response.statusCode() == 403
-                            ? "it has another store, or other tokens"
+                            ? STRANGER
                             : "its status is " + response.statusCode(),
                         response.statusCode() == 503));
     byte[] content = Arrays.copyOfRange(reply, 1, reply.length);
