@@ -24,6 +24,18 @@ Two more things were as large as the state:
 
 A version of over 1,000 batches names their range. Smaller ones still list their ids, which earlier formats need anyway, so that `history` reads no archive.
 
+## Numbers
+
+Single runs, on a machine with more busy threads than cores. The time is all that a run spends outside its stages. The three changes were timed only together.
+
+| a run on | MB a commit: before | after, mean and most | median seconds: before | after, median and worst |
+| --- | --- | --- | --- | --- |
+| 100 keys, all changed | 62 | 0.03, 0.03 | 3.05 | 0.20, 0.35 |
+| 125 shards, 400 of 10,000 keys changed | | 0.21, 0.30 | | 0.21, 0.35 |
+
+The first load flattered the design: its runs took few shards, and no commit had to write a manifest. The second replaced it in the benchmark.
+The goals of 0.1 MB and 0.1 s are not met. The 2,250 segments of 125 shards alone take about 0.1 MB.
+
 ## What still follows the size of the state
 
 A run still passes over all segments a few times, to give them to shards and to add up their digests. Compaction between runs, clean-up and the choice of files to cache each still look at the whole state, off a version's path.

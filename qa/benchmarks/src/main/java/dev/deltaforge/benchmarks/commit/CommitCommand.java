@@ -8,6 +8,8 @@ import dev.deltaforge.benchmarks.meter.Distribution;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.lifecycle.Lifecycle;
@@ -42,6 +44,8 @@ import picocli.CommandLine.Option;
 public final class CommitCommand implements Callable<Integer> {
   private static final int PARTITIONS = 32_768;
   private static final int TABLES = 16;
+  private static final int KEYS = 10_000;
+  private static final int THREADS = 8;
 
   /** With the input and its fingerprints it has 18 Z-sets, as {@code webindex} does. */
   private static final Job COPIES =
@@ -55,6 +59,21 @@ public final class CommitCommand implements Callable<Integer> {
   /** The one kind of record. */
   public record Counter(long id, long value) {}
 
+  private record FixedShards(Runner threads, int count) implements Runner {
+    @Override
+    public int shards(long inputBytes, int partitions) {
+      return count;
+    }
+
+    @Override
+    public Workflow open(JobCode job, int shards) {
+      return threads.open(job, shards);
+    }
+
+    @Override
+    public void close() {}
+  }
+
   /** One run. Its commit is all that it does outside its stages. */
   private record Sample(double runS, double commitS, long bytes) {}
 
@@ -64,10 +83,10 @@ public final class CommitCommand implements Callable<Integer> {
   int segments = 1_000_000;
 
   @Option(names = "--changes", description = "The records that each run changes.")
-  int changes = 100;
+  int changes = 400;
 
-  @Option(names = "--threads", description = "A run has a shard for each.")
-  int threads = 16;
+  @Option(names = "--shards", description = "Each adds 18 segments in a run.")
+  int shards = 125;
 
   @Option(names = "--runs", description = "Measured, after a quarter as many to warm up.")
   int runs = 100;
@@ -78,14 +97,14 @@ public final class CommitCommand implements Callable<Integer> {
     JobCode job = JobCode.of("copies", COPIES);
     List<Sample> samples = new ArrayList<>();
     try (Store store = Store.create(new LocalStorage(folder), PARTITIONS);
-        ThreadRunner runner = new ThreadRunner(store.storage(), threads);
+        ThreadRunner runner = new ThreadRunner(store.storage(), THREADS);
         Ingest ingest = new Ingest(store, job, 1)) {
-      Engine engine = Lifecycle.engine(store, runner);
-      submit(ingest, -runs);
+      Engine engine = Lifecycle.engine(store, new FixedShards(runner, shards));
+      submit(ingest, KEYS, -runs);
       engine.run(job, Mode.FULL);
       Padding.publish(store, segments);
       for (int run = -runs / 4; run < runs; run++) {
-        submit(ingest, run);
+        submit(ingest, changes, run);
         long start = System.nanoTime();
         RunReport report = engine.run(job, Mode.INCREMENTAL);
         double seconds = (System.nanoTime() - start) / 1e9;
@@ -104,9 +123,11 @@ public final class CommitCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void submit(Ingest ingest, long value) {
+  /** Gives so many keys a value. Successive values go to successive keys. */
+  private static void submit(Ingest ingest, int count, long value) {
     String lines =
-        IntStream.range(0, changes)
+        IntStream.range(0, count)
+            .map(line -> Math.floorMod(value * count + line, KEYS))
             .mapToObj(id -> "{\"id\":" + id + ",\"value\":" + value + "}\n")
             .collect(Collectors.joining());
     ingest.submit(

@@ -45,7 +45,9 @@ final class Padding {
       for (int i = 0; i < segments / tables.size(); i++) {
         String file = fileIn(draft.stateFolder());
         int partition = empty[i % empty.length];
-        tables.forEach(set -> edit.add(set, segment(file, partition, BYTES, random)));
+        // Like the levels of a compacted set, these are too unequal to be worth merging.
+        long bytes = BYTES << (i / empty.length);
+        tables.forEach(set -> edit.add(set, segment(file, partition, bytes, random)));
         dead.add(segment(file, partition, 1000, random));
       }
       List<BlobFile> blobs = new ArrayList<>();
