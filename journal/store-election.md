@@ -26,7 +26,7 @@ That is why a lone server does not elect unless asked to.
 
 ## What it replaced
 
-Six classes for ZooKeeper and the storage's watchdog, and Curator and ZooKeeper's client in the server. The new code is about a third longer, since it does what those libraries did.
+Six classes for ZooKeeper and the storage's watchdog, and Curator and ZooKeeper's client in the server. The new code is about as long.
 The last failure of a run is now forgotten if all servers restart, as it always was for a lone server. The list of failed runs is in the store, and stays.
 
 We first gave the election an encrypted channel and a secret of its own. Uploads needed the same between other processes, so both now share one, whose key includes the write token.

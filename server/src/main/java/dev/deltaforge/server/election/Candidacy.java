@@ -174,7 +174,7 @@ final class Candidacy {
         audibleLeader().isPresent() && (lacksStorage() || sinceOutage.isWithin(RECOVERY));
     return TIME_TO_ANSWER
         .plus(sharesOutage ? RECOVERY : Duration.ZERO)
-        .plus(readiness.get() == Readiness.DOUBTFUL ? RELUCTANCE : Duration.ZERO);
+        .plus(terms.hasJustLost() ? RELUCTANCE : Duration.ZERO);
   }
 
   private void claim() {

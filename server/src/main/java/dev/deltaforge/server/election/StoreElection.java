@@ -31,7 +31,7 @@ public final class StoreElection implements Election {
   private static final Duration BETWEEN_ASKS = Duration.ofMillis(50);
   private static final Duration LONGEST_WITHOUT_LEADER = Duration.ofSeconds(20);
   private static final Duration LONGEST_ISOLATION = Duration.ofSeconds(15);
-  private static final Duration DOUBTFUL_AFTER_LOSS = Duration.ofSeconds(30);
+
   private static final Duration LONGEST_WITHDRAWAL = Duration.ofSeconds(2);
 
   /** Counts arrive late, so servers that acted on small differences would pass uploads round. */
@@ -276,7 +276,7 @@ public final class StoreElection implements Election {
   }
 
   private Readiness readiness() {
-    return terms.hasLostWithin(DOUBTFUL_AFTER_LOSS) ? Readiness.DOUBTFUL : readiness;
+    return terms.hasJustLost() ? Readiness.DOUBTFUL : readiness;
   }
 
   private PeerStatus status() {

@@ -13,6 +13,8 @@ import org.slf4j.LoggerFactory;
 final class Terms implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Terms.class);
 
+  private static final Duration RECENT = Duration.ofSeconds(30);
+
   private final Supplier<Leader> leaders;
   private final Runnable onChange;
   private final Timer sinceLoss = new Timer();
@@ -44,8 +46,8 @@ final class Terms implements AutoCloseable {
     return own.leader().isPresent();
   }
 
-  boolean hasLostWithin(Duration time) {
-    return sinceLoss.isWithin(time);
+  boolean hasJustLost() {
+    return sinceLoss.isWithin(RECENT);
   }
 
   /** Notes that a term exists, which ends any earlier one. */

@@ -98,7 +98,7 @@ public final class ServeCommand extends Subcommand {
   boolean elects;
 
   /**
-   * Cuts what a lost leader adds to a tick from about 11 s to 2. It is off by default because each
+   * Cuts what a lost leader adds to a tick from about 11 s to 1. It is off by default because each
    * worker needs room for a second executor. Our launcher makes that room, and turns it on. See
    * journal/standby.md.
    */
