@@ -22,10 +22,10 @@
     <module>engine</module>
     <module>formats</module>
     <module>lifecycle</module>
+    <module>client</module>
     <module>connect</module>
     <module>connect-postgres</module>
     <module>connect-opensearch</module>
-    <module>client</module>
     <module>server</module>
     <module>spark</module>
     <module>spark-standalone</module>

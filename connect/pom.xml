@@ -8,12 +8,16 @@
   </parent>
 
   <artifactId>deltaforge-connect</artifactId>
-  <description>The interface for sinks, and what keeps connectors going.</description>
+  <description>The interfaces for sources and sinks, and what keeps connectors going.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.deltaforge</groupId>
-      <artifactId>deltaforge-engine</artifactId>
+      <artifactId>deltaforge-formats</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-client</artifactId>
     </dependency>
   </dependencies>
 </project>

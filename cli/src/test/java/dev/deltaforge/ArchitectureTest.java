@@ -68,7 +68,9 @@ class ArchitectureTest {
                   "engine",
                   "formats",
                   "lifecycle")),
-          entry("connect", List.of("api", "errors", "zset", "store", "protocol", "engine")),
+          entry(
+              "connect",
+              List.of("api", "errors", "zset", "store", "protocol", "engine", "formats", "client")),
           entry("connect-postgres", List.of("api", "errors", "protocol", "connect")),
           entry("connect-opensearch", List.of("api", "errors", "protocol", "connect")),
           entry("client", List.of("errors", "protocol")),

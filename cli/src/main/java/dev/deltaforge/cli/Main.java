@@ -5,6 +5,7 @@ import dev.deltaforge.cli.command.cluster.ClusterCommand;
 import dev.deltaforge.cli.command.cluster.NodeCommand;
 import dev.deltaforge.cli.command.connect.ConsumersCommand;
 import dev.deltaforge.cli.command.connect.SinkCommand;
+import dev.deltaforge.cli.command.connect.SourceCommand;
 import dev.deltaforge.cli.command.operate.BackupCommand;
 import dev.deltaforge.cli.command.operate.CancelCommand;
 import dev.deltaforge.cli.command.operate.CleanCommand;
@@ -74,6 +75,7 @@ public final class Main {
           ChangesCommand.class,
           SchemaCommand.class,
           ExportCommand.class,
+          SourceCommand.class,
           SinkCommand.class,
           ConsumersCommand.class,
           VerifyCommand.class,

@@ -22,6 +22,7 @@ import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.QuarantineList;
 import dev.deltaforge.protocol.QuarantineRequest;
+import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submission;
@@ -39,6 +40,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -81,10 +83,12 @@ public final class Client implements Service {
 
   /** Takes URLs joined by commas, and the token in {@code DELTAFORGE_TOKEN}. */
   public static Client connect(String urls) {
-    return new Client(
-        Arrays.stream(urls.split(",", -1)).map(Endpoint::parseUrl).toList(),
-        System.getenv("DELTAFORGE_TOKEN"),
-        Duration.ofMinutes(2));
+    return new Client(urlsIn(urls), System.getenv("DELTAFORGE_TOKEN"), Duration.ofMinutes(2));
+  }
+
+  /** Returns the servers' URLs that are joined by commas, or throws {@code BAD_USAGE}. */
+  public static List<URI> urlsIn(String urls) {
+    return Arrays.stream(urls.split(",", -1)).map(Endpoint::parseUrl).toList();
   }
 
   /**
@@ -512,9 +516,10 @@ public final class Client implements Service {
   }
 
   @Override
-  public ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, boolean reload) {
+  public ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, Resume choice) {
     return servers.ask(
-        new Request("POST", "/v1/%ss/%s/syncs", kind, name).with("reload", reload),
+        new Request("POST", "/v1/%ss/%s/syncs", kind, name)
+            .with(choice.name().toLowerCase(Locale.ROOT), choice == Resume.NONE ? null : true),
         ConnectorStatus.class);
   }
 

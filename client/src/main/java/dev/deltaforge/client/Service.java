@@ -16,6 +16,7 @@ import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.QuarantineList;
 import dev.deltaforge.protocol.QuarantineRequest;
+import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submission;
@@ -187,9 +188,9 @@ public interface Service extends AutoCloseable {
   /**
    * Returns once a connector has caught up.
    *
-   * @param reload whether a sink loads all its tables again
+   * @param choice how it goes on. A sink knows only {@code NONE} and {@code RELOAD}
    */
-  ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, boolean reload);
+  ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, Resume choice);
 
   /** Describes the named consumers, those of sinks too. */
   List<ConsumerStatus> consumers();

@@ -1,6 +1,7 @@
 package dev.deltaforge.connect;
 
 import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.protocol.Resume;
 
 /**
  * Moves rows between the store and one other system. Any number of processes may run the same
@@ -24,9 +25,9 @@ public interface Connector {
   /**
    * Moves all that there was when the call began. One thread calls this at a time.
    *
-   * @param afresh whether the operator has asked to start over
+   * @param choice what the operator has asked for
    */
-  void catchUp(boolean afresh);
+  void catchUp(Resume choice);
 
   /** Makes the work under way, and all later work, fail soon. Any thread may call this. */
   void stop();

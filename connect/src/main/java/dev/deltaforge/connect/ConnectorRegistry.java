@@ -168,7 +168,19 @@ public record ConnectorRegistry(Store store) {
         entry.spec().kind() == ConnectorSpec.Kind.SINK
             ? store.consumers().statusOf(name, registry.consumers().get(name))
             : null;
-    return new ConnectorStatus(entry.spec(), isPaused(entry), entry.failure(), position);
+    ConnectorStatus.SourceState source =
+        entry.spec().kind() == ConnectorSpec.Kind.SOURCE
+            ? store
+                .sources()
+                .peek(name)
+                .map(
+                    it ->
+                        new ConnectorStatus.SourceState(
+                            it.point().position(), it.point().step(), it.at(), it.paused() != null))
+                .orElse(null)
+            : null;
+    boolean paused = isPaused(entry) || (source != null && source.rolledBack());
+    return new ConnectorStatus(entry.spec(), paused, entry.failure(), position, source);
   }
 
   private boolean isPaused(Registry.Entry entry) {

@@ -5,6 +5,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConnectorStatus;
 import dev.deltaforge.protocol.ConsumerLimit;
+import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Watch;
 import java.time.Duration;
@@ -52,10 +53,10 @@ public final class Connectors implements AutoCloseable {
   }
 
   /** Catches a connector up on the caller's thread, and ends its pause if it has one. */
-  public ConnectorStatus sync(ConnectorSpec.Kind kind, String name, boolean afresh) {
+  public ConnectorStatus sync(ConnectorSpec.Kind kind, String name, Resume choice) {
     ConnectorSpec spec = registry.status(kind, name).spec();
     registry.resume(spec);
-    runningOf(spec).catchUp(afresh);
+    runningOf(spec).catchUp(choice);
     return registry.status(kind, name);
   }
 

@@ -3,6 +3,7 @@ package dev.deltaforge.connect;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.protocol.Resume;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,9 +38,9 @@ final class RunningConnector {
     this.registry = registry;
   }
 
-  synchronized void catchUp(boolean afresh) {
+  synchronized void catchUp(Resume choice) {
     try {
-      connector.catchUp(afresh);
+      connector.catchUp(choice);
     } catch (Throwable e) {
       // Spark does not declare its checked exceptions, and a module may lack a class.
       DeltaForgeException failure = config.withoutPassword(e);
@@ -57,7 +58,10 @@ final class RunningConnector {
       }
       throw failure;
     }
-    failuresInARow.set(0);
+    if (failuresInARow.getAndSet(0) > 0) {
+      // An operator's sync ends the pause that followed the failure.
+      alarm.ring();
+    }
     registry.note(spec, null);
   }
 
@@ -86,7 +90,7 @@ final class RunningConnector {
       long startNanos = System.nanoTime();
       try {
         if (failuresInARow.get() > 0 || connector.seemsBehind()) {
-          catchUp(/* afresh= */ false);
+          catchUp(Resume.NONE);
         }
       } catch (DeltaForgeException e) {
         pause =

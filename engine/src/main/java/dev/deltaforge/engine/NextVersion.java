@@ -25,6 +25,7 @@ import dev.deltaforge.store.Draft;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.time.Duration;
@@ -169,6 +170,7 @@ public final class NextVersion implements AutoCloseable {
     SampleReport.after(base, result.state(), now)
         .ifPresent(sample -> saved.set(SampleReport.FIELD, Json.WIRE.tree(sample)));
     Arrivals.addTo(saved, base, batches, job.graph());
+    SourcePoint.addTo(saved, base, batches);
     Version version =
         new Version(
             number,

@@ -55,6 +55,11 @@ public record ConnectorSpec(
     return new ConnectorSpec(Kind.SINK, name, url, List.of(tables), Map.of(), Map.of());
   }
 
+  /** Describes a source. Its input may be left out if the job has only one. */
+  public static ConnectorSpec source(String name, String url, String... input) {
+    return new ConnectorSpec(Kind.SOURCE, name, url, List.of(input), Map.of(), Map.of());
+  }
+
   /** Returns the variable of the servers' environment that holds its password. */
   public String passwordVariable() {
     return "DELTAFORGE_%s_%s_PASSWORD"

@@ -101,6 +101,7 @@ public final class Server implements AutoCloseable {
                 new RecoveryRoutes(service, store, backend.job(), tables, election::arrived)
                     .routes(limiters),
                 new ConnectorRoutes(ConnectorSpec.Kind.SINK, service, election).routes(limiters),
+                new ConnectorRoutes(ConnectorSpec.Kind.SOURCE, service, election).routes(limiters),
                 new ConsumerRoutes(service).routes(limiters),
                 new DeploymentRoutes(service).routes(limiters),
                 new FailedRunRoutes(new FailedRuns(store)).routes(limiters),

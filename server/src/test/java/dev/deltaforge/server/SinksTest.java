@@ -8,6 +8,7 @@ import dev.deltaforge.client.Client;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConsumerLimit;
+import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.server.service.LocalService;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
@@ -65,7 +66,7 @@ class SinksTest extends ServerCase {
     assertThat(Rig.raw(server, "GET /metrics").body())
         .contains("deltaforge_consumer_lag_versions{consumer=\"search\"} 2.0");
     release.complete(null);
-    assertThat(client.syncConnector(SINK, "search", false).position().lagVersions()).isZero();
+    assertThat(client.syncConnector(SINK, "search", Resume.NONE).position().lagVersions()).isZero();
     assertThat(target.tables.get("words")).containsOnlyKeys("grey");
   }
 
@@ -75,7 +76,7 @@ class SinksTest extends ServerCase {
     Client client = Rig.client(rig.start());
     client.addConnector(sink, new ConsumerLimit(2, 3600));
     publish(client, "red");
-    client.syncConnector(SINK, "search", false);
+    client.syncConnector(SINK, "search", Resume.NONE);
 
     for (int lag = 2; lag <= 3; lag++) {
       target.onWrite =
@@ -96,7 +97,7 @@ class SinksTest extends ServerCase {
           });
       target.onWrite = () -> {};
 
-      assertThat(client.syncConnector(SINK, "search", false).failure()).isNull();
+      assertThat(client.syncConnector(SINK, "search", Resume.NONE).failure()).isNull();
       assertThat(target.tables.get("words")).containsOnlyKeys("word" + lag + lag);
       assertThat(target.loads).hasValue(lag - 1);
     }
@@ -143,13 +144,13 @@ class SinksTest extends ServerCase {
       store.copyTo(new LocalStorage(folder.resolve("copy")));
     }
     publish(client, "grey");
-    client.syncConnector(SINK, "search", false);
+    client.syncConnector(SINK, "search", Resume.NONE);
     rig.close();
 
     try (Store copy = Store.open(new LocalStorage(folder.resolve("copy")));
         LocalService service = LocalService.withoutRunner(copy, () -> null)) {
       assertThat(service.connectors(SINK).get(0).paused()).isTrue();
-      assertThat(service.syncConnector(SINK, "search", false).paused()).isFalse();
+      assertThat(service.syncConnector(SINK, "search", Resume.NONE).paused()).isFalse();
     }
     assertThat(target.tables.get("words")).containsOnlyKeys("red");
   }

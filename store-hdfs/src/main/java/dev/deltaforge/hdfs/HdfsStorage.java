@@ -21,7 +21,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -200,15 +202,7 @@ final class HdfsStorage implements FolderStorage {
   @Override
   public Optional<FileStatus> status(String path) {
     return hdfs.call(
-        "look for",
-        path,
-        Optional.empty(),
-        () -> {
-          HdfsFileStatus file = hdfs.status(path);
-          Kind kind = file.isDirectory() ? Kind.FOLDER : file.isSymlink() ? Kind.LINK : Kind.FILE;
-          long modified = TimeUnit.MILLISECONDS.toNanos(file.getModificationTime());
-          return Optional.of(new FileStatus(kind, file.getLen(), file.getFileId(), modified));
-        });
+        "look for", path, Optional.empty(), () -> Optional.of(statusOf(hdfs.status(path))));
   }
 
   /** A deposed NameNode may not know that the file was closed, so its word is not enough. */
@@ -248,6 +242,33 @@ final class HdfsStorage implements FolderStorage {
             Arrays.stream(hdfs.client().listStatus(hdfs.resolve(folder)))
                 .map(child -> Hdfs.nameOf(child.getPath()))
                 .toList());
+  }
+
+  @Override
+  public void describeEach(
+      String folder, Predicate<String> wanted, BiConsumer<String, FileStatus> visitor) {
+    var unused =
+        hdfs.call(
+            "list",
+            folder,
+            false,
+            () -> {
+              for (var children = hdfs.client().listStatusIterator(hdfs.resolve(folder));
+                  children.hasNext(); ) {
+                var child = children.next();
+                String name = Hdfs.nameOf(child.getPath());
+                if (wanted.test(name)) {
+                  visitor.accept(name, statusOf((HdfsFileStatus) child));
+                }
+              }
+              return true;
+            });
+  }
+
+  private static FileStatus statusOf(HdfsFileStatus file) {
+    Kind kind = file.isDirectory() ? Kind.FOLDER : file.isSymlink() ? Kind.LINK : Kind.FILE;
+    long modified = TimeUnit.MILLISECONDS.toNanos(file.getModificationTime());
+    return new FileStatus(kind, file.getLen(), file.getFileId(), modified);
   }
 
   @Override

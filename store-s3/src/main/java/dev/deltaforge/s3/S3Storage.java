@@ -10,6 +10,7 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,8 +19,10 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,6 +95,38 @@ final class S3Storage implements Storage {
   }
 
   @Override
+  public void describeEach(
+      String prefix, Predicate<String> wanted, BiConsumer<String, FileStatus> visitor) {
+    int start = bucket.keysUnder(prefix).length();
+    BiConsumer<String, FileStatus> ifWanted =
+        (name, status) -> {
+          if (!name.isEmpty() && wanted.test(name)) {
+            visitor.accept(name, status);
+          }
+        };
+    forEachPage(
+        prefix,
+        page -> {
+          // Some servers list milliseconds, which the header of an object never has.
+          page.contents()
+              .forEach(
+                  it ->
+                      ifWanted.accept(
+                          it.key().substring(start),
+                          statusOfObject(
+                              it.eTag(),
+                              it.size(),
+                              it.lastModified().truncatedTo(ChronoUnit.SECONDS))));
+          page.commonPrefixes()
+              .forEach(
+                  it ->
+                      ifWanted.accept(
+                          it.prefix().substring(start, it.prefix().length() - 1),
+                          new FileStatus(FileStatus.Kind.FOLDER, 0, 0, 0)));
+        });
+  }
+
+  @Override
   public void delete(Collection<String> paths) {
     new Deleter(bucket).delete(paths);
   }
@@ -146,10 +181,13 @@ final class S3Storage implements Storage {
   }
 
   private static FileStatus statusOfObject(HeadObjectResponse object) {
-    long modified = nanos(object.lastModified());
-    UUID id = UUID.nameUUIDFromBytes((object.eTag() + modified).getBytes(UTF_8));
-    return new FileStatus(
-        FileStatus.Kind.FILE, object.contentLength(), id.getLeastSignificantBits(), modified);
+    return statusOfObject(object.eTag(), object.contentLength(), object.lastModified());
+  }
+
+  private static FileStatus statusOfObject(String tag, long bytes, Instant time) {
+    long modified = nanos(time);
+    UUID id = UUID.nameUUIDFromBytes((tag + modified).getBytes(UTF_8));
+    return new FileStatus(FileStatus.Kind.FILE, bytes, id.getLeastSignificantBits(), modified);
   }
 
   private Optional<FileStatus> statusOfPrefix(String prefix) {

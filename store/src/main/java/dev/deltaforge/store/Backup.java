@@ -317,6 +317,15 @@ record Backup(
                     && copied.get(name).branchAim().equals(targeted.get(name).branchAim()));
   }
 
+  /** A file that the store itself has lost stops only its source, and so must not stop backups. */
+  private boolean copyHasTheMarks() {
+    Set<String> current = logs.batches().head().filesOfMarks();
+    try (BatchLog copied = copy.open().batches()) {
+      return copied.head().filesOfMarks().stream()
+          .allMatch(file -> current.contains(file) || target.size(file).isPresent());
+    }
+  }
+
   /** Copies the logs and the batches, and returns the copy's head if that can be relied on. */
   private Optional<Version> copyLogsOnce(FolderCopier copier, BooleanSupplier nothingWasDeleted) {
     long accepted = store.accepted();
@@ -331,7 +340,8 @@ record Backup(
           // The deployments were copied last, and must not speak of a later cutover.
           && head.job().equals(store.head().job())
           && copy.dropBatchesWithoutTheirVersions(accepted)
-          && copyKnowsTheBranchesOf(head)) {
+          && copyKnowsTheBranchesOf(head)
+          && copyHasTheMarks()) {
         // Only now, since the longer a failed try takes, the more the next one has to catch up.
         copier.update(Folders.UPLOADS, Folders.UPLOADS);
         return Optional.of(head).filter(copied -> nothingWasDeleted.getAsBoolean());

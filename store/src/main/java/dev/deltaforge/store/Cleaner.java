@@ -16,6 +16,7 @@ import dev.deltaforge.store.metadata.MendedTables;
 import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.RetentionState.Progress;
+import dev.deltaforge.store.metadata.SourceMarks;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Version;
 import java.time.Clock;
@@ -248,6 +249,7 @@ final class Cleaner {
     RetentionState swept = logs.retentionState().update(state -> state.having(goal));
     logs.versions().dropBefore(swept.done().oldestKept());
     delete(new IdSweep(storage, logs).garbage(swept));
+    delete(SourceMarks.garbage(storage, logs.batches().known()));
   }
 
   private void delete(List<String> garbage) {

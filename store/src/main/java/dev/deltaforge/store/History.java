@@ -88,6 +88,7 @@ public final class History {
       store.state(old).files().stream().filter(it -> !Folders.isDerived(it)).forEach(files::add);
     }
     store.batches(head.inputVersion(), store.accepted()).forEach(it -> files.addAll(filesOf(it)));
+    files.addAll(logs.batches().head().filesOfMarks());
     logs.retentionState().get().ids().allSegments().forEach(it -> files.add(it.file()));
     return files;
   }

@@ -13,6 +13,8 @@ import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.RetentionState.RollbackLease;
 import dev.deltaforge.store.metadata.StoreLogs;
+import dev.deltaforge.store.model.SourcePoint;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
@@ -72,8 +74,10 @@ record RollbackRequest(
 
   private Optional<Receipt> tryOnce(String name, long room) {
     RollbackTarget target;
+    Map<String, SourcePoint> sources;
     long lastPlace;
     try {
+      sources = SourcePoint.savedIn(store.version(toVersion));
       target = new RollbackTarget(toVersion, store.version(toVersion).inputVersion());
       lastPlace = confirmed ? store.accepted() + room : placeAfterPublished(target);
       attempt.checkNotRefused(logs.batches());
@@ -86,7 +90,8 @@ record RollbackRequest(
       return Optional.of(logs.batches().receipt(id).orElseThrow(() -> reworded(refused)));
     }
     // If this throws, the batch may yet be accepted, and the lease must stay.
-    Optional<Receipt> receipt = logs.batches().acceptBy(lastPlace, name, target.batch(id), attempt);
+    Optional<Receipt> receipt =
+        logs.batches().acceptBy(lastPlace, name, target.batch(id, sources), attempt);
     if (receipt.filter(it -> it.upload().equals(name)).isEmpty()) {
       release(state -> state.withoutRollbackLease(leasePrefix() + name));
     }

@@ -3,7 +3,9 @@ package dev.deltaforge.store;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
+import dev.deltaforge.store.model.SourcePoint;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,8 +24,8 @@ public record RollbackTarget(long version, long inputVersion) {
         .map(it -> new RollbackTarget(Long.parseLong(it.group(1)), Long.parseLong(it.group(2))));
   }
 
-  Batch batch(String id) {
+  Batch batch(String id, Map<String, SourcePoint> sources) {
     String content = "rollback-" + version + "-" + inputVersion;
-    return Batch.of(id, "", content, Instant.now(), new Operation.Rollback(version));
+    return Batch.of(id, "", content, Instant.now(), new Operation.Rollback(version, sources));
   }
 }

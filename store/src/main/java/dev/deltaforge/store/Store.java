@@ -431,6 +431,11 @@ public final class Store implements AutoCloseable {
     return new Consumers(this, logs, clock);
   }
 
+  /** Returns where the sources stand. */
+  public SourcePositions sources() {
+    return new SourcePositions(this, logs.batches());
+  }
+
   /** Returns the way to keep the versions that markers need. */
   public KeptBases bases() {
     return new KeptBases(storage, logs, clock);

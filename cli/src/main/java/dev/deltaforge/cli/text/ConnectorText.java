@@ -6,6 +6,7 @@ import dev.deltaforge.protocol.ConnectorStatus;
 import dev.deltaforge.protocol.ConsumerStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 
 /** Says how connectors and consumers stand. */
 public final class ConnectorText {
@@ -23,8 +24,21 @@ public final class ConnectorText {
         text.append(' ').append(position(connector.position()));
         others.removeIf(consumer -> consumer.name().equals(spec.name()));
       }
+      ConnectorStatus.SourceState source = connector.source();
+      if (source != null) {
+        text.append(
+            " is at %s, after %s"
+                .formatted(
+                    Words.sanitize(new TreeMap<>(source.position()).toString()),
+                    source.batches() == 1 ? "1 batch" : source.batches() + " batches"));
+      } else if (spec.kind() == ConnectorSpec.Kind.SOURCE) {
+        text.append(" has taken nothing yet");
+      }
       text.append(".\n");
-      if (connector.paused()) {
+      if (source != null && source.rolledBack()) {
+        text.append(
+            "  A rollback or a restore has paused it. `deltaforge source sync` resumes it, with --replay or --skip.\n");
+      } else if (connector.paused()) {
         text.append(
             "  It is paused, since this store is a copy or has moved. `deltaforge %s sync` resumes it here.\n"
                 .formatted(spec.kind()));

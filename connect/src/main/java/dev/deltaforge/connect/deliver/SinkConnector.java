@@ -6,6 +6,7 @@ import dev.deltaforge.connect.sink.Step;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.model.Version;
@@ -43,13 +44,13 @@ final class SinkConnector implements Connector {
   }
 
   @Override
-  public void catchUp(boolean afresh) {
+  public void catchUp(Resume choice) {
     checkWanted();
     try (Sink sink = address.open()) {
       var planner = new StepPlanner(store, spec, sink);
       Version head = planner.head();
       Optional<StepPlanner.Plan> plan =
-          head.number() == 0 ? Optional.empty() : planner.plan(afresh);
+          head.number() == 0 ? Optional.empty() : planner.plan(choice == Resume.RELOAD);
       if (plan.isEmpty()) {
         savePosition(head);
       } else if (mayOutlastItsConsumer(plan.get().step())) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Finds a batch's files on this machine, in a storage or in the inbox, as {@link BatchFiles} says.
@@ -52,7 +53,7 @@ final class FileSources {
     }
     inbox.checkClosed();
     if (refusesTables) {
-      stored.forEach(this::checkNoTableAt);
+      stored.forEach((location, there) -> checkNoTableAt(store, location, there));
     }
     return List.copyOf(files.values());
   }
@@ -182,7 +183,18 @@ final class FileSources {
     }
   }
 
-  private void checkNoTableAt(String location, List<StoredFile> files) {
+  /** Refuses the files of a table with a log, wherever they lie. */
+  static void checkNoTable(Storage store, List<FileSource> files) {
+    TableLogs.checkNoneAbove(
+        files.stream().filter(LocalFile.class::isInstance).map(it -> Path.of(it.name())).toList());
+    files.stream()
+        .filter(StoredFile.class::isInstance)
+        .map(StoredFile.class::cast)
+        .collect(Collectors.groupingBy(StoredFile::location))
+        .forEach((location, there) -> checkNoTableAt(store, location, there));
+  }
+
+  private static void checkNoTableAt(Storage store, String location, List<StoredFile> files) {
     String folder = location.replaceFirst("/*$", "/");
     int root = folder.indexOf('/', folder.indexOf("://") + 3) + 1;
     try (Storage whole = store.beside(folder.substring(0, root))) {

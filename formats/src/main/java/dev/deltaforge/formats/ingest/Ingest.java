@@ -280,6 +280,41 @@ public final class Ingest implements AutoCloseable {
     }
   }
 
+  /**
+   * Accepts a source's files, in this order and without taking them over. Nobody sends such a batch
+   * twice, so a refusal is not entered in the log.
+   *
+   * @param whenRead is called once the files have been read, and may throw or amend the batch
+   */
+  public Submitted submitOnce(
+      Submission submission,
+      List<FileSource> files,
+      Optional<Runner> runner,
+      UnaryOperator<Batch> whenRead) {
+    if (!submission.ignoresTableLog()) {
+      FileSources.checkNoTable(store.storage(), files);
+    }
+    Function<JointIngestion, Submitted> work =
+        ingestion -> {
+          BatchIngestion only = ingestion.shares().get(0);
+          List<List<StagedBatch>> staged =
+              List.of(
+                  parse(only, files, runner).stream()
+                      .map(it -> only.staged(it, null, null))
+                      .toList());
+          LateChecks checks = checksOf(job.get());
+          Batch batch =
+              ingestion.batch(staged, orderKinds, file -> checks.run(file, ErrorCode.UNAVAILABLE));
+          return ingestion.submitted(
+              ingestion.accept(whenRead.apply(batch), ingestion.upload()::accept), staged);
+        };
+    try (BatchKeys keys = new BatchKeys(submission)) {
+      return ingest(List.of(submission), Attempt.ONLY, List.of(keys), work);
+    } finally {
+      markings.end(submission.id());
+    }
+  }
+
   /** Accepts what a client sends as one batch. The name tells its format, as a file's does. */
   public Submitted submit(
       Submission submission, String name, StreamCompression compression, InputStream sent) {

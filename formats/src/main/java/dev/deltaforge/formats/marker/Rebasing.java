@@ -35,7 +35,8 @@ public record Rebasing(Store store) {
         batch.snapshot(),
         batch.received(),
         parts,
-        batch.operation());
+        batch.operation(),
+        batch.source());
   }
 
   /** As the other {@code of}, for one part. */

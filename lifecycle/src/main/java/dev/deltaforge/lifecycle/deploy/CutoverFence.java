@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Draft;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.util.List;
@@ -38,6 +39,7 @@ final class CutoverFence {
     for (String total : List.of("records", "quarantined_records", "segments")) {
       report.put(total, head.report().path(total).asLong());
     }
+    SourcePoint.addTo(report, head, List.of());
     var same =
         new Version(
             number,

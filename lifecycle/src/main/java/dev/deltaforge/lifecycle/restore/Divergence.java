@@ -4,6 +4,7 @@ import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
 import dev.deltaforge.store.RollbackTarget;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.model.SourceMove;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -76,6 +77,9 @@ public record Divergence(List<Receipt> ofOld, List<Receipt> ofRestored, boolean 
   private static List<Receipt> since(Store store, Store other) {
     return store.history().notSharedWith(other).stream()
         .filter(receipt -> !isAutomatic(receipt))
+        .filter(
+            it ->
+                !(it.content().equals(SourceMove.ALONE) && it.id().startsWith(SourceMove.RESTORED)))
         .toList();
   }
 }

@@ -8,6 +8,7 @@ import dev.deltaforge.store.RollbackTarget;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.zset.SegmentReader;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -101,7 +102,7 @@ final class ReplayPlan {
         way = Way.EMPTY;
       } else if (options.skipped().contains(receipt.id())) {
         way = Way.SKIPPED;
-      } else if (History.isPlaceholder(receipt)) {
+      } else if (History.isPlaceholder(receipt) || receipt.content().equals(SourceMove.ALONE)) {
         // The old store was itself replayed. The numbers in such a rollback are another store's.
         way = Way.EMPTY;
       } else if (rollback.isPresent()) {

@@ -97,7 +97,16 @@ public record Restore(Store backup, String location) {
     // These batches were acknowledged, so none may be turned away.
     Limits limits = Limits.ofThisProcess().withBacklog(Long.MAX_VALUE);
     try (Store restored = Store.open(Storage.at(location), limits)) {
+      if (!steps.isEmpty()) {
+        restored.sources().beginReplayOf(old);
+      }
       new Replay(backup, old, restored, options.filesOf()).run(steps);
+      List<String> skipped =
+          Divergence.between(old, restored).ofRestored().stream()
+              .filter(it -> it.content().equals(Divergence.SKIPPED))
+              .map(it -> it.id())
+              .toList();
+      restored.sources().endReplayOf(old, skipped);
     }
     return Method.REPLAY;
   }

@@ -17,6 +17,7 @@ import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConnectorStatus;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.server.service.LocalService;
 import dev.deltaforge.store.Store;
@@ -106,7 +107,7 @@ final class Library implements AutoCloseable {
             /* largeBytes= */ 100_000);
     try (var connectors =
         new Connectors(store, Map.of(ConnectorSpec.Kind.SINK, sinks), variable -> password)) {
-      return connectors.sync(ConnectorSpec.Kind.SINK, sink, reload);
+      return connectors.sync(ConnectorSpec.Kind.SINK, sink, reload ? Resume.RELOAD : Resume.NONE);
     }
   }
 

@@ -10,6 +10,7 @@ import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.Resume;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -47,7 +48,7 @@ public sealed interface LeaderRequest {
   record Verify(long version) implements LeaderRequest {}
 
   /** Catches a connector up. */
-  record Sync(ConnectorSpec.Kind kind, String name, boolean reload) implements LeaderRequest {}
+  record Sync(ConnectorSpec.Kind kind, String name, Resume choice) implements LeaderRequest {}
 
   /** Stops the run and the verifications under way. */
   record Cancel() implements LeaderRequest {}

@@ -14,8 +14,15 @@ public final class ConsumerGauges {
   private final Consumer<Map<String, ? extends Number>> versions;
   private final Consumer<Map<String, ? extends Number>> seconds;
   private final Consumer<Map<String, ? extends Number>> failing;
+  private final Consumer<Map<String, ? extends Number>> paused;
+  private final Consumer<Map<String, ? extends Number>> batches;
+  private final Consumer<Map<String, ? extends Number>> lastBatch;
 
   public ConsumerGauges(Metrics metrics) {
+    paused = metrics.gauges("connector.paused", "Whether it waits for the operator", "connector");
+    batches = metrics.gauges("source.batches", "The batches that a source has made", "source");
+    lastBatch =
+        metrics.gauges("source.last.batch.timestamp.seconds", "When it made the last", "source");
     versions =
         metrics.gauges(
             "consumer.lag.versions", "Versions that a consumer or a sink lacks", "consumer");
@@ -40,5 +47,19 @@ public final class ConsumerGauges {
                 Collectors.toMap(
                     it -> Registry.keyOf(it.spec().kind(), it.spec().name()),
                     it -> it.failure() == null ? 0 : 1)));
+    paused.accept(
+        connectors.stream()
+            .collect(
+                Collectors.toMap(
+                    it -> Registry.keyOf(it.spec().kind(), it.spec().name()),
+                    it -> it.paused() ? 1 : 0)));
+    List<ConnectorStatus> sources = connectors.stream().filter(it -> it.source() != null).toList();
+    batches.accept(
+        sources.stream()
+            .collect(Collectors.toMap(it -> it.spec().name(), it -> it.source().batches())));
+    lastBatch.accept(
+        sources.stream()
+            .collect(
+                Collectors.toMap(it -> it.spec().name(), it -> it.source().at().getEpochSecond())));
   }
 }

@@ -13,6 +13,7 @@ import dev.deltaforge.client.Service;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.election.LeaderRequest;
 import dev.deltaforge.server.http.RequestParameters;
@@ -29,6 +30,7 @@ public record ConnectorRoutes(ConnectorSpec.Kind kind, Service service, Election
   /** Comes in the body, so that a password in it by mistake reaches no proxy's log. */
   private record Definition(
       String url,
+      String input,
       List<String> tables,
       Map<String, List<String>> fields,
       Map<String, String> options) {}
@@ -56,9 +58,10 @@ public record ConnectorRoutes(ConnectorSpec.Kind kind, Service service, Election
   }
 
   private void sync(Context request) throws IOException {
-    boolean reload = new RequestParameters(request).flag("reload");
+    var given = new RequestParameters(request);
+    Resume choice = Resume.of(given.flag("replay"), given.flag("skip"), given.flag("reload"));
     Responses.json(
-        request, election.ask(new LeaderRequest.Sync(kind, request.pathParam("name"), reload)));
+        request, election.ask(new LeaderRequest.Sync(kind, request.pathParam("name"), choice)));
   }
 
   /** The parser's message is left out, since it quotes the body. */
@@ -76,7 +79,9 @@ public record ConnectorRoutes(ConnectorSpec.Kind kind, Service service, Election
           kind,
           request.pathParam("name"),
           given.url(),
-          given.tables(),
+          kind == ConnectorSpec.Kind.SOURCE && given.input() != null
+              ? List.of(given.input())
+              : given.tables(),
           given.fields(),
           given.options());
     } catch (IOException | NullPointerException e) {
@@ -84,7 +89,8 @@ public record ConnectorRoutes(ConnectorSpec.Kind kind, Service service, Election
           ErrorCode.BAD_USAGE,
           """
           The body must be JSON such as {"url": "…", "tables": ["t"], "fields": {"t": ["f"]}, \
-          "options": {"k": "v"}}, in which only the URL is required. Nothing was added.""");
+          "options": {"k": "v"}}, in which only the URL is required. A source has "input" in \
+          place of the tables and fields. Nothing was added.""");
     }
   }
 }

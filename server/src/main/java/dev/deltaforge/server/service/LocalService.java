@@ -13,9 +13,11 @@ import dev.deltaforge.client.Status;
 import dev.deltaforge.connect.ConnectorRegistry;
 import dev.deltaforge.connect.Connectors;
 import dev.deltaforge.connect.deliver.Sinks;
+import dev.deltaforge.connect.intake.Sources;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.input.SampleReport;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.VersionReport;
 import dev.deltaforge.engine.task.Cancellations;
 import dev.deltaforge.engine.task.Runner;
@@ -49,6 +51,7 @@ import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.QuarantineList;
 import dev.deltaforge.protocol.QuarantineRequest;
+import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submitted;
@@ -57,6 +60,7 @@ import dev.deltaforge.protocol.Verification;
 import dev.deltaforge.store.Pin;
 import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.read.TableChanges;
@@ -110,16 +114,20 @@ public class LocalService implements Service {
     deployments = new Deployments(store);
     cancellations = new Cancellations(store.storage());
     var sinks = new Sinks(store, () -> background(runner()), job);
-    connectors = new Connectors(store, Map.of(ConnectorSpec.Kind.SINK, sinks), System::getenv);
+    int cores = Runtime.getRuntime().availableProcessors();
+    var sources =
+        new Sources(
+            store, job, () -> ingest(cores), this::parsingWorkers, LocalService::ofUpstream);
+    connectors =
+        new Connectors(
+            store,
+            Map.of(ConnectorSpec.Kind.SINK, sinks, ConnectorSpec.Kind.SOURCE, sources),
+            System::getenv);
   }
 
   /** Returns a service that refuses to run tasks, for a server that may not be the leader. */
   public static LocalService withoutRunner(Store store, Supplier<JobCode> job) {
-    Supplier<Runner> none =
-        () -> {
-          throw new IllegalStateException("Only the leader runs tasks.");
-        };
-    return new LocalService(store, job, none, PoisonPolicy.FAIL);
+    return new LocalService(store, job, LocalService::noRunner, PoisonPolicy.FAIL);
   }
 
   /** Parses the files on the runner, which must be able to reach them. */
@@ -130,8 +138,7 @@ public class LocalService implements Service {
 
   /** As {@link #submit}, for a client, who may name only what really lies in the inbox. */
   public Submitted takeOver(JointBatch batch) {
-    try (Ingest ingest = Jobs.ingest(store, job, 1)) {
-      ingest.parseOn(ingestProcesses);
+    try (Ingest ingest = ingest(1)) {
       return ingest.takeOver(batch, Optional.of(runner()));
     }
   }
@@ -405,8 +412,8 @@ public class LocalService implements Service {
   }
 
   @Override
-  public ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, boolean reload) {
-    return connectors.sync(kind, name, reload);
+  public ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, Resume choice) {
+    return connectors.sync(kind, name, choice);
   }
 
   @Override
@@ -501,6 +508,37 @@ public class LocalService implements Service {
       throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "This server no longer leads.");
     }
     return held;
+  }
+
+  private Ingest ingest(int threads) {
+    Ingest ingest = Jobs.ingest(store, job, threads);
+    ingest.parseOn(ingestProcesses);
+    return ingest;
+  }
+
+  /** Tasks in this process would give a large file one thread, and would hold up the runs. */
+  private Optional<Runner> parsingWorkers() {
+    return runner() instanceof ThreadRunner && ingestProcesses.get().isEmpty()
+        ? Optional.empty()
+        : Optional.of(background(runner()));
+  }
+
+  /** Opens the store whose table a source follows. */
+  private static Service ofUpstream(String location) {
+    Store upstream = Store.open(Storage.at(location));
+    return new LocalService(
+        upstream, () -> Jobs.accepting(upstream), LocalService::noRunner, PoisonPolicy.FAIL) {
+      @Override
+      public void close() {
+        try (upstream) {
+          super.close();
+        }
+      }
+    };
+  }
+
+  private static Runner noRunner() {
+    throw new IllegalStateException("Only the leader runs tasks.");
   }
 
   private JobCode publisher() {

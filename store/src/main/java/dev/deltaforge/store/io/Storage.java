@@ -3,6 +3,7 @@ package dev.deltaforge.store.io;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.BatchFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -127,6 +128,21 @@ public interface Storage extends ObjectStore {
               }
               visitor.accept(path, status);
             });
+  }
+
+  /** Describes what lies directly under a prefix, by its {@code wanted} names and in no order. */
+  default void describeEach(
+      String prefix, Predicate<String> wanted, BiConsumer<String, FileStatus> visitor) {
+    for (String name : list(prefix)) {
+      if (wanted.test(name)) {
+        String path = prefix.isEmpty() ? name : prefix + "/" + name;
+        Optional<FileStatus> status = status(path);
+        if (status.isEmpty() && name.contains("\uFFFD")) {
+          throw BatchFiles.badlyNamed(location() + "/" + path);
+        }
+        status.ifPresent(it -> visitor.accept(name, it));
+      }
+    }
   }
 
   /** Works on many items, several at a time if that takes calls to a server. Keeps their order. */

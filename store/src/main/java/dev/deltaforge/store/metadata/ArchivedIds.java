@@ -94,7 +94,8 @@ public record ArchivedIds(
     return Stream.of(segments, refusals, numbered).flatMap(List::stream).toList();
   }
 
-  private static List<Segment> plus(
+  /** Adds rows to a Z-set, and compacts its smallest segments with them. */
+  static List<Segment> plus(
       List<Segment> segments, List<byte[]> rows, SegmentFile file, FileIO files) {
     int spared = segments.size();
     for (long size = rows.size();

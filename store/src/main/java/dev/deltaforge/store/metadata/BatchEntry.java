@@ -6,10 +6,15 @@ import com.github.luben.zstd.Zstd;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.JointContent;
+import dev.deltaforge.store.model.Operation;
+import dev.deltaforge.store.model.SourceMove;
+import dev.deltaforge.store.model.SourcePoint;
+import dev.deltaforge.store.model.SourcePosition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -26,6 +31,7 @@ import java.util.TreeSet;
  * @param basisFence no later entry accepts a marker whose basis is an earlier version than this
  * @param oldestBasis the oldest version that the markers of these batches need, or 0 without any
  * @param packs by the path of each pack that these batches name, how many of them do
+ * @param positions where each source stands after this entry
  */
 // Format 5 kept its last refusals, which shut out only tries that had begun by then.
 @JsonIgnoreProperties("refusals")
@@ -38,25 +44,75 @@ public record BatchEntry(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Refusal> refused,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long basisFence,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long oldestBasis,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> packs) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> packs,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, SourcePosition> positions) {
   static final BatchEntry FIRST =
-      new BatchEntry(0, List.of(), 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of());
+      new BatchEntry(0, List.of(), 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of(), Map.of());
 
   public BatchEntry {
     refused = Objects.requireNonNullElse(refused, List.of());
     packs = Objects.requireNonNullElse(packs, Map.of());
+    positions = Objects.requireNonNullElse(positions, Map.of());
   }
 
   /** Returns an entry to follow this one, which adds no batch. */
   BatchEntry next(long newFence) {
     return new BatchEntry(
-        accepted, List.of(), newFence, snapshots, Set.of(), List.of(), basisFence, 0, Map.of());
+        accepted,
+        List.of(),
+        newFence,
+        snapshots,
+        Set.of(),
+        List.of(),
+        basisFence,
+        0,
+        Map.of(),
+        positions);
   }
 
   /** As {@link #next}, but it moves the basis fence. */
   BatchEntry fencingBases(long fence) {
     return new BatchEntry(
-        accepted, List.of(), uploadFence, snapshots, Set.of(), List.of(), fence, 0, Map.of());
+        accepted,
+        List.of(),
+        uploadFence,
+        snapshots,
+        Set.of(),
+        List.of(),
+        fence,
+        0,
+        Map.of(),
+        positions);
+  }
+
+  /** Returns where the sources stand once these batches have followed this entry. */
+  Map<String, SourcePosition> positionsAfter(List<Batch> batches) {
+    Map<String, SourcePosition> after = new TreeMap<>(positions);
+    for (Batch batch : batches) {
+      if (batch.operation() instanceof Operation.Rollback rollback) {
+        after.replaceAll(
+            (name, it) -> it.pausedAt(rollback.sources().getOrDefault(name, SourcePoint.START)));
+      } else if (batch.source() != null) {
+        after.put(batch.source().name(), batch.source().to());
+      }
+    }
+    return after;
+  }
+
+  /**
+   * Returns whether a batch starts where its source, if any, stands after this entry and {@code
+   * between}.
+   */
+  boolean isContinuedBy(List<Batch> between, Batch batch) {
+    SourceMove move = batch.source();
+    return move == null || Objects.equals(move.from(), positionsAfter(between).get(move.name()));
+  }
+
+  /** Returns the files that the sources' positions name. */
+  public Set<String> filesOfMarks() {
+    Set<String> files = new TreeSet<>();
+    positions.values().forEach(it -> it.marks().forEach(segment -> files.add(segment.file())));
+    return files;
   }
 
   /** The uploads that hold the files of a snapshot, which may be published or pending. */

@@ -65,6 +65,11 @@ public final class BatchLog implements AutoCloseable {
     return log.firstSpared(slot);
   }
 
+  /** Returns the last entry that this process has seen confirmed. */
+  public BatchEntry known() {
+    return tail.advanceTo(log.knownHead()).getValue();
+  }
+
   /** Returns how many batches this process knows to be accepted. */
   public long knownAccepted() {
     return tail.advanceTo(log.knownHead()).getValue().accepted();
@@ -96,7 +101,12 @@ public final class BatchLog implements AutoCloseable {
         return receipt(batch.id()).orElseThrow(() -> BatchProposal.refusal(batch));
       }
       Optional<Receipt> receipt = offer(new BatchProposal(batch, upload, adopted, place, attempt));
-      if (receipt.isEmpty() && batch.oldestBasis() < knownBasisFence()) {
+      if (receipt.isEmpty() && batch.source() != null && !head().isContinuedBy(List.of(), batch)) {
+        throw new DeltaForgeException(
+            ErrorCode.LOST_RACE,
+            "Batch '%s' does not start where its source stands. None of it was accepted."
+                .formatted(batch.id()));
+      } else if (receipt.isEmpty() && batch.oldestBasis() < knownBasisFence()) {
         throw new SendAgainException(
             ErrorCode.UNAVAILABLE,
             "Clean-up has overtaken batch '%s'. None of it was accepted. Send it again."

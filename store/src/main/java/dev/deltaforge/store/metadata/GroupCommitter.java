@@ -157,7 +157,7 @@ final class GroupCommitter {
       if (receipts.containsKey(batch.id()) || !proposal.isIntact(before.uploadFence(), unclaimed)) {
         continue;
       }
-      if (batch.oldestBasis() < before.basisFence()) {
+      if (batch.oldestBasis() < before.basisFence() || !before.isContinuedBy(batches, batch)) {
         continue;
       }
       long number = before.accepted() + added.size() + 1;
@@ -188,7 +188,8 @@ final class GroupCommitter {
                 .flatMap(it -> Part.basesOf(it.parts()).stream())
                 .min(Long::compare)
                 .orElse(0L),
-            packsOf(batches));
+            packsOf(batches),
+            before.positionsAfter(batches));
     if (added.isEmpty() && refused.isEmpty()) {
       return Optional.of(receipts);
     } else if (!append(last.getKey() + 1, entry, batches)) {

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param snapshot whether it also deletes every record that it does not mention, of any input
  * @param parts its lines, in order
  * @param operation what it does besides its lines, or null for an ordinary batch.
+ * @param source how it moves the source that it came from, or null
  */
 // Builds before 0.2 logged these hints, for `submit --only-new` and for the next snapshot.
 @JsonIgnoreProperties({"key_hashes", "files"})
@@ -29,7 +30,8 @@ public record Batch(
     boolean snapshot,
     Instant received,
     List<Part> parts,
-    @JsonInclude(JsonInclude.Include.NON_NULL) Operation operation)
+    @JsonInclude(JsonInclude.Include.NON_NULL) Operation operation,
+    @JsonInclude(JsonInclude.Include.NON_NULL) SourceMove source)
     implements Serializable {
   /** What a batch does, as it is shown to users. */
   public enum Kind {
@@ -61,6 +63,22 @@ public record Batch(
       Instant received,
       List<Part> parts) {
     this(id, input, content, snapshot, received, parts, null);
+  }
+
+  public Batch(
+      String id,
+      String input,
+      String content,
+      boolean snapshot,
+      Instant received,
+      List<Part> parts,
+      Operation operation) {
+    this(id, input, content, snapshot, received, parts, operation, null);
+  }
+
+  /** Returns this batch as one of a source. */
+  public Batch moving(SourceMove move) {
+    return new Batch(id, input, content, snapshot, received, parts, operation, move);
   }
 
   /** Returns a batch that has no lines and only carries out an operation. */

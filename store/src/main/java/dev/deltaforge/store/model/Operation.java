@@ -1,9 +1,12 @@
 package dev.deltaforge.store.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.io.Serializable;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * A change to the inputs that refers to records the store already has, instead of bringing lines.
@@ -43,8 +46,22 @@ public sealed interface Operation extends Serializable {
     }
   }
 
-  /** Makes all inputs, and their quarantined records, what they were in an earlier version. */
-  record Rollback(long toVersion) implements Operation {
+  /**
+   * Makes all inputs, and their quarantined records, what they were in an earlier version.
+   *
+   * @param sources the points that this version records
+   */
+  record Rollback(
+      long toVersion, @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, SourcePoint> sources)
+      implements Operation {
+    public Rollback {
+      sources = Objects.requireNonNullElse(sources, Map.of());
+    }
+
+    public Rollback(long toVersion) {
+      this(toVersion, Map.of());
+    }
+
     @Override
     public Batch.Kind kind() {
       return Batch.Kind.ROLLBACK;

@@ -5,6 +5,7 @@ import dev.deltaforge.cli.text.ConnectorText;
 import dev.deltaforge.client.Service;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConnectorStatus;
+import dev.deltaforge.protocol.Resume;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,7 +24,8 @@ final class SyncSinkCommand extends WorkCommand {
 
   @Override
   protected int call(Service service) {
-    ConnectorStatus status = service.syncConnector(ConnectorSpec.Kind.SINK, name, reload);
+    ConnectorStatus status =
+        service.syncConnector(ConnectorSpec.Kind.SINK, name, reload ? Resume.RELOAD : Resume.NONE);
     return report(status, () -> ConnectorText.of(List.of(status), List.of()));
   }
 }

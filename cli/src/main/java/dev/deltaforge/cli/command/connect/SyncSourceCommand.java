@@ -1,0 +1,43 @@
+package dev.deltaforge.cli.command.connect;
+
+import dev.deltaforge.cli.command.WorkCommand;
+import dev.deltaforge.cli.text.ConnectorText;
+import dev.deltaforge.client.Service;
+import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.protocol.ConnectorStatus;
+import dev.deltaforge.protocol.Resume;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "sync",
+    header = "Accept all that a source has by now, and return.",
+    description = "In a copied or restored store, this also lets the servers run the source again.")
+final class SyncSourceCommand extends WorkCommand {
+  @Parameters(index = "1", paramLabel = "NAME", description = "The source's name.")
+  String name;
+
+  @Option(
+      names = "--replay",
+      description =
+          "Take again what a rollback undid, or else the files that changed after they were taken.")
+  boolean replay;
+
+  @Option(names = "--skip", description = "Go on without that.")
+  boolean skip;
+
+  @Option(
+      names = "--reload",
+      description =
+          "Forget the position, and take everything again. A table then replaces the whole input.")
+  boolean reload;
+
+  @Override
+  protected int call(Service service) {
+    ConnectorStatus status =
+        service.syncConnector(ConnectorSpec.Kind.SOURCE, name, Resume.of(replay, skip, reload));
+    return report(status, () -> ConnectorText.of(List.of(status), List.of()));
+  }
+}

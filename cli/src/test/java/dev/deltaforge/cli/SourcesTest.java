@@ -1,0 +1,245 @@
+package dev.deltaforge.cli;
+
+import static dev.deltaforge.cli.Cli.json;
+import static dev.deltaforge.cli.Cli.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Storage;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sources through the command, without a server. */
+class SourcesTest {
+  @TempDir Path folder;
+  private Path store;
+  private Path drop;
+
+  @BeforeEach
+  void watchAFolder() throws IOException {
+    store = init("store");
+    drop = Files.createDirectories(folder.resolve("drop"));
+    json("source", "add", store, "in", "--from", drop);
+  }
+
+  @Test
+  void eachFinishedFileIsTakenOnceInWhateverOrderItArrives() throws IOException {
+    write("m.jsonl", "a=1");
+    write("x.jsonl.tmp", "c=3");
+    write("_temporary/y.jsonl", "z=9");
+    Files.createFile(drop.resolve("empty.jsonl"));
+    try (OutputStream open = Files.newOutputStream(drop.resolve("open.jsonl"))) {
+      open.write(lines("d=4"));
+      assertThat(synced(store)).isEqualTo("a=1");
+    }
+    write("day/a.jsonl", "a=2");
+    write("empty.jsonl", "e=5");
+    Files.move(drop.resolve("x.jsonl.tmp"), drop.resolve("x.jsonl"));
+    assertThat(synced(store)).isEqualTo("a=2 c=3 d=4 e=5");
+    Files.delete(drop.resolve("x.jsonl"));
+    assertThat(sync(store).succeeded().json().at("/source/position/files").asInt()).isEqualTo(5);
+    assertThat(json("status", store).get("accepted").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void aBadRecordOrAChangedFileStopsTheSource() throws IOException {
+    write("a.jsonl", "a=1");
+    write("b.jsonl", "b=two");
+    sync(store).failed(2, "b.jsonl");
+    assertThat(run("status", store).out()).contains("b.jsonl");
+    write("b.jsonl", "b=2");
+    assertThat(synced(store)).isEqualTo("a=1 b=2");
+
+    write("a.jsonl", "a=10");
+    write("c.jsonl", "c=3");
+    sync(store).failed(2, "a.jsonl has changed");
+    assertThat(synced(store, "--skip")).isEqualTo("a=1 b=2 c=3");
+    write("b.jsonl", "b=20");
+    sync(store).failed(2, "b.jsonl has changed");
+    assertThat(synced(store, "--replay")).isEqualTo("a=1 b=20 c=3");
+    assertThat(synced(store, "--reload")).isEqualTo("a=10 b=20 c=3");
+  }
+
+  @Test
+  void aRollbackPausesTheSourceUntilTheOperatorChooses() throws IOException {
+    write("a.jsonl", "a=1");
+    synced(store);
+    json("submit", store, Files.write(folder.resolve("own.jsonl"), lines("a=7")));
+    json("run", store);
+    write("b.jsonl", "b=2");
+    synced(store);
+
+    json("rollback", store, "--to", 2);
+    write("c.jsonl", "c=3");
+    sync(store).failed(2, "--replay", "--skip");
+    assertThat(json("source", "list", store).at("/sources/0/paused").asBoolean()).isTrue();
+    assertThat(synced(store, "--skip")).isEqualTo("a=7 c=3");
+
+    json("rollback", store, "--to", 2, "--confirm");
+    json("run", store);
+    json("clean", store, "--keep", 1);
+    assertThat(synced(store, "--replay")).isEqualTo("a=7 b=2 c=3");
+  }
+
+  @Test
+  void positionsSurviveCleanUpAndBackupsAndTheirLossIsReported() throws IOException {
+    for (int i = 0; i < 70; i++) {
+      write(i + ".jsonl", "a=" + i);
+      sync(store).succeeded();
+    }
+    json("run", store);
+    json("clean", store, "--keep", 1);
+    assertThat(marksOf(store)).hasSizeBetween(1, 3);
+    Path backup = folder.resolve("backup");
+    json("backup", store, backup);
+    assertThat(sync(backup).succeeded().json().at("/source/batches").asInt()).isEqualTo(70);
+
+    Files.delete(marksOf(store).get(0));
+    sync(store).failed(2, "lost its position", "--reload");
+    json("backup", store, folder.resolve("second"));
+    assertThat(synced(store, "--reload")).isEqualTo("a=69");
+  }
+
+  @Test
+  void aRestoreThatReplaysBatchesEndsAtTheOldStoresPosition() throws IOException {
+    write("a.jsonl", "a=1");
+    synced(store);
+    Path backup = folder.resolve("backup");
+    json("backup", store, backup);
+    write("b.jsonl", "b=2");
+    synced(store);
+    String id = json("batches", store).at("/batches/0/id").asText();
+    write("c.jsonl", "c=3");
+    sync(store).succeeded();
+    Folders.damage(store.resolve("input"));
+    Path resent = Files.createDirectories(folder.resolve("resent"));
+    Files.copy(drop.resolve("b.jsonl"), resent.resolve(id + ".jsonl"));
+
+    Path whole = folder.resolve("whole");
+    for (int repeat = 0; repeat < 2; repeat++) {
+      assertThat(
+              json("restore", backup, whole, "--catch-up-from", store, "--batches", resent)
+                  .get("catch_up")
+                  .asText())
+          .isEqualTo("replay");
+    }
+    assertThat(synced(whole)).isEqualTo("a=1 b=2 c=3");
+    assertThat(sync(whole).json().at("/source/batches").asInt()).isEqualTo(3);
+
+    Path partial = folder.resolve("partial");
+    json("restore", backup, partial, "--catch-up-from", store, "--skip", id);
+    sync(partial).failed(2, "lost its position");
+    assertThat(synced(partial, "--reload")).isEqualTo("a=1 b=2 c=3");
+  }
+
+  @Test
+  void aStoreFollowsTheTableOfAnother() throws IOException {
+    Path next = init("next");
+    json("source", "add", next, "in", "--from", "deltaforge:" + store + "#large");
+    write("1.jsonl", "a=1 b=2 c=3");
+    synced(store);
+    assertThat(synced(next)).isEqualTo("a=1 b=2 c=3");
+    for (String change : List.of("a=-1", "b=5")) {
+      write(change.charAt(0) + ".jsonl", change);
+      synced(store);
+      json("clean", store, "--keep", 1);
+    }
+    assertThat(synced(next)).isEqualTo("b=5 c=3");
+    assertThat(json("history", next).at("/versions/0/run/sources/in/position/version").asInt())
+        .isEqualTo(3);
+
+    try (Store upstream = Store.open(Storage.at(store.toString()))) {
+      upstream.consumers().registry().consumers().keySet().forEach(upstream.consumers()::remove);
+    }
+    write("2.jsonl", "c=-1");
+    synced(store);
+    json("clean", store, "--keep", 1);
+    sync(next).failed(2, "lost its position", "version 3");
+    assertThat(synced(next, "--reload")).isEqualTo("b=5");
+  }
+
+  @Test
+  void whatCannotWorkIsRefused() throws IOException {
+    run("source", "add", store, "x", "--from", folder).failed(2, "own files");
+    run("source", "add", store, "x", "--from", "queue:x").failed(2, "No module");
+    run("source", "add", store, "x", "--from", "deltaforge:" + store).failed(2, "#TABLE");
+    run("source", "add", store, "x", "--from", drop, "--input", "item").failed(2, "items");
+    sync(store, "--skip", "--replay").failed(2, "only one");
+
+    write("a.jsonl", "a=1");
+    synced(store);
+    json("source", "add", store, "loop", "--from", "deltaforge:" + store + "#large");
+    run("source", "sync", store, "loop").failed(2, "its own source");
+
+    Path words = folder.resolve("words");
+    Notebook book = new Notebook(folder);
+    json("init", words, "--pipeline", "com.example.Tally", "--jar", book.jar, "--partitions", 2);
+    json("submit", words, book.batch("a", "red"));
+    json("run", words);
+    String table = json("history", words).at("/versions/0/tables/0/name").asText();
+    json("source", "add", store, "words", "--from", "deltaforge:" + words + "#" + table);
+    run("source", "sync", store, "words").failed(2, "the table's key");
+  }
+
+  /** Returns the lines of items such as {@code a=1 b=2}. */
+  static byte[] lines(String items) {
+    return items
+        .replaceAll("(\\w+)=(\\S+) ?", "{\"id\": \"$1\", \"size\": $2}\n")
+        .getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Publishes, and returns the table as such items. */
+  static String published(Object target) {
+    long version = json("run", target).get("version").asLong();
+    return run("changes", target, "large", "--from", 0, "--to", version).lines().stream()
+        .map(it -> it.at("/row/id").asText() + "=" + it.at("/row/size"))
+        .sorted()
+        .collect(Collectors.joining(" "));
+  }
+
+  private Path init(String name) throws IOException {
+    Path jar = folder.resolve(name + ".jar");
+    Jars.sizes(jar, Shop.PLAIN);
+    json(
+        "init",
+        folder.resolve(name),
+        "--pipeline",
+        "com.example.Sizes",
+        "--jar",
+        jar,
+        "--partitions",
+        2);
+    return folder.resolve(name);
+  }
+
+  private void write(String name, String items) throws IOException {
+    Files.createDirectories(drop.resolve(name).getParent());
+    Files.write(drop.resolve(name), lines(items));
+  }
+
+  private static Cli.Result sync(Path target, String... options) {
+    return run(
+        Stream.concat(Stream.of("source", "sync", target, "in", "--json"), Stream.of(options))
+            .toArray());
+  }
+
+  private static String synced(Path target, String... options) {
+    sync(target, options).succeeded();
+    return published(target);
+  }
+
+  private static List<Path> marksOf(Path target) throws IOException {
+    return Folders.files(target.resolve("ids")).stream()
+        .filter(it -> it.getFileName().toString().startsWith("marks."))
+        .toList();
+  }
+}

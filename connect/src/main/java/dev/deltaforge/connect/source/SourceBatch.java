@@ -1,0 +1,55 @@
+package dev.deltaforge.connect.source;
+
+import dev.deltaforge.formats.source.FileSource;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Some records, and the position that follows them.
+ *
+ * @param position is repeated in every entry of the batch log, so it may have 16,000 characters at
+ *     most
+ * @param lines writes the records, or is null if they are in {@code files}
+ * @param whenRead is called once the records have been read, and throws if they must not count
+ * @param marks see {@link #marking}
+ * @param snapshot whether all other records of the input are deleted
+ */
+public record SourceBatch(
+    Map<String, String> position,
+    Lines lines,
+    List<FileSource> files,
+    Runnable whenRead,
+    Map<String, String> marks,
+    boolean snapshot) {
+  /** Writes JSON Lines, as {@code submit} takes them. */
+  public interface Lines {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  public static SourceBatch ofLines(Map<String, String> position, Lines lines) {
+    return new SourceBatch(position, lines, List.of(), () -> {}, Map.of(), false);
+  }
+
+  /**
+   * Returns a batch of files in any format that {@code submit} takes. The workers parse those at
+   * URLs.
+   */
+  public static SourceBatch ofFiles(
+      Map<String, String> position, List<FileSource> files, Runnable whenRead) {
+    return new SourceBatch(position, null, files, whenRead, Map.of(), false);
+  }
+
+  /**
+   * Also saves these texts under their keys. Marks are part of the position, and there may be
+   * millions.
+   */
+  public SourceBatch marking(Map<String, String> values) {
+    return new SourceBatch(position, lines, files, whenRead, values, snapshot);
+  }
+
+  public SourceBatch asSnapshot() {
+    return new SourceBatch(position, lines, files, whenRead, marks, true);
+  }
+}

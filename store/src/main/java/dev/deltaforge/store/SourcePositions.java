@@ -1,0 +1,85 @@
+package dev.deltaforge.store;
+
+import dev.deltaforge.store.io.FolderCopier;
+import dev.deltaforge.store.metadata.BatchEntry;
+import dev.deltaforge.store.metadata.BatchLog;
+import dev.deltaforge.store.model.SourceMove;
+import dev.deltaforge.store.model.SourcePoint;
+import dev.deltaforge.store.model.SourcePosition;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.UUID;
+
+/** Where a store's sources stand. Only a batch moves one. */
+public final class SourcePositions {
+  private final Store store;
+  private final BatchLog batches;
+
+  SourcePositions(Store store, BatchLog batches) {
+    this.store = store;
+    this.batches = batches;
+  }
+
+  /** Returns a source's confirmed position, or none before its first batch. */
+  public Optional<SourcePosition> of(String source) {
+    return Optional.ofNullable(batches.head().positions().get(source));
+  }
+
+  /** As {@link #of}, but cheap enough to poll, and so during a failover it may lag. */
+  public Optional<SourcePosition> peek(String source) {
+    return Optional.ofNullable(batches.peek().positions().get(source));
+  }
+
+  /**
+   * Pauses the sources that have moved in the store that this is a copy of. Replayed batches carry
+   * no positions, so a version that is published among them must not record the old ones.
+   */
+  public void beginReplayOf(Store original) {
+    original
+        .sources()
+        .batches
+        .head()
+        .positions()
+        .forEach(
+            (name, theirs) -> {
+              if (!of(name).equals(Optional.of(theirs))) {
+                adopt(original, name, theirs.pausedAt(SourcePoint.UNKNOWN));
+              }
+            });
+  }
+
+  /**
+   * Takes over the original's newest positions whose batches have all been replayed here.
+   *
+   * @param skipped the ids of the batches that were left out. Their sources stay paused
+   */
+  public void endReplayOf(Store original, Collection<String> skipped) {
+    for (BatchEntry entry : original.sources().batches.entries().descendingMap().values()) {
+      if (entry.positions().values().stream()
+          .allMatch(it -> store.receiptOf(it.batch()).isPresent())) {
+        entry
+            .positions()
+            .forEach(
+                (name, theirs) -> {
+                  boolean isWhole =
+                      skipped.stream().noneMatch(id -> id.startsWith(SourceMove.idPrefixOf(name)));
+                  adopt(original, name, isWhole ? theirs : theirs.pausedAt(SourcePoint.UNKNOWN));
+                });
+        return;
+      }
+    }
+  }
+
+  private void adopt(Store original, String name, SourcePosition position) {
+    SourcePosition own = of(name).orElse(null);
+    if (!position.equals(own)) {
+      // If a file is lost, the source says so when it next reads its marks.
+      var copier = new FolderCopier(original.storage(), store.storage(), path -> false);
+      position.marks().forEach(segment -> copier.update(segment.file(), segment.file()));
+      try (Upload upload = store.upload()) {
+        upload.accept(
+            new SourceMove(name, own, position).alone(SourceMove.RESTORED + UUID.randomUUID()));
+      }
+    }
+  }
+}

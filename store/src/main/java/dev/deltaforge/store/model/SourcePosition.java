@@ -1,0 +1,31 @@
+package dev.deltaforge.store.model;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.deltaforge.zset.Segment;
+import java.io.Serializable;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * Where a source stands in the batch log.
+ *
+ * @param batch the id of the batch that led here, so that no position ever comes back
+ * @param prefix how the source's URL begins, which says who can understand the point
+ * @param marks the source's {@link dev.deltaforge.store.metadata.SourceMarks}
+ * @param paused null, or the point to which a rollback has returned the inputs
+ */
+public record SourcePosition(
+    String batch,
+    Instant at,
+    String prefix,
+    String input,
+    SourcePoint point,
+    List<Segment> marks,
+    @JsonInclude(JsonInclude.Include.NON_NULL) SourcePoint paused)
+    implements Serializable {
+
+  /** Returns this position, waiting for the operator because the inputs reflect another point. */
+  public SourcePosition pausedAt(SourcePoint reflected) {
+    return new SourcePosition(batch, at, prefix, input, point, marks, reflected);
+  }
+}
