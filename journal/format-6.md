@@ -28,7 +28,7 @@ None of these is written or read yet. The rule for each is that its absence mean
 
 | feature | place | design |
 | --- | --- | --- |
-| Sources' positions | batch: `source {name, from, to}`; batch summary: `positions` | Each entry carries every source's last `to` forward, as it does the upload fence. So positions survive archiving and backups, and the committer checks `from` against the entry before its slot. A position is opaque text. A large one, such as a set of files, names a Z-set under `ids/`. A rollback sets `paused` there. |
+| Sources' positions (built) | batch: `source {name, from, to}`; batch summary: `positions`; report and rollback: `sources` | Each entry carries every source's last `to` forward, and the committer checks `from` against it. A position is a small map of texts, and may name a Z-set under `ids/`. A rollback sets `paused` there. [Why](sources.md). |
 | Consumers and connectors (built) | retention log: `registry` | Without it there are none. It shares an entry with the fence, so a consumer either holds the fence back or sees it. |
 | Batches over several inputs (built) | part: `input`; batch and receipt: `content` | Such a batch has an empty `input`. Its content lists each input's own, which made the planned `snapshots` and `inputs` needless. [Why](several-inputs.md). |
 | Checks (built) | deployment log: `holds`; note `lasting/checks`; report: `last_batches` | Without them nothing is held, and only the newest version's sizes count. |

@@ -181,7 +181,7 @@ class SourcesTest {
     run("source", "sync", store, "loop").failed(2, "its own source");
 
     Path words = folder.resolve("words");
-    Notebook book = new Notebook(folder);
+    Notebook book = new Notebook(Files.createDirectories(folder.resolve("book")));
     json("init", words, "--pipeline", "com.example.Tally", "--jar", book.jar, "--partitions", 2);
     json("submit", words, book.batch("a", "red"));
     json("run", words);

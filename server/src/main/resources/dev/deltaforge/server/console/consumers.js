@@ -1,14 +1,18 @@
-// Lists the sinks and the other named consumers, with how far each lags.
+// Lists the sources, the sinks and the other named consumers, with how far each lags.
 import { byId, h, redraw, table } from "./dom.js";
 import { count, duration, plural } from "./format.js";
 
 export function drawConsumers({ status: { consumers = [], connectors = [] } }) {
-  byId("consumers").hidden = consumers.length === 0;
+  byId("consumers").hidden = consumers.length + connectors.length === 0;
   const rows = consumers.map((consumer) => {
     const sink = connectors.find(({ position }) => position?.name === consumer.name);
     const target = h("bdi", sink?.spec.url ?? "A reader of changes");
     return [consumer.name, target, h("bdi", stateOf(consumer, sink)), count(consumer.version), lagOf(consumer)];
   });
+  for (const { spec, paused, failure, source } of connectors.filter((it) => it.spec.kind === "source")) {
+    const state = failure ? `Failing: ${failure.message}` : `A source, at ${JSON.stringify(source?.position ?? {})}`;
+    rows.push([spec.name, h("bdi", spec.url), h("bdi", paused ? "Paused until it is synced" : state), "", ""]);
+  }
   redraw("consumer-list", table(["Name", "Target", "State", ">Version", ">Lag"], rows));
 }
 

@@ -1,0 +1,31 @@
+# Sources
+
+## The problem
+
+Each team wrote its own loop around `submit`, and one job could not read another's table. Offsets in batch ids are not exactly-once:
+offsets 0 to 2 were accepted, then a late 0 to 1 under its own id, and the old value was published.
+
+## What was decided
+
+**The log checks positions.** A batch carries `from` and `to`, and the committer compares `from` with the entry before its slot. A position names the batch that led to it,
+so it never comes back, even after a replay. A source therefore needs no lock, and a failure counts only if the position has not moved meanwhile.
+
+**A source pushes batches** into an `Intake`. One listing can then give many batches, and a source knows that a batch is durable when the call returns.
+
+**The set of files is a Z-set of marks,** which grows like the archive of ids: a batch writes its own rows, and now and then compacts. Each row has the step at which it was written.
+So a replay can rebuild the set of any version from the newest segments, and clean-up keeps only those.
+
+The options below were reasoned about, and not built.
+
+| option | why not |
+| --- | --- |
+| The last name or time as a folder's position | Files arrive in any order, so late ones would be lost. |
+| A batch for each file, with its name as the id | An id is spent for ever, so nothing could be replayed, and a change would show only by reading the file again. |
+| Keep each version's own set of files | The operator may choose to replay after the rollback's target has expired. |
+| A source that returns its next batch | A backlog of a million files would be listed a thousand times. |
+| Take waiting files in the order of their names | With random names, the result would depend on whether the source had been down. |
+| Replay positions with their batches in a restore | Archived batches have only receipts. The restore takes over the old store's last positions instead. |
+
+## What it costs
+
+Rows of deleted files stay. Each look lists the whole folder, which is what finds a changed file, so the time to notice a new file grows with the folder.
