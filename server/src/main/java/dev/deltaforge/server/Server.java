@@ -122,6 +122,7 @@ public final class Server implements AutoCloseable {
           Supplier<Runner> runners = () -> runner(backend, watchdog.during(end));
           var leader = new LocalService(store, backend.job(), runners, settings.poison());
           leader.parseOn(uploads::parsers);
+          leader.shareIngest(backend.ingest());
           return new Scheduler(
               new EngineWork(store, leader, settings.retention(), metrics, wakeUp),
               settings.schedule(),

@@ -14,6 +14,7 @@ import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.RetentionState.RollbackLease;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.SourcePoint;
+import dev.deltaforge.store.model.Version;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -77,8 +78,9 @@ record RollbackRequest(
     Map<String, SourcePoint> sources;
     long lastPlace;
     try {
-      sources = SourcePoint.savedIn(store.version(toVersion));
-      target = new RollbackTarget(toVersion, store.version(toVersion).inputVersion());
+      Version version = store.version(toVersion);
+      sources = SourcePoint.savedIn(version);
+      target = new RollbackTarget(toVersion, version.inputVersion());
       lastPlace = confirmed ? store.accepted() + room : placeAfterPublished(target);
       attempt.checkNotRefused(logs.batches());
       RollbackLease lease = new RollbackLease(toVersion, lastPlace);

@@ -24,14 +24,14 @@ import java.util.function.Supplier;
  * Makes the connectors of sources.
  *
  * @param job declares the inputs
- * @param ingests makes what accepts one batch
+ * @param ingest returns what accepts batches. It outlasts them, since it remembers unchanged lines
  * @param workers returns what parses files at URLs, unless this process should
  * @param stores opens the store at a location, for one of its tables
  */
 public record Sources(
     Store store,
     Supplier<JobCode> job,
-    Supplier<Ingest> ingests,
+    Supplier<Ingest> ingest,
     Supplier<Optional<Runner>> workers,
     Function<String, Service> stores)
     implements Connector.Factory {

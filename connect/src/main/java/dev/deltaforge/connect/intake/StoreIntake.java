@@ -6,7 +6,6 @@ import dev.deltaforge.connect.source.SourceBatch;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.LocalFile;
 import dev.deltaforge.formats.source.StoredFile;
@@ -181,18 +180,19 @@ final class StoreIntake implements Intake, AutoCloseable {
           return read.moving(move.get());
         };
     boolean isShared = files.stream().allMatch(StoredFile.class::isInstance);
-    try (Ingest ingest = sources.ingests().get()) {
-      Submitted done =
-          ingest.submitOnce(
-              submission, files, isShared ? sources.workers().get() : Optional.empty(), whenRead);
-      if (!done.lost().isEmpty() || done.refetch().count() > 0) {
-        LOG.warn(
-            "Batch '{}' has fetches that gave no page: {}. {} URLs should be fetched again: {}",
-            id,
-            done.lost(),
-            done.refetch().count(),
-            done.refetch().urls().stream().limit(100).toList());
-      }
+    Submitted done =
+        sources
+            .ingest()
+            .get()
+            .submitOnce(
+                submission, files, isShared ? sources.workers().get() : Optional.empty(), whenRead);
+    if (!done.lost().isEmpty() || done.refetch().count() > 0) {
+      LOG.warn(
+          "Batch '{}' has fetches that gave no page: {}. {} URLs should be fetched again: {}",
+          id,
+          done.lost(),
+          done.refetch().count(),
+          done.refetch().urls().stream().limit(100).toList());
     }
     reach(move.get().to());
   }

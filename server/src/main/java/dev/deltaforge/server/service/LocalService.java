@@ -97,6 +97,8 @@ public class LocalService implements Service {
   private final Cancellations cancellations;
   private final Connectors connectors;
   private final AtomicReference<Connection> connection = new AtomicReference<>();
+  private volatile Ingest sharedIngest;
+  private volatile Ingest ownIngest;
   private volatile TableReader tables;
   private volatile boolean closed;
 
@@ -114,10 +116,10 @@ public class LocalService implements Service {
     deployments = new Deployments(store);
     cancellations = new Cancellations(store.storage());
     var sinks = new Sinks(store, () -> background(runner()), job);
-    int cores = Runtime.getRuntime().availableProcessors();
+
     var sources =
         new Sources(
-            store, job, () -> ingest(cores), this::parsingWorkers, LocalService::ofUpstream);
+            store, job, this::ingestOfSources, this::parsingWorkers, LocalService::ofUpstream);
     connectors =
         new Connectors(
             store,
@@ -146,6 +148,15 @@ public class LocalService implements Service {
   /** Has these processes, while there are any, parse what is taken over. */
   public void parseOn(Supplier<List<ParseCall.Target>> processes) {
     ingestProcesses = processes;
+  }
+
+  /**
+   * Has sources share the memory and the caches of the server's uploads. Call it after {@link
+   * #parseOn}.
+   */
+  public void shareIngest(Ingest ingest) {
+    ingest.parseOn(ingestProcesses);
+    sharedIngest = ingest;
   }
 
   /** Parses the files on {@code runner} if there is one, and otherwise on so many threads. */
@@ -449,6 +460,7 @@ public class LocalService implements Service {
     connectors.close();
     disconnect();
     Optional.ofNullable(tables).ifPresent(TableReader::close);
+    Optional.ofNullable(ownIngest).ifPresent(Ingest::close);
   }
 
   /** Gives the runner back, which ends whatever is running on it. */
@@ -508,6 +520,17 @@ public class LocalService implements Service {
       throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "This server no longer leads.");
     }
     return held;
+  }
+
+  private Ingest ingestOfSources() {
+    return sharedIngest != null ? sharedIngest : ownIngest();
+  }
+
+  private synchronized Ingest ownIngest() {
+    if (ownIngest == null) {
+      ownIngest = ingest(Runtime.getRuntime().availableProcessors());
+    }
+    return ownIngest;
   }
 
   private Ingest ingest(int threads) {
