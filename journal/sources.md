@@ -29,3 +29,15 @@ The options below were reasoned about, and not built.
 ## What it costs
 
 Rows of deleted files stay. Each look lists the whole folder, which is what finds a changed file, so the time to notice a new file grows with the folder.
+
+## Throughput
+
+200,000 small pages in 8 local gzip files of 134 MB in all, one warm server, on a busy machine of 32 cores. Sources and 8 parallel uploads by `curl` alternated, five times after a warm-up.
+
+| | uploads | source | ratio of the medians |
+| --- | --- | --- | --- |
+| a new `Ingest` for each batch | 0.33 to 0.87 s | 0.97 to 1.52 s | 0.42 |
+| the server's own `Ingest` | 0.42 to 0.89 s | 1.01 to 2.18 s | 0.53 |
+
+**This misses the target of 0.7.** The first guess, that a new `Ingest` lacks the cache of seen lines, was wrong: the two rows differ by noise. Sharing stays, since it bounds the heap.
+The source's time includes adding it and a second, empty look. Two of nine stack samples were in the search of `/proc` for writers, which each batch of local files makes. The rest is not traced, and HDFS and S3 are not measured.
