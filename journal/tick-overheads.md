@@ -59,6 +59,16 @@ These are shares of that release's core-seconds, in three rounds side by side on
 | --- | --- | --- | --- | --- |
 | 0.79, 0.80, 0.79 | 1.02, 0.97, 1.01 | **1.06, 1.08, 1.02** | **0.96, 0.99, 0.96** | **0.88, 0.90, 0.81** |
 
-The targets are 0.8 for a cold build, 0.75 for a tick, 0.8 for a day and 0.7 for a warm build, so the bold figures miss.
+On a quiet machine of 32 cores, with a new seed, two servers of each kind then ran at once on 8 cores each, and changed cores in each of six rounds. A time limit cut off two rounds' full runs.
+
+| | rounds | median | target |
+| --- | --- | --- | --- |
+| cold build | 0.85, 0.82, 0.91, 0.85, 0.81, 0.89 | **0.85** | 0.8 |
+| first 24 ticks | 0.99, 0.95, 0.98, 0.93, 0.96, 0.94 | **0.96** | 0.75 |
+| next 36 ticks | 0.98, 1.07, 1.05, 1.04, 1.06, 1.05 | **1.05** | 0.75 |
+| 3 days | 0.97, 0.95, 0.91, 0.96, 0.94, 0.98 | **0.96** | 0.8 |
+| warm full run | 0.90, 0.90, 0.90, 0.88 | **0.90** | 0.7, for a warm build |
+
+**So every target is missed,** the cold build's too, which only the busy machine met.
 If staged files do not name their batch, later ticks cost 1.10 and 1.14, since each file then takes a lease of its own, which is 2.5% of the tick.
 One earlier round on 5,000 generated web pages, with such files, gave 0.87 for the cold build, 1.08 for later ticks, 1.02 for noisy ones and 0.94 for a warm full run. We did not measure saved pages or a cluster.
