@@ -249,6 +249,6 @@ final class PostgresSink implements Sink {
   }
 
   private String stagingOf(Step step, SinkTable table) {
-    return "%s_%d_%d".formatted(checkpointTable, step.number(), step.tables().indexOf(table));
+    return "%s_%s_%s".formatted(checkpointTable, step.number(), step.tables().indexOf(table));
   }
 }
