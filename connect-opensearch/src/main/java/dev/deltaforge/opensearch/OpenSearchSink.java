@@ -190,7 +190,7 @@ final class OpenSearchSink implements Sink {
   }
 
   private String indexOf(SinkTable table) {
-    return "%s.%s.%d".formatted(aliasOf(table), owner, table.generation());
+    return "%s.%s.%s".formatted(aliasOf(table), owner, table.generation());
   }
 
   private String writersAliasOf(SinkTable table) {

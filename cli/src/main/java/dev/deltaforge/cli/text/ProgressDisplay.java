@@ -25,7 +25,6 @@ public final class ProgressDisplay implements Progress {
   private final Set<String> excluded = new HashSet<>();
   private String stageShown = "";
   private Instant nextLine = Instant.MIN;
-  private long firstVersionShown = Long.MAX_VALUE;
 
   /** Each line starts with {@code doing}, a word such as "Running". */
   public ProgressDisplay(ProgressLine line, String doing) {
@@ -38,17 +37,8 @@ public final class ProgressDisplay implements Progress {
     this.clock = clock;
   }
 
-  /** Returns whether it has shown the making of this version, or of an earlier one. */
-  public synchronized boolean hasShownRunUpTo(long version) {
-    return firstVersionShown <= version;
-  }
-
   @Override
   public synchronized void update(RunStatus status) {
-    // A status has the version 0 until a run has begun.
-    if (status.version() > 0) {
-      firstVersionShown = Math.min(firstVersionShown, status.version());
-    }
     for (Machines.Slow machine : status.machines().slowest()) {
       if (slow.add(machine.host())) {
         line.note(Words.sanitize("  slow: " + ProgressText.of(machine)));

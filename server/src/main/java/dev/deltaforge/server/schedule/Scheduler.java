@@ -1,6 +1,7 @@
 package dev.deltaforge.server.schedule;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.task.NoExecutorException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -253,7 +254,11 @@ public final class Scheduler implements Leader {
         waitedFor != null && waitedFor.path("version").equals(report.get("version"));
     JsonNode answer = addedNothing ? waitedFor : report;
     waitedFor = runs.hasWaiting() ? answer : null;
-    return answer;
+    if (!addedNothing) {
+      return answer;
+    }
+    String reason = answer.path("reason").asText() + " (this run was already under way)";
+    return answer.<ObjectNode>deepCopy().put("reason", reason);
   }
 
   /** Any process may approve a hold, so the store is asked. Each approval starts one run. */

@@ -1,8 +1,5 @@
 package dev.deltaforge.cli.command.publish;
 
-import static dev.deltaforge.protocol.json.Json.WIRE;
-
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.cli.access.CommandService;
 import dev.deltaforge.cli.command.KeepOption;
 import dev.deltaforge.cli.command.PoisonOptions;
@@ -29,8 +26,6 @@ import picocli.CommandLine.Option;
     header = "Publish a version that reflects every batch accepted so far.",
     description = "On a store it then cleans up. Servers do that by themselves.")
 public final class RunCommand extends WorkCommand {
-  private static final int RECENT_VERSIONS = 10;
-
   /** The modes that one can ask for. */
   enum Asked {
     AUTO,
@@ -66,13 +61,10 @@ public final class RunCommand extends WorkCommand {
   protected int call(Service service) {
     RetentionOptions retention = keep.retention();
     RunReport run;
-    ProgressDisplay display;
     try (ProgressLine line = new ProgressLine(err())) {
-      display = new ProgressDisplay(line, "Running");
-      run = service.run(Mode.valueOf(mode.name()), display);
+      run = service.run(Mode.valueOf(mode.name()), new ProgressDisplay(line, "Running"));
     }
-    boolean waited = run.mode() == Mode.NONE && display.hasShownRunUpTo(run.version());
-    report(run, () -> waited ? awaited(service, run.version()) : text(run));
+    report(run, () -> text(run));
     if (service instanceof CommandService store) {
       store.cleanAfterRun(retention);
     } else if (!retention.equals(RetentionOptions.NONE)) {
@@ -88,21 +80,6 @@ public final class RunCommand extends WorkCommand {
     } catch (DeltaForgeException e) {
       warn(List.of("The servers did not clean up as asked. " + e.getMessage()));
     }
-  }
-
-  /** Describes a run that a server had begun by itself, and that left nothing to do. */
-  private String awaited(Service service, long version) {
-    String waited = "Waited for a run that was already under way.";
-    try {
-      for (JsonNode published : service.history(RECENT_VERSIONS).path("versions")) {
-        if (published.path("version").asLong() == version) {
-          return waited + "\n" + text(WIRE.read(published.path("run"), RunReport.class));
-        }
-      }
-    } catch (DeltaForgeException e) {
-      warn(List.of("Cannot fetch the run's report. " + e.getMessage()));
-    }
-    return "%s Version %s reflects every batch.".formatted(waited, version);
   }
 
   private String text(RunReport run) {
