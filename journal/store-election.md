@@ -19,7 +19,9 @@ which the leader deletes at its next listing. Only a challenge that stays for 3 
 - While the storage is down for all, nobody can challenge. A follower that has just seen an outage gives an audible leader 10 s more, since its client may find the new NameNode later.
 - A copy of the store lists the original's servers, which never answer there. So it elects its own leader, without the ZooKeeper path that a copy used to need.
 
-A server that has lost the lead waits 10 s longer before it deposes another, and goes last. So on a network that is bad for all, the lead soon stops moving.
+A server that has lost the lead waits 10 s longer before it deposes another, and goes last.
+An independent review found that this is not enough, since it lasts 30 s: a pause of 5 s every few minutes, for garbage or a throttled listing, moved the lead and restarted a long build each time.
+So the time to answer now grows by a quarter of the work's age, as an executor's does, up to 30 s. A tick of under 4 s gets nothing more. Doubling the time after each false suspicion would have slowed the failover of ticks too.
 
 All files are empty, with their content in their names. So one listing reads everything, and no write needs a DataNode or a free block. At rest the leader makes one listing a second and each follower one in 10 s, and nothing is written.
 That is why a lone server does not elect unless asked to.

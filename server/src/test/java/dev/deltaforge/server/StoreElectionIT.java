@@ -24,6 +24,11 @@ import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import dev.deltaforge.protocol.Machines;
+import dev.deltaforge.protocol.RunStatus;
+import java.time.Instant;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +95,26 @@ class StoreElectionIT {
     await(() -> !first.election.leads());
     assertThat(first.leader()).isEqualTo("second");
     assertThat(terms).containsExactly("first", "second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPauseDoesNotCostALeaderItsLongRunOrBuild(boolean isRun) throws Exception {
+    Instant started = Instant.now().minusSeconds(3600);
+    var work = new RunStatus(1, started, 0, 1, "map", RunStatus.Tasks.NONE, Machines.NONE);
+    var activity = new Activity(isRun ? work : null, isRun ? null : work, List.of(), null, null);
+    first.election.announce(activity);
+    await(() -> second.election.activity().equals(activity));
+
+    var thaw = new CompletableFuture<Void>();
+    first.storageWorks = thaw;
+    first.linkWorks = thaw;
+    second.linkWorks = thaw;
+    Thread.sleep(A_CHALLENGE_MILLIS);
+    thaw.complete(null);
+
+    assertThat(second.leader()).isEqualTo("first");
+    assertThat(terms).containsExactly("first");
   }
 
   @Test

@@ -4,8 +4,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.RecordAtFault;
 import dev.deltaforge.protocol.RunStatus;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * What the leader tells everyone. Each part is null where there is none.
@@ -25,6 +28,14 @@ public record Activity(
 
   Activity withoutWork() {
     return new Activity(null, null, List.of(), lastFailure, lastFreshnessS);
+  }
+
+  /** Returns how long the older of the run and the build has taken, by the leader's clock. */
+  long workSeconds(Instant now) {
+    return Stream.of(running, building)
+        .filter(Objects::nonNull)
+        .mapToLong(work -> Duration.between(work.started(), now).toSeconds())
+        .reduce(0, Math::max);
   }
 
   /** Why a run failed, and how many have failed in a row, and which input records are to blame. */

@@ -37,6 +37,9 @@ final class Candidacy {
   /** A server that has just lost the lead waits this much longer, so that two cannot take turns. */
   private static final Duration RELUCTANCE = Duration.ofSeconds(10);
 
+  private static final int WORK_PER_GRACE = 4;
+  private static final Duration LONGEST_GRACE = Duration.ofSeconds(30);
+
   private static final Duration SILENCE_TO_REMOVE = Duration.ofMinutes(1);
 
   private final ElectionFolder folder;
@@ -173,8 +176,18 @@ final class Candidacy {
     boolean sharesOutage =
         audibleLeader().isPresent() && (lacksStorage() || sinceOutage.isWithin(RECOVERY));
     return TIME_TO_ANSWER
+        .plus(graceForWork())
         .plus(sharesOutage ? RECOVERY : Duration.ZERO)
         .plus(terms.hasJustLost() ? RELUCTANCE : Duration.ZERO);
+  }
+
+  /**
+   * A new leader repeats the work under way. If every pause of a few seconds cost the lead, a long
+   * build might never end.
+   */
+  private Duration graceForWork() {
+    long work = peers.winnerOf(terms.current()).map(it -> it.status().workSeconds()).orElse(0L);
+    return Duration.ofSeconds(Math.min(work / WORK_PER_GRACE, LONGEST_GRACE.toSeconds()));
   }
 
   private void claim() {

@@ -9,6 +9,7 @@ package dev.deltaforge.server.election;
  * @param lastLed the last term in which it led, or 0
  * @param lacksStorage whether its last call to the storage failed, or is overdue
  * @param queued how many of its uploads wait to be read
+ * @param workSeconds how long its run or build has taken so far
  * @param activity null unless it leads
  */
 record PeerStatus(
@@ -20,8 +21,9 @@ record PeerStatus(
     Readiness readiness,
     int uploads,
     int queued,
+    long workSeconds,
     Activity activity) {
-  static final PeerStatus UNKNOWN = new PeerStatus(0, 0, 0, 0, false, Readiness.COLD, 0, 0, null);
+  static final PeerStatus UNKNOWN = new PeerStatus(0, 0, 0, 0, false, Readiness.COLD, 0, 0, 0, null);
 
   boolean leadsIn(long current) {
     return activity != null && lastLed == current;

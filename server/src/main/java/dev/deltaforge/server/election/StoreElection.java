@@ -11,6 +11,7 @@ import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -293,6 +294,7 @@ public final class StoreElection implements Election {
           readiness(),
           uploads.get(),
           queued.get(),
+          announced.workSeconds(Instant.now()),
           own.leader().isPresent() ? announced : null);
     }
   }
