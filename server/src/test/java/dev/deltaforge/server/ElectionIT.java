@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
@@ -156,17 +157,19 @@ class ElectionIT extends ServerCase {
     int backlog = 32;
     int queued = 20;
     var storage = new CompletableFuture<Void>();
-    var stalled = new AtomicInteger();
+    var stalled = new CompletableFuture<Set<Thread>>();
     rig.onStorage =
         method -> {
-          if (method.equals("create") && stalled.incrementAndGet() <= backlog) {
+          if (method.equals("create")
+              && (!stalled.isDone() || stalled.join().contains(Thread.currentThread()))) {
             storage.join();
           }
         };
     List<CompletableFuture<Void>> uploads = new ArrayList<>();
     try {
       upload(backlog, Rig.client(first), uploads);
-      await(() -> stalled.get() == backlog);
+      await(() -> threadsThatStoreUploads().size() == backlog);
+      stalled.complete(threadsThatStoreUploads());
       upload(queued, knowsAnother ? Rig.client(first, second) : Rig.client(first), uploads);
       if (knowsAnother) {
         await(() -> uploads.stream().anyMatch(CompletableFuture::isDone));
@@ -361,6 +364,16 @@ class ElectionIT extends ServerCase {
 
     assertThat(asking.ask(new LeaderRequest.Run(Mode.AUTO)).get("version").asLong()).isEqualTo(1);
     assertThat(leading.leads()).isTrue();
+  }
+
+  /** Uploads share packs, so the calls to the storage do not tell how many wait for it. */
+  private static Set<Thread> threadsThatStoreUploads() {
+    Map<Thread, StackTraceElement[]> stacks = Thread.getAllStackTraces();
+    stacks
+        .values()
+        .removeIf(
+            stack -> !Arrays.toString(stack).matches(".*(PackWriter.write|Admission.takeTurn).*"));
+    return stacks.keySet();
   }
 
   /** Starts uploads that are too long to be read without a turn. */
