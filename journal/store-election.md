@@ -18,6 +18,7 @@ which the leader deletes at its next listing. Only a challenge that stays for 3 
 - A leader behind a broken link answers, and stays.
 - While the storage is down for all, nobody can challenge. A follower that has just seen an outage gives an audible leader 10 s more, since its client may find the new NameNode later.
 - A copy of the store lists the original's servers, which never answer there. So it elects its own leader, without the ZooKeeper path that a copy used to need.
+  A backup in its original's place was the exception: a server that still ran on the original answered there, and kept the lead. So the folder is named after the store's lineage.
 
 A server that has lost the lead waits 10 s longer before it deposes another, and goes last.
 An independent review found that this is not enough, since it lasts 30 s: a pause of 5 s every few minutes, for garbage or a throttled listing, moved the lead and restarted a long build each time.

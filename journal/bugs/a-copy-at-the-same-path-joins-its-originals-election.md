@@ -8,6 +8,6 @@
 
 **Fix.** The election's name also depends on where the store's version numbers jump, which differs for each backup. A copy by `cp -a` or a snapshot, at the same path on another machine, still needs a ZooKeeper path of its own.
 
-**Test.** `ElectionPlaceTest.aBackupInItsOriginalsPlaceHasItsOwnLeader`.
+**Test.** `StoreElectionIT.aBackupInItsOriginalsPlaceHasItsOwnLeader`.
 
 **Cost.** None.

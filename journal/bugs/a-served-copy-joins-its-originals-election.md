@@ -8,6 +8,6 @@
 
 **Fix.** The name also depends on the store's URL, or on its path without links.
 
-**Test.** `ElectionPlaceTest.aCopyHasItsOwnLeaderAndALinkDoesNot`.
+**Test.** `StoreElectionIT.aCopyHasItsOwnLeaderAndALinkDoesNot`.
 
 **Cost.** Servers that know one store by different mount points or URLs now elect a leader each, which is safe but wasteful. See [the fix that renamed the election](an-open-zookeeper-passes-by-tokens-and-export-root.md).

@@ -84,9 +84,9 @@ final class Rig implements AutoCloseable {
   }
 
   StoreElection election() {
-    Storage storage = new LocalStorage(folder);
-    closers.push(storage::close);
-    return new StoreElection(storage);
+    Store store = Store.open(new LocalStorage(folder));
+    closers.push(store::close);
+    return new StoreElection(store);
   }
 
   Server start() {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.deltaforge.protocol.Machines;
+import dev.deltaforge.protocol.RunStatus;
 import dev.deltaforge.server.election.Activity;
 import dev.deltaforge.server.election.Leader;
 import dev.deltaforge.server.election.LeaderRequest;
@@ -22,13 +24,10 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import dev.deltaforge.protocol.Machines;
-import dev.deltaforge.protocol.RunStatus;
 import java.time.Instant;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +41,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who leads, when links and the storage fail. Each server is an election behind a bare port. */
 @Timeout(120)
@@ -176,9 +177,9 @@ class StoreElectionIT {
       await(first.election::leads);
     }
     first.election.close();
-    await(() -> folder.resolve("store/servers").toFile().list().length == 2);
+    await(() -> electionFolder().list().length == 2);
 
-    assertThat(folder.resolve("store/servers").toFile().list()).containsOnly("term-5", "term-6");
+    assertThat(electionFolder().list()).containsOnly("term-5", "term-6");
   }
 
   @Test
@@ -186,7 +187,7 @@ class StoreElectionIT {
     second.close();
     first.storageWorks = new CompletableFuture<>();
     first.linkWorks = first.storageWorks;
-    Files.delete(folder.resolve("store/servers/term-1"));
+    Files.delete(electionFolder().toPath().resolve("term-1"));
     Node third = new Node("third", "store", "secret");
     await(third.election::leads);
 
@@ -212,6 +213,33 @@ class StoreElectionIT {
   }
 
   @Test
+  void aBackupInItsOriginalsPlaceHasItsOwnLeader() throws Exception {
+    Path place = folder.resolve("store");
+    try (Store store = Store.open(new LocalStorage(place))) {
+      store.copyTo(new LocalStorage(folder.resolve("backup")));
+    }
+    Files.move(place, folder.resolve("elsewhere"));
+    Files.move(folder.resolve("backup"), place);
+    await(() -> Files.exists(place.resolve("servers")));
+    first.election.resign();
+    assertThat(second.leader()).isEqualTo("second");
+
+    assertThat(new Node("restored", "store", "secret").leader()).isEqualTo("restored");
+  }
+
+  /** Otherwise a firewall in front of every server would cause one election after another. */
+  @Test
+  void aLeaderWhosePortHasAlwaysRefusedStaysTheLeader() throws Exception {
+    second.close();
+    first.port.close();
+    Node third = new Node("third", "store", "secret");
+    await(third.election::isNextInLine);
+    Thread.sleep(A_CHALLENGE_MILLIS);
+
+    assertThat(terms).containsExactly("first");
+  }
+
+  @Test
   void aServerWithAnotherTokenCanNeitherGiveOrdersNorReadTheStatus() throws Exception {
     executed.clear();
     first.election.announce(new Activity(null, null, List.of(), null, 1.5));
@@ -222,6 +250,10 @@ class StoreElectionIT {
     assertThat(stranger.election.activity()).isEqualTo(Activity.NONE);
     assertThat(second.election.activity().lastFreshnessS()).isEqualTo(1.5);
     assertThat(terms).containsExactly("first");
+  }
+
+  private File electionFolder() {
+    return folder.resolve("store/servers").toFile().listFiles()[0];
   }
 
   private final class Node {
@@ -246,7 +278,7 @@ class StoreElectionIT {
                   return method.invoke(real, arguments);
                 }
               });
-      election = new StoreElection(hanging);
+      election = new StoreElection(Store.open(hanging));
       var tokens = new Tokens(Map.of(AccessRole.WRITE.variable(), token));
       var peers = new Peers(Store.open(real), tokens);
       port =

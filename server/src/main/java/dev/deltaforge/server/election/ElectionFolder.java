@@ -2,9 +2,11 @@ package dev.deltaforge.server.election;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import java.util.Base64;
 import java.util.List;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -19,8 +21,7 @@ import java.util.stream.Stream;
  *   <li>{@code challenge-ID}: that server asks the leader to show that it works, by deleting this.
  * </ul>
  */
-record ElectionFolder(Storage storage) {
-  private static final String FOLDER = "servers";
+record ElectionFolder(Storage storage, String folder) {
   private static final Pattern MEMBER =
       Pattern.compile("member-(\\w+)-((?:[\\w-]{4})*(?:[\\w-]{2,3})?)");
   private static final Pattern TERM = Pattern.compile("term-(\\d{1,18})");
@@ -38,8 +39,17 @@ record ElectionFolder(Storage storage) {
   /** What the folder held. The term is 0 if it had none. */
   record Listing(long term, List<Member> members, List<String> challengers) {}
 
+  /**
+   * A backup that takes its original's place gets another folder. A server that still runs on the
+   * original would otherwise keep the lead, though the new servers cannot call it.
+   */
+  static ElectionFolder of(Store store) {
+    return new ElectionFolder(
+        store.storage(), "servers/" + UUID.nameUUIDFromBytes(store.lineage().getBytes(UTF_8)));
+  }
+
   Listing list() {
-    List<String> names = storage.list(FOLDER);
+    List<String> names = storage.list(folder);
     return new Listing(
         matching(TERM, names).mapToLong(name -> Long.parseLong(name.group(1))).max().orElse(0),
         matching(MEMBER, names).map(ElectionFolder::member).toList(),
@@ -47,7 +57,7 @@ record ElectionFolder(Storage storage) {
   }
 
   void add(Member member) {
-    storage.prepare(FOLDER);
+    storage.prepare(folder);
     create(member.file());
   }
 
@@ -79,8 +89,8 @@ record ElectionFolder(Storage storage) {
     return storage.putIfAbsent(path(name), new byte[0]);
   }
 
-  private static String path(String name) {
-    return FOLDER + "/" + name;
+  private String path(String name) {
+    return folder + "/" + name;
   }
 
   private static Member member(Matcher name) {

@@ -23,7 +23,8 @@ record PeerStatus(
     int queued,
     long workSeconds,
     Activity activity) {
-  static final PeerStatus UNKNOWN = new PeerStatus(0, 0, 0, 0, false, Readiness.COLD, 0, 0, 0, null);
+  static final PeerStatus UNKNOWN =
+      new PeerStatus(0, 0, 0, 0, false, Readiness.COLD, 0, 0, 0, null);
 
   boolean leadsIn(long current) {
     return activity != null && lastLed == current;

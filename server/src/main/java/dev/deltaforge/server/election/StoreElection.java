@@ -7,7 +7,7 @@ import dev.deltaforge.server.election.ElectionFolder.Member;
 import dev.deltaforge.server.election.RequestForwarder.Call;
 import dev.deltaforge.server.election.RequestForwarder.Reply;
 import dev.deltaforge.server.peer.Peers;
-import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.Store;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -65,8 +65,8 @@ public final class StoreElection implements Election {
   private volatile boolean closed;
   private boolean hasWithdrawn;
 
-  public StoreElection(Storage storage) {
-    folder = new ElectionFolder(storage);
+  public StoreElection(Store store) {
+    folder = ElectionFolder.of(store);
     channel = new PeerChannel(id);
     forwarder = new RequestForwarder(channel);
     peers = new OtherServers(channel, id, this::status, this::onNews);

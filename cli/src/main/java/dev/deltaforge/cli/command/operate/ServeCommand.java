@@ -137,7 +137,7 @@ public final class ServeCommand extends Subcommand {
     NativeCode.load();
     // The store is left open: the end of the process is a safe way to stop at any moment.
     Store store = Store.open(Storage.at(location));
-    Election election = elects ? new StoreElection(store.storage()) : new SingleServerElection();
+    Election election = elects ? new StoreElection(store) : new SingleServerElection();
     Function<ExecutorWait, Runner> fresh = wait -> runner(store, budget, cache, wait);
     Optional<Standby> standby =
         standsBy && election instanceof StoreElection shared
