@@ -10,11 +10,13 @@ import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.SavedState;
 import dev.deltaforge.store.metadata.StoreLogs;
+import dev.deltaforge.store.metadata.VersionLog;
 import dev.deltaforge.store.model.Version;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -112,11 +114,31 @@ public final class Branch implements AutoCloseable {
   }
 
   private static Set<Instant> freshLeases(RetentionState retentionState, Clock clock) {
-    Instant lately = clock.instant().plus(LEASE).minus(RENEWAL.multipliedBy(MISSED_RENEWALS));
+    Instant lately = leastEndOfFreshLease(clock.instant());
     return retentionState.branches().values().stream()
         .map(RetentionState.Lease::until)
         .filter(lately::isBefore)
         .collect(Collectors.toSet());
+  }
+
+  private static Instant leastEndOfFreshLease(Instant now) {
+    return now.plus(LEASE).minus(RENEWAL.multipliedBy(MISSED_RENEWALS));
+  }
+
+  /**
+   * Returns the leases that are no longer renewed, and that nobody will join, because another build
+   * has replaced the job since. To end them early is as safe as a fast clock is.
+   */
+  static List<String> overtaken(
+      RetentionState retentionState, VersionLog versions, Version head, Instant now) {
+    Map<String, RetentionState.Lease> leases = retentionState.branches();
+    leases
+        .values()
+        .removeIf(
+            lease ->
+                leastEndOfFreshLease(now).isBefore(lease.until())
+                    || versions.version(lease.version()).orElse(head).job().equals(head.job()));
+    return List.copyOf(leases.keySet());
   }
 
   /** Returns the version that it started from. */

@@ -108,6 +108,7 @@ final class Cleaner {
             : new KeptBases(storage, logs, clock).fenceBefore(due, head);
     LeaseReleaser releaser = new LeaseReleaser(storage);
     List<String> released = before.pins().isEmpty() ? List.of() : releaser.pending();
+    List<String> overtaken = Branch.overtaken(before, logs.versions(), head, now);
     Set<String> branchesBefore = new HashSet<>();
     RetentionState fenced =
         logs.retentionState()
@@ -125,6 +126,7 @@ final class Cleaner {
                   Instant latest = own.isAfter(written) ? own : written;
                   return retentionState
                       .lapsing(released)
+                      .lapsing(overtaken)
                       .expiringBefore(
                           stands
                               ? Math.min(wanted, oldestConsumed(retentionState, head.number()))

@@ -17,7 +17,10 @@ import dev.deltaforge.store.faults.FaultyStorage;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.Segment;
+import java.time.Clock;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -119,6 +122,24 @@ class BranchEveryStepTest extends OnAnyDisk {
       recoverAndCheck(spare);
     }
     assertThat(copied).hasSize(2);
+  }
+
+  @Test
+  void aBranchThatDiedKeepsNoVersionOnceAnotherHasReplacedTheJob() {
+    Disk disk = prepare();
+    Clock stopped = Clock.fixed(Instant.now(), ZoneOffset.UTC);
+    long base = Store.open(disk.connect(), stopped).branch().base().number();
+    disk.losePower();
+    Store aMinuteLater = Store.open(disk.connect(), Clock.offset(stopped, Duration.ofMinutes(1)));
+    Store other = Store.open(disk.connect(), stopped);
+
+    advance(other, "tick", 2);
+    assertThat(aMinuteLater.clean(1).oldestKept()).as("while it may be joined").isEqualTo(base);
+    long cutover = buildBranch(other, () -> {});
+    assertThat(other.clean(1).oldestKept()).as("while it seems alive").isEqualTo(base);
+
+    assertThat(aMinuteLater.clean(1).oldestKept()).isEqualTo(cutover);
+    recoverAndCheck(disk);
   }
 
   @Test

@@ -14,7 +14,6 @@ import dev.deltaforge.faults.strike.Signals;
 import dev.deltaforge.s3server.Relay;
 import dev.deltaforge.s3server.Relay.Fate;
 import dev.deltaforge.s3server.S3Server;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -39,7 +37,6 @@ class S3ClusterIT {
       List.of(Fate.THROTTLE, Fate.FAIL, Fate.LOSE_REPLY, Fate.CUT_REPLY, Fate.CONFLICT);
   private static final double USUAL_SHARE = 0.05;
   private static final double SHARE_IN_A_STORM = 0.3;
-  private static final long LEASE_MILLIS = 20_000;
   private static final long OUTAGE_MILLIS = 20_000;
 
   private final Random random = new Random(Long.getLong("seed", 1));
@@ -67,19 +64,15 @@ class S3ClusterIT {
           .doesNotContain("namenode", "datanode", "journal");
       try (Campaign campaign =
           new Campaign(cluster, Long.getLong("seed", 1), folder.resolve("history.jsonl"))) {
-        // First, because the lease of a killed leader's deployment keeps versions for ten minutes.
-        sleepThroughACleanUp(campaign, s3);
         campaign.addAdminTasks();
-        Runnable fiveVersions =
-            () -> IntStream.range(0, 5).forEach(i -> campaign.load().awaitProgress());
         for (Fault fault :
             List.of(
                 Fault.of("kill", Aim.WORKER, Signals::kill),
                 Fault.of("kill", Aim.LEADING_SERVER, Signals::kill),
                 failing("storm", SHARE_IN_A_STORM))) {
-          assertThat(campaign.round(List.of(fault), fiveVersions)).hasSize(1);
+          assertThat(campaign.round(List.of(fault), campaign.load()::awaitProgress)).hasSize(1);
         }
-
+        sleepThroughACleanUp(campaign, s3);
         assertThat(campaign.round(List.of(failing("outage", 1)), () -> Clock.pause(OUTAGE_MILLIS)))
             .hasSize(1);
         Fault restart =
@@ -121,22 +114,12 @@ class S3ClusterIT {
           for (int versions = 0; !slots.stream().allMatch(S3ClusterIT::isDropped); versions++) {
             assertThat(versions).as("versions until clean-up drops %s", slots).isLessThan(200);
             campaign.load().awaitProgress();
-            endLeasesOfCutOffUploads(slots.get(0).resolve("../../../../logs").normalize());
           }
           release.complete(null);
           Clock.await("a late commit to land", () -> slots.stream().anyMatch(Files::exists));
         };
     assertThat(campaign.round(List.of(Fault.of("sleep", Aim.LEADING_SERVER, strike)), meanwhile))
         .hasSize(1);
-  }
-
-  /** They would keep their versions for an hour. No promise may depend on them. */
-  private static void endLeasesOfCutOffUploads(Path logs) {
-    for (File lease : logs.toFile().listFiles((parent, name) -> name.startsWith("basis_"))) {
-      if (lease.lastModified() < System.currentTimeMillis() - LEASE_MILLIS && lease.delete()) {
-        System.out.println("Ended " + lease.getName());
-      }
-    }
   }
 
   private static boolean isDropped(Path slot) {
