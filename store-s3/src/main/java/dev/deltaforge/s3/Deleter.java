@@ -10,6 +10,8 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.SdkPlugin;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -22,6 +24,8 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  */
 record Deleter(Bucket bucket) {
   private static final int KEYS_PER_REQUEST = 1000;
+  private static final SdkPlugin ONE_TRY =
+      client -> client.overrideConfiguration(it -> it.retryStrategy(AwsRetryStrategy.doNotRetry()));
 
   void delete(Collection<String> paths) {
     Collection<List<String>> siblings =
@@ -33,6 +37,46 @@ record Deleter(Bucket bucket) {
       requests.add(keys.subList(from, Math.min(keys.size(), from + KEYS_PER_REQUEST)));
     }
     var unused = Bucket.each(requests, this::deleteKeys);
+  }
+
+  /**
+   * Repeats only a request that was turned away. Any other may still be on its way, until the
+   * object is seen to be gone. A conditional delete would not do, since MinIO ignores the
+   * condition.
+   */
+  void deleteForReuse(String path) {
+    boolean isOnItsWay = false;
+    SdkException failure = null;
+    for (int tries = 1; bucket.head(path).isPresent(); tries++) {
+      if (tries > Clients.TRIES) {
+        throw isOnItsWay
+            ? bucket.failure(
+                "delete",
+                path,
+                "the request failed, but may yet arrive and damage a new copy. Copy to another prefix.")
+            : bucket.failure("delete", path, failure);
+      }
+      try {
+        if (!isOnItsWay) {
+          deleteOnce(path);
+          return;
+        }
+      } catch (SdkException e) {
+        failure = e;
+        isOnItsWay = Bucket.statusOf(e) / 100 != 4 && !Bucket.codeOf(e).startsWith("SlowDown");
+      }
+      Bucket.backOff(tries);
+    }
+  }
+
+  private void deleteOnce(String path) {
+    bucket
+        .client()
+        .deleteObject(
+            it ->
+                it.bucket(bucket.name())
+                    .key(bucket.key(path))
+                    .overrideConfiguration(settings -> settings.addPlugin(ONE_TRY)));
   }
 
   /** Returns the keys under paths of one parent, and the path's own key where there are none. */

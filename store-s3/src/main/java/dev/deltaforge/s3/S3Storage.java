@@ -132,6 +132,11 @@ final class S3Storage implements Storage {
   }
 
   @Override
+  public void deleteForReuse(String path) {
+    new Deleter(bucket).deleteForReuse(path);
+  }
+
+  @Override
   public <T, R> List<R> each(List<T> items, Function<T, R> work) {
     return Bucket.each(items, work);
   }

@@ -147,6 +147,17 @@ abstract class S3Contract extends StorageContract {
     assertThat(storage.list("a")).containsExactly("b-c");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"THROTTLE", "LOSE_REPLY"})
+  void aPathIsReusedIfItsDeleteIsKnownToHaveEnded(Fate fate) {
+    write("file", SMALL);
+    strike(1, fate, Request::isWrite);
+
+    storage.deleteForReuse("file");
+
+    assertThat(storage.putIfAbsent("file", SMALL)).isTrue();
+  }
+
   @Test
   void aNameMayHaveAnyLetters() {
     String name = "día=1 +%2F&<é>?#";

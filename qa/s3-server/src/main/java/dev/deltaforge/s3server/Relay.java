@@ -10,6 +10,8 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -26,6 +28,7 @@ public final class Relay implements AutoCloseable {
 
   private final ServerSocket listener;
   private final int serverPort;
+  private final Queue<SocketWork> late = new ConcurrentLinkedQueue<>();
   private volatile Function<Request, Fate> rule = request -> Fate.PASS;
 
   /** A request's method, and its path with the query. */
@@ -44,6 +47,8 @@ public final class Relay implements AutoCloseable {
     CUT_REPLY(0, ""),
     THROTTLE(503, "SlowDown"),
     FAIL(500, "InternalError"),
+    /** A gateway gives up on it, and the server gets it at {@link Relay#deliverLateRequests}. */
+    LATE(504, "GatewayTimeout"),
     /** As the completion of a multipart upload can. */
     FAIL_WITH_200(200, "InternalError"),
     CONFLICT(409, "ConditionalRequestConflict"),
@@ -83,6 +88,13 @@ public final class Relay implements AutoCloseable {
     rule(request -> Fate.PASS);
   }
 
+  /** Returns once the server has answered all requests whose fate was {@link Fate#LATE}. */
+  public void deliverLateRequests() throws IOException {
+    for (SocketWork request; (request = late.poll()) != null; ) {
+      request.run();
+    }
+  }
+
   int port() {
     return listener.getLocalPort();
   }
@@ -109,6 +121,9 @@ public final class Relay implements AutoCloseable {
         String[] words = head.split(" ", 3);
         Request request = new Request(words[0], words[1]);
         fate.set(rule.apply(request));
+        if (fate.get() == Fate.LATE) {
+          late.add(() -> sendAndWait(head, body));
+        }
         if (fate.get().status != 0) {
           client.getOutputStream().write(error(request, fate.get()).getBytes(ISO_8859_1));
           continue;
@@ -116,14 +131,25 @@ public final class Relay implements AutoCloseable {
         if (server == null || server.isClosed()) {
           server = connect(client, fate);
         }
-        server.getOutputStream().write(EXPECT.matcher(head).replaceAll("").getBytes(ISO_8859_1));
-        server.getOutputStream().write(body);
+        send(head, body, server);
       }
     } finally {
       if (server != null) {
         server.shutdownOutput();
       }
     }
+  }
+
+  private void sendAndWait(String head, byte[] body) throws IOException {
+    try (Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort)) {
+      send(head, body, server);
+      var unused = readHead(server.getInputStream());
+    }
+  }
+
+  private static void send(String head, byte[] body, Socket server) throws IOException {
+    server.getOutputStream().write(EXPECT.matcher(head).replaceAll("").getBytes(ISO_8859_1));
+    server.getOutputStream().write(body);
   }
 
   private Socket connect(Socket client, AtomicReference<Fate> fate) throws IOException {

@@ -104,10 +104,7 @@ public record FolderCopier(
   }
 
   private boolean copy(String from, String to, long size, int triesLeft) {
-    // A delete that a bucket receives twice, and late, would take the new file.
-    if (target.folders().isPresent() || target.size(to).isPresent()) {
-      target.delete(List.of(to));
-    }
+    target.deleteForReuse(to);
     if (leftOut.test(from)) {
       return true;
     }
@@ -127,7 +124,7 @@ public record FolderCopier(
       // A repair leaves such a file to older versions. If the newest needs it, the check says so.
       LOG.warn(
           "The copy lacks {}, which cannot be read, and so the older tables that need it.", from);
-      target.delete(List.of(to));
+      target.deleteForReuse(to);
       return true;
     }
   }

@@ -46,9 +46,18 @@ public interface ObjectStore extends FileIO, AutoCloseable {
   /**
    * Deletes these files, and all under these prefixes, in no order and not in one step. A single
    * file may be back after a loss of power, until {@link Storage#sync}. Nothing behind a link is
-   * deleted.
+   * deleted. A bucket may receive the request again later, so nothing that matters may be written
+   * to these paths afterwards.
    */
   void delete(Collection<String> paths);
+
+  /**
+   * Deletes a file, or a prefix that has none, so that its path may be written again: if this
+   * returns, no request to delete it is still on its way. Nobody else may be changing the path.
+   */
+  default void deleteForReuse(String path) {
+    delete(List.of(path));
+  }
 
   @Override
   void close();

@@ -129,6 +129,11 @@ public final class OverlayStorage implements Storage {
   }
 
   @Override
+  public void deleteForReuse(String path) {
+    store.deleteForReuse(path);
+  }
+
+  @Override
   public <T> T confirm(Supplier<T> look) {
     return store.confirm(look);
   }

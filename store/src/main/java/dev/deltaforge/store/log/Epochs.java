@@ -25,7 +25,7 @@ public record Epochs(ObjectStore objects, String log) {
     try (EntryFile entry = new EntryFile(objects, path(slot), slot)) {
       next = EntryFile.encode(slot, entry.writer(), summary.apply(entry.summary()), entry.body());
     }
-    objects.delete(List.of(path(slot)));
+    objects.deleteForReuse(path(slot));
     if (!objects.putIfAbsent(path(slot), next)) {
       throw new DamagedFileException(path(slot), "something else is writing to this copy");
     }
@@ -37,7 +37,10 @@ public record Epochs(ObjectStore objects, String log) {
    */
   public void truncate(long first) {
     for (long slot = lastListed(); slot >= first; slot--) {
-      objects.delete(List.of(slot % SIZE == 0 ? prefixOf(slot) : path(slot)));
+      objects.deleteForReuse(path(slot));
+      if (slot % SIZE == 0) {
+        objects.deleteForReuse(prefixOf(slot));
+      }
     }
   }
 

@@ -147,7 +147,7 @@ public final class CopiedLogs {
     try (EntryFile metadata = new EntryFile(target, charter, 0)) {
       sealed = EntryFile.encode(0, 0, metadata.summary(), SavedJson.write(origin));
     }
-    target.delete(List.of(charter));
+    target.deleteForReuse(charter);
     if (!target.putIfAbsent(charter, sealed)) {
       throw new DamagedFileException(charter, "something else is writing to this copy");
     }
