@@ -36,10 +36,15 @@ These changes were not timed one by one, and the second commit also packs upload
 Late duplicates could bring back a deleted upload for a second batch to adopt. A tombstone costs one put and one look for each adopted upload. To keep its entry until the fence passes would keep the log for a day.
 A draft's folder is searched for late files at the ages of 16, 256, 4,096 versions and so on. A daily sweep of everything would need a saved time, and every kept version's state at once.
 
+A backup deletes a few files and writes them again: its charter, its last retention entry, batches that came too early, and files that have grown. A late duplicate of such a delete damaged a finished copy.
+`deleteForReuse` now sends one request, and repeats it only if it was turned away. After any other failure it waits for the object to go, or else fails the backup. That is 40 lines.
+Conditional deletes lost because MinIO ignores the condition. New names would have served only the charter, since entries and data files must keep theirs.
+
 ## The campaign
 
 `S3ClusterIT` passed with 22,000 faults in 295,000 requests. Its first two versions never reached the clean-up that the leader was to sleep through, because leases kept all versions:
-ten minutes for a killed leader's deployment, and over an hour for uploads that were cut off. The test now sleeps first, and ends the uploads' leases itself. No independent review has checked that change yet.
+ten minutes for a killed leader's deployment, and over an hour for uploads that were cut off. At first the test was changed to avoid both. An independent review undid that, and the system was fixed instead:
+an upload's lease is now short, and clean-up ends a dead build's lease once another build has replaced the job.
 
 ## What is left
 
