@@ -41,7 +41,19 @@ public record ParseCall(
   private static final int CALLS_FOR_EACH_PROCESS = 4;
 
   /** The lines of each file. */
-  public record Result(List<StagedBatch> files) {}
+  public record Result(List<StagedBatch> files) {
+    /** Throws if they were written to a copy of the store, whose processes have the same secret. */
+    private List<StagedBatch> filesIn(Store store) {
+      if (files.stream()
+          .flatMap(file -> file.lines().parts().stream())
+          .limit(1)
+          .anyMatch(part -> store.storage().size(part.index().file()).isEmpty())) {
+        throw new DeltaForgeException(
+            ErrorCode.UNAVAILABLE, "An ingest process has written to a copy of the store.");
+      }
+      return files;
+    }
+  }
 
   /** An ingest process. */
   public interface Target {
@@ -109,11 +121,8 @@ public record ParseCall(
           Target process = idle.poll();
           for (Integer group; process != null && (group = waiting.pollFirst()) != null; ) {
             try {
-              done.put(
-                  group,
-                  process
-                      .parse(new ParseCall(batch, outlook, config.knownBytes(), groups.get(group)))
-                      .files());
+              var call = new ParseCall(batch, outlook, config.knownBytes(), groups.get(group));
+              done.put(group, process.parse(call).filesIn(store));
             } catch (DeltaForgeException e) {
               if (e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
                 // A file that ends its process must not end them all.
