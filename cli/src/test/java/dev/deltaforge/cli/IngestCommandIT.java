@@ -62,6 +62,32 @@ class IngestCommandIT {
     assertThat(BucketStoreTest.wordsIn(server)).isEqualTo(book.expected());
   }
 
+  @Test
+  void itOpensTheStoreAgainAfterTheServerHasRestartedOrTheStoreWasReplaced() throws Exception {
+    Notebook book = new Notebook(folder);
+    Path local = folder.resolve("local");
+    json("init", local, "--pipeline", "com.example.Tally", "--jar", book.jar, "--partitions", 4);
+    json("backup", local, folder.resolve("backup"));
+    String server = start("256m", "serve", local, "--every=off", "--port=0", "--json");
+    String ingest = start("128m", "ingest", local, "--servers", server, "--port=0", "--json");
+    var direct = new Client(List.of(URI.create(ingest)), null, Duration.ofMinutes(2));
+    Object[] serve = {
+      "serve", local, "--every=off", "--port", URI.create(server).getPort(), "--json"
+    };
+
+    processes.get(0).destroyForcibly().waitFor();
+    Files.move(local, folder.resolve("lost"));
+    Files.move(folder.resolve("backup"), local);
+    start("256m", serve);
+    direct.submit(NewBatch.of("-").withId("a"), List.of(book.batch("a", "red fox")));
+    processes.get(2).destroyForcibly().waitFor();
+    start("256m", serve);
+    direct.submit(NewBatch.of("-").withId("b"), List.of(book.batch("b", "hen")));
+
+    json("run", server);
+    assertThat(BucketStoreTest.wordsIn(server)).isEqualTo(book.expected());
+  }
+
   private String start(String heap, Object... arguments) throws IOException {
     StringBuilder shell = new StringBuilder("exec 2>/dev/null; export _JAVA_OPTIONS=-Xmx" + heap);
     S3Server.shared()

@@ -13,8 +13,8 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.server.ingest.IngestServer;
 import dev.deltaforge.store.io.FolderCopier;
-import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.LocalStorage;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -100,10 +100,13 @@ class IngestProcessTest extends ServerCase {
   }
 
   @Test
-  void anotherServerCommitsIfTheLeaderGoesDuringAnUpload() {
-    Server leader = rig.start();
-    Server other = rig.start();
+  void anotherServerCommitsIfTheLeaderGoesDuringAnUpload() throws Exception {
+    var election = rig.election();
+    Server leader = rig.start(election);
+    await(election::leads);
+    Server other = rig.start(rig.election());
     Client direct = Client.connect(startIngest(leader, other).url());
+    await(() -> !Rig.client(other).ingestUrls().isEmpty());
     onCreate = leader::close;
 
     assertThat(direct.submit(BATCH, document("1", "a")).duplicate()).isFalse();
@@ -115,15 +118,7 @@ class IngestProcessTest extends ServerCase {
   @Test
   void aProcessOnACopyOfTheStoreGetsNothingAccepted() {
     Server server = rig.start();
-    var copier =
-        new FolderCopier(
-            new LocalStorage(folder.resolve("store")),
-            new LocalStorage(folder.resolve("copy")),
-            path -> false);
-    copier.target().prepare("");
-    List.of(Folders.LOGS, Folders.UPLOADS).forEach(name -> copier.update(name, name));
-    IngestServer astray =
-        rig.startIngest(folder.resolve("copy"), (method, arguments) -> {}, server);
+    IngestServer astray = rig.startIngest(copyOfTheStore(), (method, arguments) -> {}, server);
     var direct = new Client(List.of(URI.create(astray.url())), null, Duration.ZERO);
 
     assertRefused(ErrorCode.UNAVAILABLE, () -> direct.submit(BATCH, document("1", "a")))
@@ -131,6 +126,52 @@ class IngestProcessTest extends ServerCase {
     Rig.submit(Rig.client(server), "2", LONG_WORD);
 
     assertThat(published(server)).isEqualTo(Map.of(LONG_WORD, 1L));
+  }
+
+  @Test
+  void whatAProcessOnACopyHasParsedIsParsedAgain() throws IOException {
+    Server server = rig.start();
+    Path copy = copyOfTheStore();
+    rig.startIngest(
+        copy,
+        (method, arguments) -> {
+          // As in a bucket, a file needs no folder.
+          if (method.equals("create")) {
+            copy.resolve((String) arguments[0]).getParent().toFile().mkdirs();
+          }
+        },
+        server);
+    Path file = Files.write(folder.resolve("store/inbox/a.jsonl"), document("1", "a"));
+
+    Rig.client(server).takeOver(BATCH, List.of(file.toString()));
+
+    assertThat(copy.resolve("uploads")).isNotEmptyDirectory();
+    assertThat(published(server)).isEqualTo(Map.of("a", 1L));
+  }
+
+  @Test
+  void aProcessThatOutlivesTheRollbackOfItsDiskLosesNoBody() throws IOException {
+    Server before = rig.start();
+    Path snapshot = copyOfTheStore();
+    URI process = URI.create(startIngest(before).url());
+    Rig.submit(Rig.client(before), "1", LONG_WORD);
+    published(before);
+    Client.connect(process.toString()).submit(BATCH.withId("same"), document("1", LONG_WORD));
+    rig.port = URI.create(before.url()).getPort();
+    before.close();
+    Files.move(folder.resolve("store"), folder.resolve("lost"));
+    Files.move(snapshot, folder.resolve("store"));
+    Server after = rig.start();
+    Rig.submit(Rig.client(after), "1", "other");
+    published(after);
+
+    new Client(List.of(process, URI.create(after.url())), null, Duration.ofMinutes(1))
+        .submit(BATCH, document("1", LONG_WORD));
+
+    assertThat(published(after)).isEqualTo(Map.of(LONG_WORD, 1L));
+    var direct = new Client(List.of(process), null, Duration.ZERO);
+    assertRefused(ErrorCode.UNAVAILABLE, () -> Rig.submit(direct, "2", "a"))
+        .hasMessageContaining("open the store again");
   }
 
   @Test
@@ -203,6 +244,19 @@ class IngestProcessTest extends ServerCase {
 
     assertThat(calls).filteredOn(call -> call.startsWith("create uploads")).hasSize(5);
     assertThat(published(server)).isEqualTo(Map.of("d", 1L));
+  }
+
+  private Path copyOfTheStore() {
+    var copier =
+        new FolderCopier(
+            new LocalStorage(folder.resolve("store")),
+            new LocalStorage(folder.resolve("copy")),
+            path -> false);
+    copier.target().prepare("");
+    for (File each : folder.resolve("store").toFile().listFiles(File::isDirectory)) {
+      copier.update(each.getName(), each.getName());
+    }
+    return folder.resolve("copy");
   }
 
   private IngestServer startIngest(Server... servers) {

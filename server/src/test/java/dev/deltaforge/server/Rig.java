@@ -69,6 +69,7 @@ final class Rig implements AutoCloseable {
   Map<String, String> environment = Map.of();
   Optional<ListenAddress.Tls> tls = Optional.empty();
   Optional<String> exportRoot = Optional.empty();
+  int port;
   int keep = 48;
   PoisonPolicy poison = PoisonPolicy.FAIL;
   Machines machines = Machines.NONE;
@@ -108,7 +109,7 @@ final class Rig implements AutoCloseable {
                     store, store.storage(), ingest, () -> job, wait -> runner(store))),
             election,
             new ServerSettings(
-                new ListenAddress("127.0.0.1", 0, new Tokens(environment), tls),
+                new ListenAddress("127.0.0.1", port, new Tokens(environment), tls),
                 schedule,
                 RetentionOptions.of(Retention.newest(keep)),
                 exportRoot,

@@ -71,12 +71,7 @@ final class IngestProcess extends Program {
 
   @Override
   public Optional<String> reasonToRestart(Disks disks) throws IOException {
-    // A restored store may have the name of the one that the process opened.
-    return isOutdated()
-            || (!ClientAccess.usesTls(cluster)
-                && Probe.get(daemon, "/healthz").path("rejected").asBoolean())
-        ? Optional.of("it has another release or store")
-        : Optional.empty();
+    return isOutdated() ? Optional.of("it has another release or store") : Optional.empty();
   }
 
   private boolean isOutdated() throws IOException {

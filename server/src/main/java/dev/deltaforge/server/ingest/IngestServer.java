@@ -33,7 +33,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * and has the leader commit them. It never leads, runs or answers a read, and it polls no storage.
  */
 public final class IngestServer implements AutoCloseable {
-  private record Health(String status, boolean listed, boolean rejected) {}
+  private record Health(String status, boolean listed) {}
 
   private final ProcessHeader process = new ProcessHeader();
   private final Metrics metrics = new Metrics();
@@ -48,7 +48,8 @@ public final class IngestServer implements AutoCloseable {
     var roster = new Roster(System::nanoTime);
     OwnerLookup.install(store, ingest, peers, roster, Runtime.getRuntime().maxMemory() / 4);
     leader = new LeaderTracker(servers, calls, roster);
-    var acceptor = new RemoteAcceptor(peers, calls, leader::servers, Optional.empty());
+    var acceptor =
+        new RemoteAcceptor(peers, calls, leader::servers, Optional.empty(), roster::generation);
     peers.serve(ServerUploads.PARSE, ParseCall.class, call -> call.runIn(ingest));
     RequestLimiters limiters = RequestLimiters.forCores(1);
     List<Route> routes =
@@ -71,6 +72,19 @@ public final class IngestServer implements AutoCloseable {
     return listener.url();
   }
 
+  /**
+   * Returns whether all servers have started since this did. The store may have been replaced, so
+   * this gets no more work, and must give way to one that has opened the store again.
+   */
+  public boolean isOutdated() {
+    return leader.isOutdated();
+  }
+
+  /** Returns whether the servers have another store, or other tokens. */
+  public boolean isRejected() {
+    return leader.isRejected();
+  }
+
   @Override
   public void close() {
     if (!closed.getAndSet(true)) {
@@ -81,9 +95,6 @@ public final class IngestServer implements AutoCloseable {
 
   private void health(Context request) {
     process.addTo(request);
-    DeferredBody.send(
-        request,
-        ContentType.JSON,
-        WIRE.write(new Health("ok", leader.isListed(), leader.isRejected())));
+    DeferredBody.send(request, ContentType.JSON, WIRE.write(new Health("ok", leader.isListed())));
   }
 }

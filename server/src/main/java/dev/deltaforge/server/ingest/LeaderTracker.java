@@ -23,6 +23,7 @@ final class LeaderTracker implements AutoCloseable {
   private volatile List<String> servers;
   private volatile boolean isListed;
   private volatile boolean isRejected;
+  private volatile boolean isOutdated;
   private String ownUrl;
 
   LeaderTracker(List<String> servers, Calls calls, Roster roster) {
@@ -31,8 +32,9 @@ final class LeaderTracker implements AutoCloseable {
     this.roster = roster;
   }
 
-  /** Reports once, and then goes on in the background. */
+  /** Joins the leader's generation, reports once, and then goes on in the background. */
   void start(String url) {
+    var unused = report();
     ownUrl = url;
     report().ifPresent(problem -> LOG.warn("No leader lists this process yet. {}", problem));
     thread.start();
@@ -46,6 +48,11 @@ final class LeaderTracker implements AutoCloseable {
   /** Returns whether it is not listed because a server has another store, or other tokens. */
   boolean isRejected() {
     return !isListed && isRejected;
+  }
+
+  /** Returns whether the leader is of another generation than the one that this process joined. */
+  boolean isOutdated() {
+    return isOutdated;
   }
 
   boolean isListed() {
@@ -95,6 +102,11 @@ final class LeaderTracker implements AutoCloseable {
             calls.ask(
                 url, Roster.TOPIC, roster.report(ownUrl, false), Roster.Reply.class, () -> true);
         if (reply.leads()) {
+          isOutdated = ownUrl != null && !reply.generation().equals(roster.generation());
+          if (isOutdated) {
+            problem = "The servers have started afresh.";
+            break;
+          }
           roster.follow(reply);
           servers = Stream.concat(Stream.of(url), servers.stream()).distinct().toList();
           isListed = true;

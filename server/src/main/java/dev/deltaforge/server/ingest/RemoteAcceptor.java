@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -44,12 +45,17 @@ final class RemoteAcceptor implements Acceptor {
   /** The list of a larger batch stays where it has been read. */
   private static final int MOST_PARTS = 10_000;
 
+  private record Begin(String id, String generation) {}
+
+  private record Accept(Handover upload, String generation) {}
+
   private record Staged(JointBatch batch, List<List<StagedBatch>> files) {}
 
   private final Peers peers;
   private final Calls calls;
   private final Supplier<List<String>> servers;
   private final Optional<Acceptor> own;
+  private final Supplier<String> generation;
 
   /** Where each upload that is under way has begun. */
   private final Map<String, String> begunAt = new ConcurrentHashMap<>();
@@ -58,18 +64,37 @@ final class RemoteAcceptor implements Acceptor {
    * Makes one that tries some other servers, and then this process if it is a server.
    *
    * @param servers returns their URLs, the leader's first
+   * @param generation returns the one in which an ingest process opened the store; null in a server
    */
-  RemoteAcceptor(Peers peers, Calls calls, Supplier<List<String>> servers, Optional<Acceptor> own) {
+  RemoteAcceptor(
+      Peers peers,
+      Calls calls,
+      Supplier<List<String>> servers,
+      Optional<Acceptor> own,
+      Supplier<String> generation) {
+    this.generation = generation;
     this.peers = peers;
     this.calls = calls;
     this.servers = servers;
     this.own = own;
   }
 
-  /** Lets other processes call a server's acceptor. */
-  static void serve(Peers peers, Acceptor acceptor) {
-    peers.serve(BEGIN, String.class, acceptor::begin);
-    peers.serve(ACCEPT, Handover.class, acceptor::accept);
+  /** Lets other processes call a server's acceptor. {@code check} may refuse a generation. */
+  static void serve(Peers peers, Acceptor acceptor, Consumer<String> check) {
+    peers.serve(
+        BEGIN,
+        Begin.class,
+        call -> {
+          Optional.ofNullable(call.generation).ifPresent(check);
+          return acceptor.begin(call.id);
+        });
+    peers.serve(
+        ACCEPT,
+        Accept.class,
+        call -> {
+          Optional.ofNullable(call.generation).ifPresent(check);
+          return acceptor.accept(call.upload);
+        });
     peers.serve(ACCEPT_STAGED, Staged.class, staged -> acceptor.accept(staged.batch, staged.files));
     peers.serve(REFUSE, Refusal.class, refusal -> acceptor.refuse(refusal).orElse(null));
     peers.serve(
@@ -86,7 +111,13 @@ final class RemoteAcceptor implements Acceptor {
     return firstAnswer(
         inOrder(servers.get()),
         url -> {
-          Ticket ticket = ask(url, BEGIN, id, Ticket.class, here -> here.begin(id));
+          Ticket ticket =
+              ask(
+                  url,
+                  BEGIN,
+                  new Begin(id, generation.get()),
+                  Ticket.class,
+                  here -> here.begin(id));
           begunAt.put(ticket.outlook().upload(), url);
           return ticket;
         });
@@ -103,7 +134,12 @@ final class RemoteAcceptor implements Acceptor {
             if (url.equals(begun)) {
               begunAt.remove(upload.outlook().upload());
             }
-            return ask(url, ACCEPT, upload, Submitted.class, here -> here.accept(upload));
+            return ask(
+                url,
+                ACCEPT,
+                new Accept(upload, generation.get()),
+                Submitted.class,
+                here -> here.accept(upload));
           });
     } finally {
       end(upload.outlook());

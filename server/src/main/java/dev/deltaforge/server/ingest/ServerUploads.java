@@ -4,6 +4,7 @@ import static dev.deltaforge.server.http.AccessRole.READ;
 import static io.javalin.http.HandlerType.GET;
 
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Acceptor;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.ingest.LocalAcceptor;
@@ -53,7 +54,8 @@ public final class ServerUploads implements AutoCloseable {
     OwnerLookup.install(store, ingest, peers, roster, Runtime.getRuntime().maxMemory() / 8);
     Acceptor own = new LocalAcceptor(ingest, election::countUploads);
     var acceptor =
-        new RemoteAcceptor(peers, calls, () -> otherLeader().stream().toList(), Optional.of(own));
+        new RemoteAcceptor(
+            peers, calls, () -> otherLeader().stream().toList(), Optional.of(own), () -> null);
     batches =
         new BatchRoutes(
             store,
@@ -70,11 +72,13 @@ public final class ServerUploads implements AutoCloseable {
                 return election.hasLongQueue();
               }
             });
-    RemoteAcceptor.serve(peers, own);
+    RemoteAcceptor.serve(peers, own, this::requireGeneration);
     peers.serve(
         Roster.TOPIC,
         Roster.Report.class,
-        report -> new Roster.Reply(roster.hear(report).orElse(null), election.leads()));
+        report ->
+            new Roster.Reply(
+                roster.hear(report).orElse(null), election.leads(), roster.generation()));
   }
 
   /** Keeps the list up to date while another server leads. */
@@ -114,6 +118,16 @@ public final class ServerUploads implements AutoCloseable {
   @Override
   public void close() {
     timer.shutdownNow();
+  }
+
+  private void requireGeneration(String ofReader) {
+    if (!ofReader.equals(roster.generation())) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          """
+          This ingest process must first open the store again, since the servers have started \
+          afresh. Send the request again, under the same id.""");
+    }
   }
 
   private Optional<String> otherLeader() {

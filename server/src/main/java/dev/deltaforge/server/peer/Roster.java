@@ -16,6 +16,10 @@ import java.util.function.LongSupplier;
  * The ingest processes that are alive. Each reports to the leader every few seconds, and the leader
  * answers with its list if that has changed. Followers ask too, so a new leader starts with the old
  * one's list. The list decides only where work goes. Thread-safe.
+ *
+ * <p>Followers also take over the leader's <em>generation</em>, a random name that thus lasts until
+ * all servers have stopped. The store may then be replaced, even by an older copy of itself, so an
+ * ingest process gets work only in the generation in which it has opened the store.
  */
 public final class Roster {
   public static final String TOPIC = "roster";
@@ -28,8 +32,9 @@ public final class Roster {
    *
    * @param url its own, or null if it only asks
    * @param digest of the list that it has
+   * @param generation the one that it belongs to
    */
-  public record Report(String url, boolean isLeaving, String digest) {}
+  public record Report(String url, boolean isLeaving, String digest, String generation) {}
 
   /**
    * What a server answers.
@@ -37,7 +42,7 @@ public final class Roster {
    * @param urls null if the caller has them
    * @param leads whether the server that answers is the leader
    */
-  public record Reply(List<String> urls, boolean leads) {}
+  public record Reply(List<String> urls, boolean leads, String generation) {}
 
   private final LongSupplier nanoTime;
 
@@ -46,9 +51,14 @@ public final class Roster {
 
   private List<String> urls = List.of();
   private String digest = digestOf(urls);
+  private volatile String generation = UUID.randomUUID().toString();
 
   public Roster(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
+  }
+
+  public String generation() {
+    return generation;
   }
 
   /** Returns the URLs in order. The same list is returned until it changes. */
@@ -66,12 +76,12 @@ public final class Roster {
 
   /** Returns the next report of this process, whose URL is null unless it is to be listed. */
   public synchronized Report report(String url, boolean isLeaving) {
-    return new Report(url, isLeaving, digest);
+    return new Report(url, isLeaving, digest, generation);
   }
 
   /** Takes in a report, and returns the list unless its sender has that. */
   public synchronized Optional<List<String>> hear(Report report) {
-    if (report.url() != null) {
+    if (report.url() != null && generation.equals(report.generation())) {
       boolean wasListed = heardNanos.remove(report.url()) != null;
       if (!report.isLeaving()) {
         heardNanos.put(report.url(), nanoTime.getAsLong());
@@ -86,6 +96,7 @@ public final class Roster {
   /** Takes over the list in the leader's reply. */
   public synchronized void follow(Reply reply) {
     long now = nanoTime.getAsLong();
+    generation = reply.generation();
     heardNanos.clear();
     Objects.requireNonNullElse(reply.urls(), urls).forEach(url -> heardNanos.put(url, now));
     if (reply.urls() != null) {

@@ -4,12 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class RosterTest {
   private final AtomicLong seconds = new AtomicLong();
   private final Roster leader = new Roster(() -> seconds.get() * 1_000_000_000);
   private final Roster follower = new Roster(() -> seconds.get() * 1_000_000_000);
+
+  @BeforeEach
+  void meet() {
+    follower.follow(new Roster.Reply(null, true, leader.generation()));
+  }
+
+  @Test
+  void aProcessOfAnotherGenerationIsNotListed() {
+    leader.hear(new Roster(System::nanoTime).report("a", false));
+
+    assertThat(leader.urls()).isEmpty();
+  }
 
   @Test
   void aSilentProcessIsForgotten() {
@@ -27,10 +40,11 @@ class RosterTest {
   void aListIsSentOnceAndOutlivesItsLeader() {
     leader.hear(follower.report("a", false));
     follower.follow(
-        new Roster.Reply(leader.hear(follower.report(null, false)).orElseThrow(), true));
+        new Roster.Reply(
+            leader.hear(follower.report(null, false)).orElseThrow(), true, leader.generation()));
     seconds.set(15);
     assertThat(leader.hear(follower.report(null, false))).isEmpty();
-    follower.follow(new Roster.Reply(null, true));
+    follower.follow(new Roster.Reply(null, true, leader.generation()));
 
     seconds.set(30);
 

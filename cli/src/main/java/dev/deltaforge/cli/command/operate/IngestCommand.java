@@ -1,6 +1,8 @@
 package dev.deltaforge.cli.command.operate;
 
 import dev.deltaforge.cli.command.Subcommand;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.server.http.ListenAddress;
 import dev.deltaforge.server.ingest.IngestServer;
@@ -9,7 +11,11 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.NativeCode;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,6 +28,8 @@ import picocli.CommandLine.Parameters;
     description =
         "Start one beside each worker. The servers list them, and clients send large uploads there. It needs the servers' tokens in the same variables.")
 public final class IngestCommand extends Subcommand {
+  private static final Logger LOG = LoggerFactory.getLogger(IngestCommand.class);
+
   @Parameters(paramLabel = "STORE", description = "The servers' store.")
   String location;
 
@@ -51,15 +59,49 @@ public final class IngestCommand extends Subcommand {
         "Write each of --servers as http://HOST:PORT.");
     ListenAddress address = listen.address();
     NativeCode.load();
-    // The store is left open: the end of the process is a safe way to stop at any moment.
-    Store store = Store.open(Storage.at(location));
+    // The last store is left open: the end of the process is a safe way to stop at any moment.
+    Optional<Store> next = Optional.of(Store.open(Storage.at(location)));
     CountDownLatch stop = ServeCommand.stopSignal();
-    try (var server = new IngestServer(store, Jobs.ingest(store, threads), urls, address)) {
-      report(
-          Map.of("url", server.url()),
-          () -> "Taking uploads for %s at %s".formatted(location, server.url()));
-      stop.await();
+    for (boolean isFirst = true; next.isPresent(); isFirst = false) {
+      Store store = next.get();
+      Ingest ingest = Jobs.ingest(store, threads);
+      try (var server = new IngestServer(store, ingest, urls, address)) {
+        if (isFirst) {
+          report(
+              Map.of("url", server.url()),
+              () -> "Taking uploads for %s at %s".formatted(location, server.url()));
+          int port = Integer.parseInt(server.url().replaceAll(".*:", ""));
+          address = new ListenAddress(address.host(), port, address.tokens(), address.tls());
+        }
+        next = awaitNextStore(store, server, stop);
+      }
+      if (next.isPresent()) {
+        ingest.close();
+        store.close();
+      }
     }
     return DONE;
+  }
+
+  /** Opens the store again once the servers call for that. Returns nothing if told to stop. */
+  private Optional<Store> awaitNextStore(Store store, IngestServer server, CountDownLatch stop)
+      throws InterruptedException {
+    while (!stop.await(server.isRejected() ? 5 : 1, TimeUnit.SECONDS)) {
+      if (server.isOutdated() || server.isRejected()) {
+        Storage storage = Storage.at(location);
+        try {
+          Store now = Store.open(storage);
+          if (server.isOutdated()
+              || !now.id().equals(store.id())
+              || !now.lineage().equals(store.lineage())) {
+            return Optional.of(now);
+          }
+        } catch (DeltaForgeException e) {
+          LOG.warn("Cannot open the store again yet. {}", e.getMessage());
+        }
+        storage.close();
+      }
+    }
+    return Optional.empty();
   }
 }
