@@ -154,12 +154,12 @@ public final class Client implements Service {
 
   /** Uploads one file of a future batch. Returns a receipt that any machine can {@link #accept}. */
   public String stage(String input, Path file) {
-    return new Uploads(servers).stage(input, null, file, 0);
+    return new Uploads(servers).stage(input, null, file);
   }
 
   /** As the other {@code stage}. With its batch named, a repeat is known after any deployment. */
   public String stage(NewBatch batch, Path file) {
-    return new Uploads(servers).stage(batch.input(), batch.id(), file, 0);
+    return new Uploads(servers).stage(batch.input(), batch.id(), file);
   }
 
   /** Accepts staged files, in this order, as one batch: all of them or none. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.BatchFiles;
+import dev.deltaforge.protocol.Headers;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.protocol.Submitted;
@@ -23,7 +24,7 @@ final class Uploads {
   private static final int AT_ONCE = 16;
   private static final int MOST_STAGINGS = 3;
 
-  /** How servers of all releases refuse receipts that a deployment has made obsolete. */
+  /** How servers of all releases refuse receipts that have become obsolete. */
   private static final String STAGE_AGAIN = "Send its files again";
 
   private final Failover servers;
@@ -67,16 +68,9 @@ final class Uploads {
   }
 
   private Submitted stageAndAccept(String id, Map<String, List<Path>> byInput, Request accept) {
-    List<Supplier<String>> uploads = new ArrayList<>();
-    byInput.forEach(
-        (input, files) -> {
-          for (Path file : files) {
-            int offset = uploads.size();
-            uploads.add(() -> stage(input, id, file, offset));
-          }
-        });
     for (int tries = 1; ; tries++) {
-      List<String> receipts = Parallel.call(AT_ONCE, uploads);
+      // A later try has every body written, so that no clean-up can overtake it.
+      List<String> receipts = stageAll(id, byInput, tries == 1);
       try {
         return accept(accept, receipts);
       } catch (ErrorResponseException e) {
@@ -87,11 +81,29 @@ final class Uploads {
     }
   }
 
+  private List<String> stageAll(String id, Map<String, List<Path>> byInput, boolean isResendable) {
+    List<Supplier<String>> uploads = new ArrayList<>();
+    byInput.forEach(
+        (input, files) -> {
+          for (Path file : files) {
+            int offset = uploads.size();
+            uploads.add(() -> stage(input, id, file, offset, isResendable));
+          }
+        });
+    return Parallel.call(AT_ONCE, uploads);
+  }
+
   /** The batch's id may be null. */
-  String stage(String input, String batch, Path file, int offset) {
+  String stage(String input, String batch, Path file) {
+    return stage(input, batch, file, 0, /* isResendable= */ false);
+  }
+
+  private String stage(String input, String batch, Path file, int offset, boolean isResendable) {
     Request request =
         withFile(
-            new Request("POST", "/v1/inputs/%s/files", input).withHeader("DeltaForge-Batch", batch),
+            new Request("POST", "/v1/inputs/%s/files", input)
+                .withHeader("DeltaForge-Batch", batch)
+                .withHeader(Headers.RESENDABLE, isResendable),
             file);
     return Answers.having(request, "receipt", servers.ask(request, JsonNode.class, offset))
         .path("receipt")

@@ -8,5 +8,8 @@ public final class Headers {
   /** Gives the id of the version that a split is of, or that streamed changes lead to. */
   public static final String VERSION_ID = "DeltaForge-Version-Id";
 
+  /** If true, the sender of a staged file keeps that file, and stages it again when asked to. */
+  public static final String RESENDABLE = "DeltaForge-Resendable";
+
   private Headers() {}
 }

@@ -226,8 +226,9 @@ class BatchesTest extends ServerCase {
   }
 
   @Test
-  void aReceiptDoesNotShowThatItsLineIsInTheStore() throws IOException {
-    Client client = Rig.client(rig.start());
+  void aReceiptDoesNotShowThatItsLineIsInTheStore() throws Exception {
+    Server server = rig.start();
+    Client client = Rig.client(server);
     String padding = " word".repeat(100);
     Path right = Files.write(folder.resolve("a.jsonl"), document("1", "pin1" + padding));
     Path wrong = Files.write(folder.resolve("b.jsonl"), document("1", "pin2" + padding));
@@ -235,6 +236,18 @@ class BatchesTest extends ServerCase {
     client.run("auto");
 
     assertThat(client.stage("documents", right)).hasSameSizeAs(client.stage("documents", wrong));
+    assertThat(stageResendable(server, right)).hasSameSizeAs(stageResendable(server, wrong));
+  }
+
+  private static String stageResendable(Server server, Path file) throws Exception {
+    var request =
+        HttpRequest.newBuilder(URI.create(server.url() + "/v1/inputs/documents/files"))
+            .header("DeltaForge-Resendable", "true")
+            .POST(HttpRequest.BodyPublishers.ofFile(file))
+            .build();
+    var answer = HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString());
+    assertThat(answer.statusCode()).isEqualTo(200);
+    return answer.body();
   }
 
   @Test

@@ -77,6 +77,13 @@ public final class KeptBases {
       this.batch = batch;
     }
 
+    /** Notes that the batch is still being read. */
+    public synchronized void renew() {
+      if (oldest != Long.MAX_VALUE) {
+        keep(oldest);
+      }
+    }
+
     /** Asks clean-up to keep this version, and those that it was given before. */
     public synchronized void keep(long version) {
       long now = clock.millis();
@@ -112,6 +119,11 @@ public final class KeptBases {
     return version >= logs.batches().knownBasisFence()
         && logs.versions().has(version)
         && !logs.versions().isSkipped(version);
+  }
+
+  /** Returns the first version that the fence has not passed, as far as this process knows. */
+  public long oldestUsable() {
+    return logs.versions().after(Math.max(0, logs.batches().knownBasisFence() - 1));
   }
 
   /**

@@ -17,7 +17,6 @@ import dev.deltaforge.formats.ingest.FileKeys.KeyedStream;
 import dev.deltaforge.formats.ingest.InboxClaim.Asker;
 import dev.deltaforge.formats.marker.Marking;
 import dev.deltaforge.formats.marker.Markings;
-import dev.deltaforge.formats.marker.Rebasing;
 import dev.deltaforge.formats.parse.HelperThreads;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.parse.Parser;
@@ -321,7 +320,10 @@ public final class Ingest implements AutoCloseable {
     return reader().submit(submission, name, compression, sent, UploadWait.ALONE);
   }
 
-  /** Checks and keeps one file of a batch that any process may {@link #accept} within a day. */
+  /**
+   * Checks and keeps one file of a batch that any process may {@link #accept} within a day. Until
+   * then the caller must be able to send the file again.
+   */
   public StagedBatch stage(
       String input, String name, StreamCompression compression, InputStream sent) {
     return stage(Submission.fresh().withInput(input), name, compression, sent, UploadWait.ALONE);
@@ -334,7 +336,7 @@ public final class Ingest implements AutoCloseable {
       StreamCompression compression,
       InputStream sent,
       UploadWait uploadWait) {
-    return reader().stage(batch, name, compression, sent, uploadWait);
+    return reader().stage(batch, name, compression, sent, uploadWait, /* isResendable= */ true);
   }
 
   private UploadReader reader() {
@@ -553,7 +555,6 @@ public final class Ingest implements AutoCloseable {
         ingestion.add(beginShare(shares.get(i), earlier, attempt));
         keys.get(i).noteInput(ingestion.shares().get(i).input().name());
       }
-      ingestion.upload().rebaseWith(new Rebasing(store)::of);
       return work.apply(ingestion);
     } catch (DeltaForgeException e) {
       Optional<Receipt> first =
@@ -736,7 +737,8 @@ public final class Ingest implements AutoCloseable {
   /** Parses files in this process. */
   List<ParsedFile> parse(
       BatchIngestion ingestion, ParseConfig config, List<? extends FileSource> files) {
-    return parser(ingestion, config, store.storage(), /* isBrief= */ false).parse(files);
+    return parser(ingestion, config, store.storage(), markingOf(ingestion, /* isBrief= */ false))
+        .parse(files);
   }
 
   /**
@@ -746,7 +748,8 @@ public final class Ingest implements AutoCloseable {
       BatchIngestion ingestion,
       KeyedStream sent,
       UploadReadAhead bytes,
-      Optional<UploadFile> file) {
+      Optional<UploadFile> file,
+      Marking marking) {
     String name = sent.name();
     ParseConfig config =
         ingestion.config(file.map(UploadFile::path).orElseGet(ingestion.upload()::folder), 0);
@@ -755,10 +758,7 @@ public final class Ingest implements AutoCloseable {
         new UploadSource(
             name, sent.compression(), bytes, config.bodies() != Layout.PASSING, sent::plain);
     try {
-      ParsedFile lines =
-          parser(ingestion, config, files, file.isPresent() && bytes.isComplete())
-              .parse(List.of(source))
-              .get(0);
+      ParsedFile lines = parser(ingestion, config, files, marking).parse(List.of(source)).get(0);
       return ingestion.staged(lines, BatchFiles.isPartialExport(name) ? name : null, sent.key());
     } catch (DeltaForgeException e) {
       if (Attempt.isRefusal(e)) {
@@ -793,7 +793,7 @@ public final class Ingest implements AutoCloseable {
       ErrorCode ifRefused) {
     noteLines(keys, files);
     Batch batch = ingestion.batch(files, orderKinds, file -> checks.run(file, ifRefused));
-    Accepted accepted = ingestion.accept(batch, ingestion.upload()::accept);
+    Accepted accepted = ingestion.accept(batch, ingestion.upload()::accept, ifRefused);
     hasBatches = true;
     return ingestion.submitted(accepted, files);
   }
@@ -804,14 +804,17 @@ public final class Ingest implements AutoCloseable {
     }
   }
 
-  private Parser parser(
-      BatchIngestion ingestion, ParseConfig config, FileIO files, boolean isBrief) {
+  /** As {@link Markings#begin}. */
+  Marking markingOf(BatchIngestion ingestion, boolean isBrief) {
     LongSupplier head =
         () -> ingestion.upload().outlook().map(Outlook::version).orElseGet(store::peekHead);
-    Marking marking =
-        ingestion.isRepeat()
-            ? Marking.NONE
-            : markings.begin(ingestion.submission().id(), ingestion.input(), head, isBrief);
+    return ingestion.isRepeat()
+        ? Marking.NONE
+        : markings.begin(ingestion.submission().id(), ingestion.input(), head, isBrief);
+  }
+
+  private Parser parser(
+      BatchIngestion ingestion, ParseConfig config, FileIO files, Marking marking) {
     ClassLoader loader = ingestion.job().graph().loader();
     return new Parser(ingestion.input(), loader, config, files, buffers, helperThreads)
         .marking(marking);

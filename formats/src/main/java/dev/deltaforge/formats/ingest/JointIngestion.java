@@ -2,7 +2,9 @@ package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.engine.schema.BatchSchema.BatchContent;
 import dev.deltaforge.engine.schema.SchemaRetirement;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
+import dev.deltaforge.formats.marker.Rebasing;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.Upload;
@@ -56,9 +58,18 @@ final class JointIngestion implements AutoCloseable {
     return Batch.joining(guarded.stream().map(Supplier::get).toList());
   }
 
-  /** Appends the batch to the log with the given function. */
+  /** Appends the batch to the log with the given function, for a request that has its files. */
   Accepted accept(Batch batch, Function<Batch, Accepted> append) {
-    Accepted accepted = append.apply(batch);
+    return accept(batch, append, ErrorCode.UNAVAILABLE);
+  }
+
+  /** As the other {@code accept}. Throws with this code if the files must be read again. */
+  Accepted accept(Batch batch, Function<Batch, Accepted> append, ErrorCode code) {
+    Accepted accepted;
+    try (Rebasing rebasing = new Rebasing(shares.get(0).store(), code)) {
+      upload().rebaseWith(rebasing::of);
+      accepted = append.apply(batch);
+    }
     for (Batch share : Batch.byInput(List.of(batch))) {
       SchemaRetirement.noteWritten(
           shares.get(0).store(), share.input(), BatchContent.versionOf(share.content()));

@@ -67,7 +67,7 @@ record LateChecks(Store store, List<JobCode> jobs) {
       ClassLoader loader = job.graph().loader();
       Optional<String> problem =
           CheckThreads.call(
-              loader, null, giveUp -> problemWith(file, input, schemas, loader, giveUp));
+              loader, null, giveUp -> problemWith(file, input, schemas, loader, code, giveUp));
       if (problem.isPresent()) {
         throw new SendAgainException(
             code,
@@ -93,8 +93,10 @@ record LateChecks(Store store, List<JobCode> jobs) {
       Input<?> input,
       Schemas schemas,
       ClassLoader loader,
+      ErrorCode code,
       Consumer<Optional<String>> giveUp) {
     try (SegmentReader reader = new SegmentReader(store.storage());
+        Rebasing rebasing = new Rebasing(store, code);
         CallTimer timer = InputChecks.newTimer()) {
       InputChecks<?> checks = new InputChecks<>(input, schemas.of(input), loader, timer);
       timer.onGivingUp(() -> giveUp.accept(Optional.of(checks.noteStop())));
@@ -104,7 +106,7 @@ record LateChecks(Store store, List<JobCode> jobs) {
                 part,
                 reader,
                 schemas,
-                Bases.of(store, input.name(), List.of(new Rebasing(store).of(input.name(), part))));
+                Bases.of(store, input.name(), List.of(rebasing.of(input.name(), part))));
         if (problem.isPresent()) {
           return problem;
         }

@@ -6,6 +6,7 @@ import dev.deltaforge.formats.ingest.Acceptor.Handover;
 import dev.deltaforge.formats.ingest.Acceptor.Ticket;
 import dev.deltaforge.formats.ingest.FileKeys.KeyedStream;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
+import dev.deltaforge.formats.marker.Marking;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.stream.HeapLimits;
 import dev.deltaforge.formats.stream.StreamCompression;
@@ -62,32 +63,45 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) {
         file);
   }
 
-  /** Checks and keeps one file of a batch that any process may accept within a day. */
+  /**
+   * Checks and keeps one file of a batch that any process may accept within a day.
+   *
+   * @param isResendable whether its sender would stage it again. Only then may it have markers,
+   *     since their basis is not kept for a day
+   */
   public StagedBatch stage(
       Submission batch,
       String name,
       StreamCompression compression,
       InputStream sent,
-      UploadWait uploadWait) {
+      UploadWait uploadWait,
+      boolean isResendable) {
     KeyedStream bytes = new KeyedStream(name, compression, sent);
     BatchKeys keys = new BatchKeys(batch, bytes);
     Ticket ticket = acceptor.begin(batch.id());
     try {
       return read(
-          batch, ticket, keys, keys::included, ingestion -> stage(ingestion, bytes, uploadWait));
+          batch,
+          ticket,
+          keys,
+          keys::included,
+          ingestion -> stage(ingestion, bytes, uploadWait, isResendable));
     } finally {
       acceptor.end(ticket.outlook());
     }
   }
 
-  private StagedBatch stage(BatchIngestion ingestion, KeyedStream sent, UploadWait uploadWait) {
+  private StagedBatch stage(
+      BatchIngestion ingestion, KeyedStream sent, UploadWait uploadWait, boolean isResendable) {
+    Marking marking =
+        isResendable ? ingest.markingOf(ingestion, /* isBrief= */ false) : Marking.NONE;
     StagedBatch staged =
         ingest
             .admission()
             .receive(
                 sent,
                 uploadWait,
-                bytes -> ingest.receive(ingestion, sent, bytes, Optional.empty()));
+                bytes -> ingest.receive(ingestion, sent, bytes, Optional.empty(), marking));
     // The answer to a repeat names the URLs to fetch again too.
     if (!ingestion.isRepeat() || ingestion.hasRevisits(staged.lines())) {
       ingestion.upload().keep();
@@ -139,7 +153,13 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) {
                 sent,
                 uploadWait,
                 bytes -> {
-                  StagedBatch parsed = ingest.receive(ingestion, sent, bytes, Optional.of(file));
+                  StagedBatch parsed =
+                      ingest.receive(
+                          ingestion,
+                          sent,
+                          bytes,
+                          Optional.of(file),
+                          ingest.markingOf(ingestion, bytes.isComplete()));
                   if (file.heldBytes() <= TINY_BYTES) {
                     return () -> store(ingestion, parsed, file);
                   }

@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
 public final class Marking {
   /** Makes no markers. */
   public static final Marking NONE =
-      new Marking(null, null, "", 1, Integer.MAX_VALUE, () -> 0, basis -> {});
+      new Marking(null, null, "", 1, Integer.MAX_VALUE, () -> 0, basis -> {}, () -> {});
 
   /** A long upload follows the newest version, since only that one keeps its fingerprints. */
   private static final long BASIS_NANOS = 1_000_000_000;
@@ -26,6 +26,7 @@ public final class Marking {
   private final int leastBytes;
   private final LongSupplier head;
   private final LongConsumer lease;
+  private final Runnable renewal;
   private long basis = -1;
   private long chosenNanos;
 
@@ -34,6 +35,7 @@ public final class Marking {
    *
    * @param head returns the number of a published version, best the newest
    * @param lease is told of each basis that a part has begun to use
+   * @param renewal prolongs any lease that the batch has
    */
   Marking(
       FingerprintLookup lookup,
@@ -42,7 +44,8 @@ public final class Marking {
       int partitions,
       int leastBytes,
       LongSupplier head,
-      LongConsumer lease) {
+      LongConsumer lease,
+      Runnable renewal) {
     this.lookup = lookup;
     this.seen = seen;
     this.input = input;
@@ -50,6 +53,16 @@ public final class Marking {
     this.leastBytes = leastBytes;
     this.head = head;
     this.lease = lease;
+    this.renewal = renewal;
+  }
+
+  public String input() {
+    return input;
+  }
+
+  /** Notes that the upload goes on, so that its batch's earlier markers keep their basis. */
+  public void renew() {
+    renewal.run();
   }
 
   /** Returns the lines that this process has parsed, or null for {@link #NONE}. */

@@ -8,6 +8,7 @@ import dev.deltaforge.store.KeptBases;
 import dev.deltaforge.store.Store;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -61,12 +62,15 @@ public final class Markings {
   public Marking begin(String batchId, Input<?> input, LongSupplier head, boolean isBrief) {
     keys.put(input.name(), input.keyShape());
     LongConsumer lease = isBrief ? basis -> {} : basis -> lease(batchId, basis);
+    Runnable renewal =
+        () -> Optional.ofNullable(leases.getIfPresent(batchId)).ifPresent(KeptBases.Holder::renew);
     AtomicBoolean isFirst = new AtomicBoolean(true);
     LongSupplier newest =
         () ->
             newestVersion.accumulateAndGet(
                 isFirst.getAndSet(false) ? head.getAsLong() : store.peekHead(), Math::max);
-    return new Marking(lookup, seen, input.name(), store.partitions(), leastBytes, newest, lease);
+    return new Marking(
+        lookup, seen, input.name(), store.partitions(), leastBytes, newest, lease, renewal);
   }
 
   /** Notes that other processes parse files of a batch for this one, and may take leases. */

@@ -8,6 +8,7 @@ import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.SendAgainException;
+import dev.deltaforge.store.KeptBases;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
@@ -16,12 +17,29 @@ import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
- * Moves markers to the newest version, if clean-up has passed their basis before their batch was
- * accepted. That fails only if another batch has also changed one of their keys.
+ * Moves markers to the newest or else the oldest usable version, if clean-up has passed their basis
+ * before their batch was accepted. That fails only if another batch has also changed one of their
+ * keys. From the first move until it is closed, a lease keeps clean-up from passing them again.
  */
-public record Rebasing(Store store) {
+public final class Rebasing implements AutoCloseable {
+  private final Store store;
+  private final ErrorCode ifLost;
+
+  // These are null until a part must move.
+  private String leaseName;
+  private KeptBases.Holder lease;
+
+  /** {@code ifLost} must ask for a retry only if the request carries the lines themselves. */
+  public Rebasing(Store store, ErrorCode ifLost) {
+    this.store = store;
+    this.ifLost = ifLost;
+  }
+
   /** Returns a batch with the same lines, all of whose bases are usable. */
   public Batch of(Batch batch) {
     List<Part> parts =
@@ -44,14 +62,35 @@ public record Rebasing(Store store) {
     if (part.markers() == null || store.bases().isUsable(part.markers().basis())) {
       return part;
     }
+    if (lease == null) {
+      leaseName = UUID.randomUUID().toString();
+      lease = store.bases().holderFor(leaseName);
+    }
     try {
-      return store.atHead(head -> onto(head.number(), input, part));
+      return store.atHead(head -> moved(input, part, head.number())).orElseThrow(this::lost);
     } catch (DamagedFileException gone) {
       throw lost();
     }
   }
 
-  private Part onto(long version, String input, Part part) {
+  @Override
+  public void close() {
+    if (lease != null) {
+      store.bases().release(List.of(leaseName));
+    }
+  }
+
+  private Optional<Part> moved(String input, Part part, long head) {
+    lease.keep(part.markers().basis());
+    return Stream.of(head, store.bases().oldestUsable())
+        .distinct()
+        .filter(version -> version == head || store.bases().isUsable(version))
+        .filter(version -> hasAllMarkers(version, input, part))
+        .findFirst()
+        .map(part::withBasis);
+  }
+
+  private boolean hasAllMarkers(long version, String input, Part part) {
     try (SegmentReader reader = new SegmentReader(store.storage());
         ExternalSort sort = new ExternalSort(store.partitions(), 4 << 20)) {
       RowWriter routed = new RowWriter();
@@ -64,16 +103,16 @@ public record Rebasing(Store store) {
       ZSetCursor records = reader.set(store.state(version).segments(SetNames.records(input)));
       for (Cursor marker = sort.finish(); marker.next(); ) {
         if (!records.select(marker.row(), marker.length()).next()) {
-          throw lost();
+          return false;
         }
       }
-      return part.withBasis(version);
+      return true;
     }
   }
 
-  private static DeltaForgeException lost() {
+  private DeltaForgeException lost() {
     return new SendAgainException(
-        ErrorCode.UNAVAILABLE,
+        ifLost,
         """
         The batch repeats records that another batch has replaced since its files were read, and \
         clean-up has expired them. None of the batch was accepted. Send its files again.""");

@@ -7,6 +7,7 @@ import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.formats.json.LineReader;
 import dev.deltaforge.formats.json.LongString;
+import dev.deltaforge.formats.marker.Marking;
 import dev.deltaforge.formats.marker.SeenLines;
 import dev.deltaforge.formats.stream.FieldChunker;
 import java.nio.ByteBuffer;
@@ -16,9 +17,10 @@ import java.util.Arrays;
  * Finds the fingerprints of JSON Lines without decoding their long strings, by {@link SeenLines}.
  * All other fields are parsed as usual, so a line's fetch time may differ. For one thread.
  *
- * <p>A record's bytes are a function of the schema version, its other fields, and the name and the
- * bytes of its long string. All those go into a hash that is as strong as a fingerprint. Even so,
- * the result is used only for a marker: a line that its basis lacks is parsed after all.
+ * <p>A record's bytes are a function of its input, its schema version, its other fields, and the
+ * name and the bytes of its long string. All those go into a hash that is as strong as a
+ * fingerprint. Even so, the result is used only for a marker: a line that its basis lacks is parsed
+ * after all.
  */
 final class LineRecognizer {
   private final SeenLines seen;
@@ -30,11 +32,12 @@ final class LineRecognizer {
   private final ByteBuffer ofText = ByteBuffer.allocate(PartLayout.FINGERPRINT);
   private final ByteBuffer ofLine = ByteBuffer.allocate(3 * Long.BYTES);
 
-  LineRecognizer(SeenLines seen, Fingerprints hashes, LineReader reader, InputSchema schema) {
-    this.seen = seen;
+  LineRecognizer(Marking marking, Fingerprints hashes, LineReader reader, InputSchema schema) {
+    seen = marking.seen();
     this.hashes = hashes;
     this.reader = reader;
-    byte[] format = (schema.number() + " " + schema.format()).getBytes(UTF_8);
+    byte[] format =
+        (marking.input() + " " + schema.number() + " " + schema.format()).getBytes(UTF_8);
     this.schema = Arrays.copyOf(hashes.add(format, 0, format.length).finish(), Long.BYTES);
     text = reader.skipKnownStrings(this::knows);
   }

@@ -231,6 +231,7 @@ public final class Parser {
           int mib = nextChunkMib();
           source.gather(format.bytesNeededFor((long) mib << 20));
           chunker.prepare(source::gather);
+          marking.renew();
           chunks.add(threads.inTurn(() -> startNext(chunker, mib)));
         }
         chunker.checkEnd();

@@ -122,7 +122,7 @@ final class PartWriter {
   void begin(RecordReader reader) {
     recognizer =
         reader instanceof LineReader text && marking.seen() != null
-            ? new LineRecognizer(marking.seen(), fingerprints, text, schema)
+            ? new LineRecognizer(marking, fingerprints, text, schema)
             : null;
   }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.stream.StreamCompression;
@@ -13,14 +15,18 @@ import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Part;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +36,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -144,6 +151,111 @@ class MarkersTest {
         .isInstanceOf(SendAgainException.class);
     site.submit(overtaken, line(1, "a"));
     assertThat(published()).containsExactly(line(1, "a"), line(2, "a"), line(3, "a"));
+  }
+
+  @Test
+  void markersMoveToTheOldestVersionIfTheNewestLacksTheirRecord() {
+    Submission slow = Submission.fresh();
+    var staged = stage(slow, line(1, "a"));
+    site.store.bases().release(List.of(slow.id()));
+    publishAndClean(line(2, "b"));
+    site.submit(line(1, "b"));
+    site.run();
+
+    site.ingest.accept(slow, List.of(staged));
+
+    assertThat(published()).containsExactly(line(1, "a"), line(2, "b"), line(3, "a"));
+  }
+
+  @Test
+  void aBatchGetsInThoughAVersionIsPublishedEachTimeThatItsMarkersMove() {
+    Submission slow = Submission.fresh();
+    var staged = stage(slow, line(1, "a"));
+    site.store.bases().release(List.of(slow.id()));
+    publishAndClean(line(2, "b"));
+    String index = staged.lines().parts().get(0).index().file();
+    Storage busy =
+        Intercepted.storage(
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("open") && index.equals(arguments[0])) {
+                assertThat(site.store.head().number()).isLessThan(10);
+                publishAndClean(line(2, "" + site.store.head().number()));
+              }
+              return method.getName().equals("close")
+                  ? null
+                  : method.invoke(site.store.storage(), arguments);
+            });
+
+    try (Store store = Store.open(busy, clock);
+        Ingest ingest = Jobs.ingest(store, 1)) {
+      ingest.accept(slow, List.of(staged));
+    }
+
+    publishAndClean(line(2, "b"));
+    assertThat(site.store.kept().oldest()).isEqualTo(4);
+  }
+
+  @Test
+  void anUploadKeepsItsLeaseWhileItsLaterLinesAreNew() {
+    var now = new AtomicReference<>(clock.instant().minusSeconds(15));
+    InstantSource slowly = now::get;
+    Submission batch = Submission.fresh();
+    List<Ingest.StagedBatch> files = new ArrayList<>();
+    try (Store store =
+            Store.open(new LocalStorage(folder.resolve("store")), slowly.withZone(ZoneOffset.UTC));
+        Ingest ingest = Jobs.ingest(store, 1)) {
+      for (String line : List.of(line(1, "a"), line(4, "a"), line(5, "a"))) {
+        files.add(stage(ingest, batch, line));
+        now.set(now.get().plusSeconds(5));
+      }
+    }
+    publishAndClean(line(1, "b"));
+
+    site.ingest.accept(batch, files);
+
+    assertThat(published()).contains(line(1, "a"));
+  }
+
+  @Test
+  void aLineOfOneInputIsNotRecognizedInAnotherWhoseSchemaHasAnotherPast() {
+    String other =
+        "; job.output(\"others\", job.input(Input.of(\"other\", Other.class, \"id\")), \"id\")";
+    String types = "record Row(long id, String v, %s) {} record Other(long id, String v, %s) {}";
+    String both = "Optional<Long> x, Optional<Long> y";
+    String withX = line(1, "a").replace("}", ",'x':5}");
+    site.close();
+    site = new ChangingStore(folder, Store.create(new LocalStorage(folder.resolve("two")), 4));
+    site.deployUnchecked(types.formatted("Optional<Long> y", "Optional<Long> x"), other);
+    site.submit(Submission.fresh().withInput("rows"), line(1, "a").replace("}", ",'y':5}"));
+    site.submit(Submission.fresh().withInput("other"), withX);
+    site.run();
+    site.deployUnchecked(types.formatted(both, both), other);
+    site.run();
+
+    site.submit(Submission.fresh().withInput("other"), withX);
+    site.submit(Submission.fresh().withInput("rows"), withX);
+
+    assertThat(published()).containsExactly(withX.replace("}", ",'y':null}"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"INCREMENTAL", "FULL"})
+  void pagesThatAreSentAgainMendAMarkerWhoseBodyIsDamaged(Mode mode) throws IOException {
+    String[] pages = {line(1, "a"), line(2, "a"), line(3, "a")};
+    Submission slow = Submission.fresh();
+    var staged = stage(slow, pages);
+    site.submit(line(1, "b"), line(2, "b"), line(3, "b"));
+    site.run();
+    site.ingest.accept(slow, List.of(staged));
+    damageABodyOfTheFirstVersion();
+    assertThatThrownBy(site::run)
+        .isInstanceOf(DamagedFileException.class)
+        .hasMessageFindingMatch("key [123]\\. To go on, send");
+
+    site.submit(pages);
+    site.run(Jobs.current(site.store), mode);
+
+    assertThat(site.table()).containsExactly(pages);
   }
 
   @Test
@@ -313,8 +425,20 @@ class MarkersTest {
   }
 
   private Ingest.StagedBatch stage(Submission batch, String... lines) {
+    return stage(site.ingest, batch, lines);
+  }
+
+  private static Ingest.StagedBatch stage(Ingest ingest, Submission batch, String... lines) {
     var bytes = new ByteArrayInputStream(ChangingStore.bytesOf(lines));
-    return site.ingest.stage(batch, "body", StreamCompression.UNSTATED, bytes, UploadWait.ALONE);
+    return ingest.stage(batch, "body", StreamCompression.UNSTATED, bytes, UploadWait.ALONE);
+  }
+
+  private void damageABodyOfTheFirstVersion() throws IOException {
+    var blobs = site.store.state(1).blobFiles(SetNames.records("rows")).get(0);
+    Path file = folder.resolve("store").resolve(blobs.file());
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[(int) blobs.end() - 1] ^= 1;
+    Files.write(file, bytes);
   }
 
   private void publishAndClean(String line) {

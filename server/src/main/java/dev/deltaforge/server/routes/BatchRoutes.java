@@ -16,6 +16,7 @@ import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.ingest.UploadReader;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadWait;
+import dev.deltaforge.protocol.Headers;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Kind;
@@ -117,7 +118,8 @@ public final class BatchRoutes {
             name(request),
             compression(request),
             request.bodyInputStream(),
-            uploadWait(request));
+            uploadWait(request),
+            Boolean.parseBoolean(request.header(Headers.RESENDABLE)));
     Responses.json(request, Map.of("receipt", receipts.issue(WIRE.write(staged))));
   }
 

@@ -7,6 +7,7 @@ import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.cost.MapWork.InputVolume;
+import dev.deltaforge.engine.input.Bases;
 import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.QuarantineNote;
@@ -263,6 +264,18 @@ public record ChangeDetector(
     /** Returns whether the group's row, up to {@code end}, is a reference to a marker's basis. */
     static boolean isToBasis(GroupCursor change, int end) {
       return end == change.key().length() + OF_BASIS_BYTES;
+    }
+
+    /** Makes {@code record} the one that such a reference names. */
+    static void readBasis(GroupCursor change, int end, Bases.Reader bases, RowWriter record) {
+      try {
+        bases.read(change.row(), end, record);
+      } catch (DamagedFileException e) {
+        throw new DamagedFileException(
+            e,
+            "A pending batch repeats the record with key %s. To go on, send that record again."
+                .formatted(change.keyText()));
+      }
     }
 
     /** Fills {@code out} with the reference to a scanned line, which is given without its key. */

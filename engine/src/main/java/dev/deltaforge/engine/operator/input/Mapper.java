@@ -267,7 +267,7 @@ public record Mapper<T>(
       if (isUpsert && BodyReference.endsAt(change, change.length())) {
         BodyReference.read(change, source, context, newRecord);
       } else if (isUpsert && BodyReference.isToBasis(change, change.length())) {
-        bases.read(change.row(), change.length(), newRecord);
+        BodyReference.readBasis(change, change.length(), bases, newRecord);
       } else if (isUpsert && BodyReference.isToQuarantined(change)) {
         if (!kept.readQuarantined(change, newRecord)) {
           throw OperatorFailures.belowZero();

@@ -112,7 +112,7 @@ public record QuarantineWriter(InputLayout input, Shape key) implements Operator
     } else if (BodyReference.endsAt(change, noteStart)) {
       BodyReference.read(change, input, context, row);
     } else if (BodyReference.isToBasis(change, noteStart)) {
-      bases.read(change.row(), noteStart, row);
+      BodyReference.readBasis(change, noteStart, bases, row);
     } else {
       row.writeBytes(change.row(), 0, noteStart);
     }
