@@ -44,7 +44,7 @@ Conditional deletes lost because MinIO ignores the condition. New names would ha
 
 `S3ClusterIT` passed with 22,000 faults in 295,000 requests. Its first two versions never reached the clean-up that the leader was to sleep through, because leases kept all versions:
 ten minutes for a killed leader's deployment, and over an hour for uploads that were cut off. At first the test was changed to avoid both. An independent review undid that, and the system was fixed instead:
-an upload's lease is now short, and clean-up ends a dead build's lease once another build has replaced the job.
+an upload's lease is now short, and clean-up ends a dead build's lease once another build has replaced the job. The first version then passed at its first run, with 13,600 faults in 226,000 requests.
 
 ## What is left
 
