@@ -97,6 +97,12 @@ public record Holds(Store store) {
         .reduce((one, later) -> one.inputVersion() > later.inputVersion() ? one : later);
   }
 
+  /** Returns whether a run that reached beyond this input version has an open hold. */
+  public boolean isHeldBeyond(Version head, long inputVersion) {
+    return open(store.knownHolds(), head)
+        .anyMatch(it -> it.hold.deployment() == null && it.hold.inputVersion() > inputVersion);
+  }
+
   /** Makes a run. If that is held, it approves the hold and makes the run again. */
   public void approving(Runnable run) {
     try {

@@ -9,6 +9,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.lifecycle.check.Checks;
+import dev.deltaforge.lifecycle.check.Holds;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
@@ -109,6 +110,12 @@ public final class AutoQuarantine {
       // A run that is held quarantines nothing.
       var unused = Checks.enforce(start, outcome, batches.size());
       long tried = head.inputVersion() + batches.size();
+      if (new Holds(store).isHeldBeyond(head, tried)) {
+        // The quarantines would follow those batches, so the checks must pass with them first.
+        batches = store.batches(head.inputVersion(), store.accepted());
+        choice = attempts.choice;
+        continue;
+      }
       if (acceptRightAfter(tried, attempts)) {
         return reflecting(
             Stream.concat(batches.stream(), attempts.quarantines.stream()).toList(), outcome);

@@ -105,6 +105,31 @@ class ChecksTest {
   }
 
   @Test
+  void retriesOfAnApprovedRunThatALaterBatchHoldsAddNoQuarantines(@TempDir Path folder) {
+    Job job = shrinkingAtMost(0, docs -> docs.filter(doc -> doc.text.charAt(0) > 0));
+    Store store = Drivers.newStore(folder, 2);
+    Runner runner = new ThreadRunner(store.storage(), 1);
+    try (JobDriver driver = new JobDriver(job, store, runner)) {
+      Engine engine = Lifecycle.engine(store, runner, new PoisonPolicy(5));
+      publishAHundred(driver);
+      driver.submit("docs", List.of(Change.upsert(new Doc(1, ""))));
+      assertThatThrownBy(() -> engine.run(driver.job(), Mode.AUTO)).hasMessageContaining("to 99");
+      driver.approve();
+      driver.submit("docs", changes(50, 100, Change::delete));
+
+      assertThatThrownBy(() -> engine.run(driver.job(), Mode.AUTO)).hasMessageContaining("to 49");
+      long accepted = store.accepted();
+      assertThatThrownBy(() -> engine.run(driver.job(), Mode.AUTO)).hasMessageContaining("to 49");
+      assertThat(store.accepted()).isEqualTo(accepted);
+      assertThat(driver.rows("index", Doc.class)).hasSize(100);
+
+      driver.approve();
+      assertThat(engine.run(driver.job(), Mode.AUTO).quarantinedRecords()).isEqualTo(1);
+      assertThat(driver.rows("index", Doc.class)).hasSize(49);
+    }
+  }
+
+  @Test
   void aBoundedRunReachesTheBatchThatCorrectsItOrTheLastThatWasApproved(@TempDir Path folder) {
     Store store = Drivers.newStore(folder, 2, new Limits(1000, 2, 1 << 30, 1000, 4096));
     Runner runner = new ThreadRunner(store.storage(), 1);
