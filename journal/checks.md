@@ -23,9 +23,12 @@ With a steady crawl, each retry makes a new hold before an operator has read the
 The run after an approval ends at exactly the approved batch. Without that, one more violation in a later batch holds the approved ones again.
 A cutover cannot stop at an earlier batch, and neither can a run that quarantines. So an approval is a rule too: the shown size replaces the largest one, and a table that must be empty may have exactly the shown digest.
 
+A bare `approve` at first took the newest hold, and an independent review had it approve a violation that came after the operator had looked. To require the id would break scripts, and the oldest hold may be a worse result than the one that was seen. So a bare `approve` is refused once the findings have changed.
+
 ## What else had to change
 
 - **Automatic quarantines** were accepted before the commit. Each held retry would have added them to the log again, and each of those batches would have started the next retry. The checks now come first.
+  That missed an approved run which passes, quarantines, and is then held by a later batch. Once such a hold is open, a run tries all the batches before it quarantines.
 - **A failed run was retried for each new batch,** even on a schedule of 30 minutes. A held one waits for the period.
 - **Approved violations stay in their table.** To ask for a new approval for each version would stop the pipeline for good, so only rows that the last version lacks count.
 

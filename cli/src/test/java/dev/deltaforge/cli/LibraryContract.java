@@ -132,6 +132,7 @@ abstract class LibraryContract {
         .contains("{\"id\":\"0\",\"text\":\"\"}", "2 batches are pending");
     assertThat(column("index", "id")).hasSize(10);
 
+    run("approve", target).failed(2, "Nothing was approved", "'blank' must be empty", "--hold");
     json("approve", target, "--hold", shown);
     run("run", target).failed(1, "'blank' must be empty");
     assertThat(column("index", "text")).hasSize(6).containsOnly("public");
@@ -148,6 +149,8 @@ abstract class LibraryContract {
   @Test
   void aRollbackEndsAHoldAndItsApproval() throws IOException {
     json("submit", target, "--snapshot", "--into", docs("012345", "public"));
+    run("run", target).failed(1, "would shrink");
+    json("submit", target, "--into", docs("1", "the same figures"));
     run("run", target).failed(1, "would shrink");
     json("approve", target);
     json("rollback", target, "--to", 1, "--confirm");

@@ -2,6 +2,7 @@ package dev.deltaforge.protocol;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -11,10 +12,16 @@ import java.util.stream.Stream;
  * @param id names exactly this result, for an approval
  * @param inputVersion the last batch that the result reflects
  * @param deployment the number of the deployment whose cutover is held, or null for a run
+ * @param changed whether an earlier hold that is still open showed other findings
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Hold(
-    String id, long inputVersion, Long deployment, List<FailedCheck> checks, boolean approved) {
+    String id,
+    long inputVersion,
+    Long deployment,
+    List<FailedCheck> checks,
+    boolean changed,
+    boolean approved) {
   /** How {@link #text} begins the command that approves it. */
   public static final String COMMAND = "deltaforge approve TARGET";
 
@@ -36,7 +43,16 @@ public record Hold(
       List<String> examples) {}
 
   public Hold asApproved() {
-    return new Hold(id, inputVersion, deployment, checks, true);
+    return new Hold(id, inputVersion, deployment, checks, changed, true);
+  }
+
+  /** Returns this hold as the successor of these open ones. */
+  public Hold after(List<Hold> earlier) {
+    boolean differs =
+        earlier.stream()
+            .filter(it -> Objects.equals(it.deployment, deployment))
+            .anyMatch(it -> it.changed || !it.findings().equals(findings()));
+    return new Hold(id, inputVersion, deployment, checks, differs, approved);
   }
 
   /** Returns a line for each failed check, and one for each of its rows. */

@@ -226,7 +226,7 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
     String id =
         RequestKeys.keyOf(base.id(), job.identity(), deployment, inputVersion, contents)
             .substring(24);
-    Hold hold = new Hold(id, inputVersion, deployment, failed, false);
+    Hold hold = new Hold(id, inputVersion, deployment, failed, false, false);
     new Holds(store).add(base, job.identity(), hold);
     return new DeltaForgeException(ErrorCode.CHECK_FAILED, hold.text());
   }

@@ -133,7 +133,8 @@ public record Holds(Store store) {
                 .ifPresentOrElse(kept::remove, () -> kept.remove(0));
           }
           if (kept.stream().noneMatch(it -> it.hold.id().equals(hold.id()))) {
-            kept.add(new Entry(base.number(), base.job(), job, hold));
+            List<Hold> earlier = kept.stream().map(Entry::hold).toList();
+            kept.add(new Entry(base.number(), base.job(), job, hold.after(earlier)));
           }
           return SavedJson.write(kept);
         });

@@ -17,7 +17,8 @@ public final class ApproveCommand extends TargetCommand {
   @Option(
       names = "--hold",
       paramLabel = "ID",
-      description = "The hold that `status` or `run` has shown. By default, the newest.")
+      description =
+          "The hold that `status` or `run` has shown. Needed once the findings have changed.")
   String id;
 
   @Override
@@ -32,6 +33,11 @@ public final class ApproveCommand extends TargetCommand {
     require(
         holds.size() == 1,
         "Checks hold both a run and a deployment. See `status`, and name one with --hold.");
-    return holds.get(0);
+    Hold newest = holds.get(0);
+    require(
+        !newest.changed(),
+        "Nothing was approved: the findings have changed since the first hold, so name the one that you mean.\n"
+            + newest.text());
+    return newest;
   }
 }
