@@ -7,6 +7,7 @@ import random
 import shutil
 import ssl
 import tempfile
+import threading
 import time
 import urllib.parse
 import uuid
@@ -61,6 +62,7 @@ class Client:
         self._ingest: Row = {"urls": []}
         self._ingest_due = 0.0
         self._highest_seen = 0
+        self._highest_seen_lock = threading.Lock()
 
     def __enter__(self) -> "Client":
         return self
@@ -176,7 +178,8 @@ class Client:
         body = io.BytesIO()
         self._servers.send(request, body, was_sent)
         answer = parse(body.read())
-        self._highest_seen = max(self._highest_seen, answer.get("version", 0))
+        with self._highest_seen_lock:
+            self._highest_seen = max(self._highest_seen, answer.get("version", 0))
         return _checked(request, answer)
 
     @contextlib.contextmanager
