@@ -29,6 +29,15 @@ class TutorialIT {
       Pattern.compile(
           "(?:as `(?<file>[^`]+)`:\n\n)?```(?<kind>\\w+)\n(?<text>.*?)```", Pattern.DOTALL);
 
+  /** Maven 3.8 misreads such a path if it is percent-encoded. */
+  private static final String IN_AN_ACCENTED_FOLDER =
+      """
+      project=$'jos\\303\\251 1'
+      "$DELTAFORGE/deltaforge" new "$project"
+      (cd "$project" && LC_ALL=C.UTF-8 mvn -q compile)
+      rm -r "$project"
+      """;
+
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path folder;
 
@@ -37,7 +46,7 @@ class TutorialIT {
     Product product = new Product(folder);
     Path empty = Files.createDirectory(folder.resolve("empty"));
     Path work = empty.resolve("takings");
-    StringBuilder script = new StringBuilder();
+    StringBuilder script = new StringBuilder(IN_AN_ACCENTED_FOLDER);
     Map<String, String> files = new HashMap<>();
     List<String> shown = new ArrayList<>();
     Matcher block = BLOCK.matcher(Files.readString(ROOT.resolve("docs/start/tutorial.md")));
