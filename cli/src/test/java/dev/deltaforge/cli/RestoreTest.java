@@ -6,7 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.lifecycle.Lifecycle;
+import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.lifecycle.restore.Restore;
+import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.store.Limits;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.LocalStorage;
@@ -17,6 +23,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -274,6 +281,46 @@ class RestoreTest {
 
     json("run", shop.restored, "--mode", "full");
     assertThat(colours()).isEqualTo("a=pending b=snapshot c=snapshot d=coloured");
+  }
+
+  @Test
+  void soTheyDoIfTheyAreLostBeforeARepeat() throws IOException {
+    shop.backUp();
+    assertCaughtUpBy("copy");
+    shop.publish("later", "z");
+    Folders.damage(shop.old.resolve("state"));
+
+    assertCaughtUpBy("copy");
+
+    json("run", shop.restored, "--mode", "full");
+    assertThat(colours()).contains("z=");
+    run("verify", shop.restored).succeeded();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostManifestOfAnOlderVersionStopsNoRestore(boolean catchesUp) throws IOException {
+    List<String> manifests;
+    try (Store old = Store.open(new LocalStorage(shop.old), new Limits(9, 9, 1 << 30, 9, 1));
+        ThreadRunner runner = new ThreadRunner(old.storage(), 1)) {
+      Engine engine = Lifecycle.engine(old, runner);
+      long older = engine.run(Jobs.current(old), Mode.FULL).version();
+      manifests = new ArrayList<>(old.state(older).manifests());
+      manifests.removeAll(old.state(engine.run(Jobs.current(old), Mode.FULL).version()).files());
+    }
+    shop.backUp();
+    Files.delete(shop.backup.resolve(manifests.get(0)));
+    Files.delete(shop.old.resolve(manifests.get(0)));
+    run("backup", shop.old, folder.resolve("another")).failed(1, manifests.get(0));
+
+    Cli.Result restore =
+        catchesUp ? shop.catchUp() : run("restore", shop.backup, shop.restored, "--no-catch-up");
+
+    restore.succeeded();
+    shop.submit(shop.restored, "later", "z");
+    assertThat(colours()).contains("a=", "z=");
+    json("clean", shop.restored, "--keep", 1);
+    run("verify", shop.restored).succeeded();
   }
 
   @Test

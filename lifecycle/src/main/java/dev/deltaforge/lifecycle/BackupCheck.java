@@ -39,7 +39,10 @@ public final class BackupCheck {
 
   private final boolean isRestore;
 
-  private BackupCheck(Store copy, boolean isRestore) {
+  private final Store source;
+
+  private BackupCheck(Store copy, Store source, boolean isRestore) {
+    this.source = source;
     this.isRestore = isRestore;
     this.copy = copy;
   }
@@ -47,7 +50,7 @@ public final class BackupCheck {
   /** Throws at the first damage. */
   public static void run(Store copy) {
     try {
-      new BackupCheck(copy, copy.mayBeUnusedBackup()).all();
+      new BackupCheck(copy, copy, copy.mayBeUnusedBackup()).all();
     } catch (DeltaForgeException e) {
       if (e.code().blame() != ErrorCode.Blame.DATA) {
         throw e;
@@ -63,9 +66,12 @@ public final class BackupCheck {
     }
   }
 
-  /** Throws at the first damage that the restored store could not go on with. */
-  public static void ofRestore(Store copy) {
-    new BackupCheck(copy, true).all();
+  /**
+   * Throws at the first damage that the restored store could not go on with. If its source has no
+   * derived files, those in the copy are an earlier restore's, and are not checked.
+   */
+  public static void ofRestore(Store copy, Store source) {
+    new BackupCheck(copy, source, true).all();
   }
 
   private void all() {
@@ -79,7 +85,7 @@ public final class BackupCheck {
         .forEach(part -> reading(reader -> BodyReader.check(reader, part)));
 
     // A plain copy may leave out all derived files, and must still be able to go to HDFS.
-    boolean hasDerived = !copy.storage().list(Folders.STATE).isEmpty();
+    boolean hasDerived = !source.storage().list(Folders.STATE).isEmpty();
     State newest = copy.state(head.number());
     checkBeyond(State.EMPTY, hasDerived ? newest : StateEdit.inputOf(newest));
     PendingRollback.of(pending)

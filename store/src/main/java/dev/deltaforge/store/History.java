@@ -85,7 +85,11 @@ public final class History {
     Version head = store.head();
     Set<String> files = new HashSet<>(store.state(head.number()).files());
     for (long old = store.kept().oldest(); old < head.number(); old = store.numberAfter(old)) {
-      store.state(old).files().stream().filter(it -> !Folders.isDerived(it)).forEach(files::add);
+      try {
+        store.state(old).files().stream().filter(it -> !Folders.isDerived(it)).forEach(files::add);
+      } catch (DamagedFileException lost) {
+        // Nobody can read this version, and the check of a copy says so.
+      }
     }
     store.batches(head.inputVersion(), store.accepted()).forEach(it -> files.addAll(filesOf(it)));
     files.addAll(logs.batches().head().filesOfMarks());

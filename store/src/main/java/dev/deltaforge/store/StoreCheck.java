@@ -33,8 +33,10 @@ record StoreCheck(Storage storage, StoreLogs logs) {
     if (oldest > head) {
       throw new DamagedFileException(Folders.LOGS, "it lacks version " + oldest);
     }
+    // The store can go on without the manifests of older versions, as without their other files.
+    var unused = versions.state(head);
     for (long number = oldest; number <= head; number = versions.after(number)) {
-      boolean isThere = versions.version(number).isPresent() && versions.state(number).isPresent();
+      boolean isThere = versions.version(number).isPresent() && versions.hasWholeEntry(number);
       if (!isThere && number >= logs.retentionState().get().oldestKept()) {
         throw new DamagedFileException(Folders.LOGS, "it lacks version " + number);
       }

@@ -185,7 +185,7 @@ public record Restore(Store backup, String location) {
         needed.addAll(backedUp(Folders.JOBS));
         Store whole = old.withFilesFrom(backup, needed, hidden);
         whole.checkLogs();
-        BackupCheck.ofRestore(whole);
+        BackupCheck.ofRestore(whole, whole);
         return whole;
       } catch (DeltaForgeException e) {
         if (old.head().number() == head && old.kept().oldest() == oldest) {
@@ -209,7 +209,7 @@ public record Restore(Store backup, String location) {
           target,
           backup,
           copy -> {
-            BackupCheck.ofRestore(copy);
+            BackupCheck.ofRestore(copy, source);
             if (!ifRestored(Restore::position).equals(before)) {
               throw refusal(
                   "%s was used during the restore. Restore to another place.".formatted(location));

@@ -236,6 +236,11 @@ public final class VersionLog {
     }
   }
 
+  /** Reads a version's entry to its end, but no manifest. Returns false if the entry is gone. */
+  public boolean hasWholeEntry(long number) {
+    return log.read(slotOf(number), EntryFile::body).map(StateCodec::decodeRoot).isPresent();
+  }
+
   public Manifests manifests() {
     return manifests;
   }
