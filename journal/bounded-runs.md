@@ -31,6 +31,15 @@ Joining a branch changed one rule, that an aim never falls. The Spin models do n
 
 A job with a costly map has no slices. A failed run moves its answers out of its draft, where a checkpoint would name them.
 
+## What an independent review found
+
+- A deployment's build that filled the disk kept its slices, and each retry renewed their lease. It now gives them up, as a run does.
+- A checkpoint's name covered the files of its parts, which each attempt at a rollback writes anew. So a rollback never resumed. The name now covers the batch's content and the parts' sizes.
+
+Two local fault campaigns of three minutes, one with repairs and one with admin tasks, ran with slices at 15 KB a core, runs of 12 batches and manifests of 128 items. Three servers raced for 4,730 versions under 37 faults, and every promise held.
+
+Still open: a poison record in an incremental slice makes the run take all later slices at once, also when a quarantine is pending. That run is not bounded.
+
 ## What slices cost
 
 Later slices are incremental runs, so they look up and retract the totals of earlier ones. On 300,000 pages of `webindex`, measured once on a busy machine, with equal digests:

@@ -4,6 +4,7 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 
@@ -28,8 +29,12 @@ final class Pieces {
       return place + 1 >= batch.parts().size();
     }
 
+    /** It names no file, since each attempt at a rollback writes its parts anew. */
     String identity() {
-      return batch.id() + " " + batch.input() + " " + batch.operation() + " " + parts();
+      long lines = parts().stream().mapToLong(Part::lines).sum();
+      return Arrays.asList(
+              batch.id(), batch.input(), batch.content(), batch.operation(), lines, bytes())
+          .toString();
     }
   }
 

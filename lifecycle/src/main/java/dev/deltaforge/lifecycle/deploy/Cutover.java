@@ -5,6 +5,7 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.ProgressTracker;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
@@ -74,7 +75,8 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
         if (e.code().blame() != ErrorCode.Blame.JOB) {
           branch.checkHeld();
         }
-        if (e.code().isLasting()) {
+        // Slices that fill the disk would stop the old job too, and each retry renews their lease.
+        if (e.code().isLasting() || e instanceof DiskFullException) {
           branch.giveUp();
         }
         throw e;

@@ -82,7 +82,8 @@ public record RollbackPhase(Store store, Runner runner, JobCode job, ProgressTra
       check(set, to.contentDigest(set), from.contentDigest(set).plus(all.read()));
       all.copy().applyTo(edit);
       if (difference.input() != null) {
-        batches.add(new Batch("", difference.input(), "", false, Instant.EPOCH, all.parts()));
+        String content = to.contentDigest(set).hex();
+        batches.add(new Batch("", difference.input(), content, false, Instant.EPOCH, all.parts()));
       }
       if (SetNames.isInput(set)
           && Batch.byInput(rollback.later()).stream()

@@ -4,16 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadWait;
+import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.restore.Restore;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.store.Limits;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.LocalStorage;
@@ -98,6 +101,28 @@ class MarkersTest {
     assertThat(lastPart().markers().count()).isEqualTo(2);
     site.run(Jobs.current(site.store), mode);
     assertThat(site.table()).containsExactly(line(1, "a"), line(2, "a"), line(3, "a"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"INCREMENTAL", "FULL"})
+  void soDoTheMarkersOfASnapshotThatGoesInSlices(Mode mode) {
+    Submission slow = snapshot();
+    var files =
+        List.of(
+            stage(slow, line(1, "a"), line(2, "c")),
+            stage(slow, line(2, "a"), line(4, "c")),
+            stage(slow, line(5, "c")));
+    publishAndClean(line(1, "b"));
+    site.ingest.accept(slow, files);
+    assertThat(lastPart().markers().count()).isOne();
+
+    Limits tiny = new Limits(9, 9, 500, 9, 16);
+    try (Store sliced = Store.open(new LocalStorage(folder.resolve("store")), tiny);
+        ThreadRunner runner = new ThreadRunner(sliced.storage(), 1)) {
+      assertThat(Lifecycle.engine(sliced, runner).run(Jobs.current(sliced), mode).reason())
+          .endsWith("slices");
+    }
+    assertThat(published()).containsExactly(line(1, "a"), line(2, "a"), line(4, "c"), line(5, "c"));
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.deploy.Cutover;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -61,6 +63,7 @@ class SlicedRunsTest {
   private Store store;
   private JobDriver driver;
   private int slices;
+  private UnaryOperator<Runner> sharding = same -> same;
   private Runnable beforeSlice = () -> {};
 
   /** The job fails unless the two notes that say "pair" count together. */
@@ -143,6 +146,50 @@ class SlicedRunsTest {
     assertThat(store.head().report().get("reason").asText())
         .endsWith("in " + (slices + 1) + " slices");
     assertThat(store.head().job()).isEqualTo("next");
+    assertExactAndTidy();
+  }
+
+  @Test
+  void aDeploymentsBuildThatFillsTheDiskLeavesNoSlices() throws IOException {
+    driver.submit("notes", notes("old", NOTES));
+    driver.run();
+    slices = 0;
+    beforeSlice =
+        () -> {
+          if (slices == 3) {
+            throw new DiskFullException("No room.", null);
+          }
+        };
+    var request = new Cutover.Request(JobCode.of("next", COUNTS), Mode.FULL, false, () -> {});
+    try (Runner runner = runnerOf(store)) {
+      Cutover cutover = new Cutover(store, driver.engine(), runner, runner);
+      assertThatThrownBy(() -> cutover.to(request, Progress.IGNORED))
+          .isInstanceOf(DiskFullException.class);
+    }
+
+    driver.submit("notes", List.of(note(1, "later")));
+    driver.run();
+    assertExactAndTidy();
+  }
+
+  @Test
+  void aRollbackGoesOnFromItsLastSliceToo() throws IOException {
+    for (String word : List.of("old", "new")) {
+      driver.submit("notes", notes(word, NOTES));
+      driver.run();
+    }
+    driver.rollBack(1);
+    // Each life's first workflow writes the difference, as one part for each shard.
+    sharding = threads -> new ShardsBySize(threads, bytes -> 5);
+    killAfter(0, driver::run);
+    int lives = 0;
+    while (store.head().number() == 2) {
+      assertThat(++lives).isLessThan(20);
+      Throwable end = live(2, driver::run);
+      assertThat(end == null || end instanceof Killed).as("%s", end).isTrue();
+    }
+
+    assertThat(lives).isGreaterThan(1);
     assertExactAndTidy();
   }
 
@@ -290,7 +337,8 @@ class SlicedRunsTest {
   /** Nothing is ever overdue for compaction, so that each workflow is a slice. */
   private Runner runnerOf(Store opened) {
     Runner threads =
-        new WithThresholds(new ThreadRunner(opened.storage(), 1), WithThresholds::nothingOverdue);
+        new WithThresholds(
+            sharding.apply(new ThreadRunner(opened.storage(), 1)), WithThresholds::nothingOverdue);
     return new BeforeEachWorkflow(
         threads,
         () -> {
