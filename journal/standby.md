@@ -38,6 +38,12 @@ With kills one tick apart, the last victim's new executor is still cold. Nothing
 A standby executor held 320 to 360 MB with its JVM sized for 4 GiB. A worker's daemons had [peaked at 2.7 GB](../docs/reference/scale.md). Its start and three rehearsals took 15 to 20 core-seconds on the busy machine, and the next two minutes under one.
 The three ticks after a change of leader took up to 3.9 s, since the next standby starts meanwhile. We have not timed a build with and without a standby.
 
+## An ended application is not cut off
+
+An independent review found that `run --spark` failed beside a standby. It ends both applications, whose executors fall silent at once and leave 5 s later. The master tells neither driver.
+The leader took itself for cut off and resigned, and its successor ended the command's application. A driver that hears no executor now asks the master twice a second, and stops at the first answer that lacks it.
+The leader waits a second for that. Asking the standby whether it hears its own executors would not do, since idle ones may be silent for long.
+
 ## Frozen workers and NameNodes
 
 An executor was given up after 5 s of silence, and until then each stage waited for it anew. Giving it up sooner would restart healthy ones on a busy network. So it now only gets no new task, from 2 s on, until it is heard again.

@@ -50,7 +50,8 @@ final class Registration {
     int misses = 0;
     while (!spark.isStopped()) {
       misses = isMissingAt(url) ? misses + 1 : 0;
-      if (misses == MISSES_TO_STOP) {
+      // Executors that the master ends fall silent some seconds before they leave.
+      if (misses == MISSES_TO_STOP || (misses > 0 && runner.isCutOff())) {
         LOG.warn("The Spark master at {} has forgotten {}", url, spark.applicationId());
         spark.stop();
       }
@@ -58,12 +59,13 @@ final class Registration {
     }
   }
 
-  /** Ends early if the application has no executor, or has just come to lead. */
+  /** Ends early if the application hears no executor, or has just come to lead. */
   private void pause() {
     long start = System.nanoTime();
     do {
       LockSupport.parkNanos(BETWEEN_URGENT_LOOKS.toNanos());
     } while (runner.hasExecutors()
+        && !runner.isCutOff()
         && (hasLed || !runner.leads())
         && System.nanoTime() - start < BETWEEN_LOOKS.toNanos());
   }

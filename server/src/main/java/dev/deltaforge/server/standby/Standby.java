@@ -30,9 +30,13 @@ public final class Standby implements AutoCloseable {
   private static final Duration LONGEST_WAIT_FOR_A_PAUSE = Duration.ofSeconds(30);
   private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(20);
 
+  /** An application that {@code run --spark} has ended seems cut off, until it learns of that. */
+  private static final Duration TO_ASK_THE_MASTER = Duration.ofSeconds(1);
+
   private final StoreElection election;
   private final Function<ExecutorWait, Runner> runners;
   private final Rehearser rehearser;
+  private final Timer cutOff = new Timer();
   private final Timer inLine = new Timer();
   private final Timer sinceFailure = new Timer();
   private SpareRunner spare;
@@ -79,8 +83,10 @@ public final class Standby implements AutoCloseable {
   }
 
   private synchronized void look() {
+    cutOff.runWhile(leaderIsCutOff.getAsBoolean());
     // Its successor has no standby until executors come again, so the lead cannot go round.
-    if (leaderIsCutOff.getAsBoolean() && election.members().stream().anyMatch(Candidate::standby)) {
+    if (cutOff.exceeds(TO_ASK_THE_MASTER)
+        && election.members().stream().anyMatch(Candidate::standby)) {
       LOG.warn("No executor reaches this server, so it lets the standby lead.");
       election.resign();
     }

@@ -48,6 +48,11 @@ final class ClusterOffer implements ClusterManager.Listener {
   }
 
   @Override
+  public boolean isCutOff() {
+    return registry.isCutOff();
+  }
+
+  @Override
   public void clusterHas(int cores) {
     this.cores = cores;
   }

@@ -18,6 +18,9 @@ public interface ClusterManager {
     /** Returns whether the application has an executor now. */
     boolean hasExecutors();
 
+    /** Returns whether all of its executors have fallen silent. */
+    boolean isCutOff();
+
     /** Notes the cores of all live workers, beyond which it is no use waiting for executors. */
     void clusterHas(int cores);
 

@@ -126,6 +126,10 @@ final class Standalone implements AutoCloseable {
     startMaster();
   }
 
+  List<ProcessHandle> executors() {
+    return processes.stream().flatMap(Process::children).toList();
+  }
+
   static void signal(String signal, long process) throws IOException, InterruptedException {
     new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process).start().waitFor();
   }

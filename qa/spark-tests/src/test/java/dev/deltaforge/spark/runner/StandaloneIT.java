@@ -61,6 +61,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.deploy.DeployMessages.UnregisterApplication;
+import org.apache.spark.rpc.RpcAddress;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -212,6 +214,39 @@ class StandaloneIT {
     try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, WORKERS, TINY)) {
       synthetic.run(0, 1);
       assertThat(synthetic.run(1)).hasSize(WORKERS);
+    }
+  }
+
+  /** Its server would otherwise resign, and the next would end whoever has taken the cores. */
+  @Test
+  void anApplicationThatWasEndedDoesNotSeemCutOffWhileItsExecutorsLinger() throws Exception {
+    connect();
+    SparkContext ended = SparkContext.getOrCreate();
+    while (runner.workers().size() < WORKERS) {
+      Thread.sleep(50);
+    }
+    List<ProcessHandle> executors = cluster.executors();
+    try {
+      for (ProcessHandle executor : executors) {
+        Standalone.signal("STOP", executor.pid());
+      }
+      while (!runner.isCutOff()) {
+        Thread.sleep(50);
+      }
+
+      ended
+          .env()
+          .rpcEnv()
+          .setupEndpointRef(RpcAddress.fromSparkURL(cluster.url()), "Master")
+          .send(new UnregisterApplication(ended.applicationId()));
+      while (runner.isCutOff()) {
+        Thread.sleep(50);
+      }
+
+      assertThat(ended.isStopped()).isTrue();
+      assertThat(executors).filteredOn(ProcessHandle::isAlive).hasSizeGreaterThanOrEqualTo(WORKERS);
+    } finally {
+      executors.forEach(ProcessHandle::destroyForcibly);
     }
   }
 
