@@ -16,6 +16,18 @@
 
 `markers.pml` has 8.7 million states, and breaks without any of its seven safeguards. A staged file's receipt is padded, since its length would have told a writer that a guess was right. Timing still can.
 
+## What a review found
+
+- **Receipts no longer held for a day.** A file that waited 10 s could lose its basis, though its sender may have deleted it. The refusal was a 503, so our client repeated the same receipts for two minutes and gave up.
+  A day's lease would let one abandoned file stop all expiry. So a staged file now has markers only if its sender offers to resend it. The refusal is a 400, and the client's second try asks for no markers, which ends the matter.
+  Other senders of staged files lose the saving until they add the header.
+- **Moving markers could go on for ever** under `--every now --keep 1`, if it took longer than a version lasted. It now takes a lease.
+- **A lease ran out during an upload** whose later lines were all new, or that was one long archive. Each chunk now renews it.
+- **A wrong answer:** recognition took two inputs with the same fields and schema number for alike. But a body is stored in the oldest version that holds it, so `x: 5` of one passed for `y: 5` of the other. The hash now has the input's name.
+
+A marker whose basis is damaged is mended by sending its record again, and the error now says so. A damaged *current* body is not, with or without markers, since its line is unchanged. It takes a delete and a full run first.
+To mend it in one step, uploads and runs would both need a list of the damaged keys. A flag for the whole store would let one bad bit turn off all markers.
+
 ## What each change gains
 
 Shares of the core-seconds of `e6e3e644`. Four servers took turns batch by batch, with gzip uploads and equal digests. This is one round, on a machine with two to five times as much work as cores, so differences under a tenth mean little.

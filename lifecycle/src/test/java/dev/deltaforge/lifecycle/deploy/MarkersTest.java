@@ -284,6 +284,20 @@ class MarkersTest {
   }
 
   @Test
+  void aDamagedKeptBodyIsMendedByADeleteAFullRunAndItsPage() throws IOException {
+    damageABodyOfTheFirstVersion();
+    JobCode job = Jobs.current(site.store);
+    assertThatThrownBy(() -> site.verify(job)).hasMessageContaining("damaged");
+
+    site.submit("{'id':1,'deleted':true}", "{'id':2,'deleted':true}", "{'id':3,'deleted':true}");
+    site.run(job, Mode.FULL);
+    site.submit(line(1, "a"), line(2, "a"), line(3, "a"));
+
+    assertThat(published()).containsExactly(line(1, "a"), line(2, "a"), line(3, "a"));
+    assertThat(site.verify(job)).isTrue();
+  }
+
+  @Test
   void aMarkersRecordCanBeQuarantinedAndReleased() {
     Submission slow = Submission.fresh();
     var staged = stage(slow, line(1, "a"));
@@ -398,10 +412,23 @@ class MarkersTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void slowUploadsAmongAllKindsOfBatchesGiveWhatWholeLinesWould(long seed) {
+    checkRandomHistory(seed, /* leasesLapse= */ false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void slowUploadsAreExactInBoundedAndSlicedRunsAndWithoutLeases(long seed) {
+    site.close();
+    Limits small = new Limits(1000, 2, 1000, 1, 2);
+    site = new ChangingStore(folder, Store.open(new LocalStorage(folder.resolve("store")), small));
+    checkRandomHistory(seed, /* leasesLapse= */ true);
+  }
+
+  private void checkRandomHistory(long seed, boolean leasesLapse) {
     Random random = new Random(~seed * 31);
     Map<Integer, String> model =
         new TreeMap<>(Map.of(1, line(1, "a"), 2, line(2, "a"), 3, line(3, "a")));
-    Map<Long, Map<Integer, String>> byVersion = new HashMap<>(Map.of(1L, Map.copyOf(model)));
+    Map<Long, Map<Integer, String>> byBatch = new HashMap<>(Map.of(1L, Map.copyOf(model)));
     List<Runnable> underWay = new ArrayList<>();
     for (int step = 0; step < 120; step++) {
       int choice = random.nextInt(10);
@@ -412,9 +439,17 @@ class MarkersTest {
             .forEach(id -> lines.put(id, line(id, random.nextInt(3) == 0 ? "b" : "a")));
         Submission batch = random.nextInt(5) == 0 ? snapshot() : Submission.fresh();
         var staged = stage(batch, lines.values().toArray(String[]::new));
+        if (leasesLapse && step % 4 != 0) {
+          site.store.bases().release(List.of(batch.id()));
+        }
         underWay.add(
             () -> {
-              site.ingest.accept(batch, List.of(staged));
+              try {
+                site.ingest.accept(batch, List.of(staged));
+              } catch (SendAgainException e) {
+                assertThat(leasesLapse).isTrue();
+                site.submit(batch, lines.values().toArray(String[]::new));
+              }
               model.keySet().removeIf(id -> batch.kind().isSnapshot());
               model.putAll(lines);
             });
@@ -426,12 +461,15 @@ class MarkersTest {
                 Math.max(1, site.store.kept().oldest()), site.store.head().number() + 1);
         site.store.rollBack("undo" + step, version, true);
         model.clear();
-        model.putAll(byVersion.get(version));
+        model.putAll(byBatch.get(site.store.version(version).inputVersion()));
       } else {
         site.store.clean(1);
-        assertThat(published()).containsExactlyElementsOf(model.values());
-        byVersion.put(site.store.head().number(), Map.copyOf(model));
+        do {
+          site.run(Jobs.current(site.store), step % 4 == 0 ? Mode.FULL : Mode.INCREMENTAL);
+        } while (site.store.head().inputVersion() < site.store.accepted());
+        assertThat(site.table()).containsExactlyElementsOf(model.values());
       }
+      byBatch.put(site.store.accepted(), Map.copyOf(model));
     }
     assertThat(site.verify(Jobs.current(site.store))).isTrue();
   }
