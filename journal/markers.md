@@ -58,5 +58,6 @@ A call to an owner cost about 2 core-ms in those young processes. With 1,200 own
 ## What gained nothing
 
 - **Noisy pages.** No copy is over 3% of a noisy tick: decoding the JSON takes 2.7%, writing and syncing all files 4.5%, and unpacking the base of a difference 4.8%. We found no saving there.
+  A second profile had 1,727 samples of Java code in 153 noisy ticks of 83 web pages, on a busy machine. The job's map took 39%, gzip 17%, growing fresh buffers 5.7%, `Headroom.check` 2.5%, recognition that never hit 2.3%, and lookups 0.8%. Reusing buffers is the next thing to try.
 - **gzip without bounds checks,** through `Unsafe`: up to a tenth of unpacking, which does not pay for the risk. A word loop for long matches alone was slower.
   Copying every match 32 bytes at a time stayed: in noisy comparisons on web pages and small ones it mostly saved 5 to 20%, and once lost 23%.
