@@ -209,7 +209,7 @@ final class RemoteAcceptor implements Acceptor {
   }
 
   /** After one server has failed, that server may yet commit, so no later failure is a verdict. */
-  private static <R> R firstAnswer(List<String> order, Function<String, R> ask) {
+  static <R> R firstAnswer(List<String> order, Function<String, R> ask) {
     DeltaForgeException last = null;
     for (String url : order) {
       try {
