@@ -153,6 +153,11 @@ class IngestProcessTest extends ServerCase {
   void aProcessThatOutlivesTheRollbackOfItsDiskLosesNoBody() throws IOException {
     Server before = rig.start();
     Path snapshot = copyOfTheStore();
+    // Unlike a copy, a disk that is rolled back shows no sign of it, and uses its numbers again.
+    for (File mark :
+        snapshot.resolve("logs").toFile().listFiles((any, name) -> name.startsWith("original-"))) {
+      Files.delete(mark.toPath());
+    }
     URI process = URI.create(startIngest(before).url());
     Rig.submit(Rig.client(before), "1", LONG_WORD);
     published(before);
