@@ -29,6 +29,21 @@ So a pack's name says how many members it has, and entries count them. An id is 
 - The pause that gave other writers a turn is now taken only if one has written lately.
 - The first fault campaign reported four batches as never taken. Its new writers had recorded them, failed to list the ingest processes, and forgotten them. With that corrected, and the same seed, every promise held through 21 faults on ingest processes and the leader, and 3,179 batches.
 
+## A process that outlives its store
+
+An independent review found two ways to lose an acknowledged batch, and a test shows each.
+
+- A process on a plain copy of the store was given files of the inbox, and wrote their parts to the copy. The server now looks for one file of each answer, and parses the group again without it.
+- All servers stopped, the disk was rolled back, and the ingest process ran on. It had cached version 1, the store made another version 1, and so a marker named a body that did not exist.
+
+| option for the second | verdict |
+| --- | --- |
+| The launcher restarts a process that the servers reject | Built first, in f3701c57. It missed TLS, `node`, processes started by hand, and a rolled-back disk, which keeps its secret |
+| Compare the ids of versions | Deployments and the owners of fingerprints are cached by number too, and each would need its own check |
+| **A generation, which followers take over from the leader** | Chosen. It changes once all servers have stopped, and a process of another generation gets no work until it has opened the store again |
+
+That took about 100 lines, and no further call for an upload. After a restart of all servers, the processes answer 503 for a few seconds, and their caches are cold.
+
 ## Measurements
 
 On a local S3 server with Amazon's latency, one server took a warm tick of 990 uploads in 19 packs and 9 log entries. Accepting them cost 426 to 582 requests, and the whole tick 610 to 784. Those uploads had two pages each.
