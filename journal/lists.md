@@ -12,6 +12,7 @@ Packing comes after a record's output hash, so saved state is unchanged. The aud
 
 - A sender samples 8,192 rows in every 262,144, and packs only if runs are long and keys seldom repeat. Otherwise a job with few keys would lose its map-side combine.
 - Hot keys take the skew path as before, and that path never packs, since one receiver would have to sort all that it sends.
+- The receiver first merged all spills of a prefix at once. An independent review filled a heap of 100 MB with 80,000 keys of 24 kB under one prefix, which are too few to be hot. Spills are now merged in passes, like blocks, and the three merges of a channel with lists share one budget.
 - Only published totals with a key of several fields take lists. An operator that saves rows as it receives them needs their own digest for the audit.
 
 **Rankings on bytes** (`FieldTracer`, `Projections`, `RankedRows`, about 400 lines). The planner follows the bytecode of the key and value functions, and of the records' constructors and accessors. One instruction that it does not know leaves the job on the path that decodes rows.

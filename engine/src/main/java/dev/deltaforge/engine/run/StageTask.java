@@ -217,7 +217,7 @@ record StageTask(
     ChannelInput delta =
         shuffleReader.open(
             planNode.channel(),
-            planNode,
+            planNode.listKey(),
             shardInput.thresholds().lists(),
             rows -> PrefetchingCursor.over(rows, planNode.operator(), context));
     meter.watch(planNode.operator().name(), delta, context);

@@ -5,12 +5,8 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.shuffle.SortBuffer.RowBuffer;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.zset.Cursor;
-import dev.deltaforge.zset.MergingCursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.Varints;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * Gives the sum of the rows in a {@link ListPacker}'s lists, in order. Sorted lists bring all rows
@@ -22,18 +18,26 @@ final class ListUnpacker extends Cursor {
   private final Cursor lists;
   private final Shape prefix;
   private final long memoryBytes;
-  private final UnaryOperator<Cursor> spill;
+  private final Overflow overflow;
   private final RowReader fields = new RowReader();
   private final Suffixes suffixes = new Suffixes();
   private Cursor ofPrefix = suffixes;
   private boolean hasList;
 
-  /** {@code spill} reads a cursor to its end, and returns another on a copy of its rows. */
-  ListUnpacker(Cursor lists, Shape prefix, long memoryBytes, UnaryOperator<Cursor> spill) {
+  /** Keeps the sorted runs of a prefix that has outgrown its memory. */
+  interface Overflow {
+    /** Reads a cursor to its end, and keeps a copy of its rows. */
+    void add(Cursor rows);
+
+    /** Returns the sum of all that was added since the last call. */
+    Cursor drain();
+  }
+
+  ListUnpacker(Cursor lists, Shape prefix, long memoryBytes, Overflow overflow) {
     this.lists = lists;
     this.prefix = prefix;
     this.memoryBytes = memoryBytes;
-    this.spill = spill;
+    this.overflow = overflow;
     hasList = lists.next();
   }
 
@@ -60,20 +64,21 @@ final class ListUnpacker extends Cursor {
     prefix.skip(fields.reset(lists.row(), Partitions.PREFIX));
     int prefixEnd = fields.position();
     suffixes.begin(lists.row(), prefixEnd);
-    List<Cursor> spilled = new ArrayList<>();
+    boolean hasSpilled = false;
     do {
       if (suffixes.buffer.bytes() > memoryBytes) {
-        spilled.add(spill.apply(suffixes.sort()));
+        overflow.add(suffixes.sort());
+        hasSpilled = true;
       }
       suffixes.addAllOf(lists);
       monitor.step();
       hasList = lists.next();
     } while (hasList && lists.shared() >= prefixEnd);
-    if (spilled.isEmpty()) {
+    if (!hasSpilled) {
       return suffixes.sort();
     }
-    spilled.add(suffixes.sort());
-    return MergingCursor.of(spilled);
+    overflow.add(suffixes.sort());
+    return overflow.drain();
   }
 
   /** Collects the suffixes of one prefix, and then gives them as whole rows. */

@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** Merges the blocks that a task was sent into one sorted Z-set for each channel. */
@@ -64,39 +65,64 @@ public final class ShuffleReader {
 
   /** Returns a channel's rows, once, after they have passed through {@code readAhead}. */
   public ChannelInput open(
-      int number, Channel channel, Thresholds.Lists thresholds, UnaryOperator<Cursor> readAhead) {
+      int number,
+      Optional<Channel.ListKey> key,
+      Thresholds.Lists thresholds,
+      UnaryOperator<Cursor> readAhead) {
     if (!sortedRuns.containsKey(number + LISTS)) {
       return new ChannelInput(readAhead.apply(open(number)));
     }
-    ChannelInput single = new ChannelInput(open(number));
-    ChannelInput lists = new ChannelInput(open(number + LISTS));
+    // Three merges go on at once: of single rows, of lists, and of a prefix's overflow.
+    long share = budget / 3;
+    ChannelInput single = new ChannelInput(open(number, share));
+    ChannelInput lists = new ChannelInput(open(number + LISTS, share));
     Cursor unpacked =
         new ListUnpacker(
             lists,
-            channel.listKey().orElseThrow().prefix(),
+            key.orElseThrow().prefix(),
             Math.min(thresholds.sortBytes(), budget / 8),
-            rows -> SpooledRows.spilled(rows, spool, spills.blockBytes()).cursor());
+            overflow(share));
     Cursor all = MergingCursor.of(List.of(single, unpacked));
     return new ChannelInput(readAhead.apply(all), List.of(single, lists));
   }
 
   Cursor open(int channel) {
-    return sum(narrow(sortedRuns.getOrDefault(channel, new ArrayDeque<>())));
+    return open(channel, budget);
   }
 
-  /** Merges sorted runs into fewer, until all can be read at once within the budget. */
-  private List<SortedRun> narrow(Deque<SortedRun> waiting) {
+  private Cursor open(int channel, long memoryBytes) {
+    return sum(narrow(sortedRuns.getOrDefault(channel, new ArrayDeque<>()), memoryBytes));
+  }
+
+  /** Returns an overflow whose runs are read within so much memory, however many they are. */
+  ListUnpacker.Overflow overflow(long memoryBytes) {
+    Deque<SortedRun> runs = new ArrayDeque<>();
+    return new ListUnpacker.Overflow() {
+      @Override
+      public void add(Cursor rows) {
+        runs.add(spooled(rows));
+      }
+
+      @Override
+      public Cursor drain() {
+        return sum(narrow(runs, memoryBytes));
+      }
+    };
+  }
+
+  /** Merges sorted runs into fewer, until all can be read at once within so much memory. */
+  private List<SortedRun> narrow(Deque<SortedRun> waiting, long memoryBytes) {
     Deque<SortedRun> small = new ArrayDeque<>(waiting.stream().filter(SortedRun::isSmall).toList());
     if (small.size() > spills.smallBlocks()) {
       waiting.removeIf(SortedRun::isSmall);
       while (!small.isEmpty()) {
-        waiting.add(spooled(take(small, SMALL_BLOCKS_AT_ONCE)));
+        waiting.add(spooled(sum(take(small, SMALL_BLOCKS_AT_ONCE, memoryBytes))));
       }
     }
-    List<SortedRun> taken = take(waiting, Integer.MAX_VALUE);
+    List<SortedRun> taken = take(waiting, Integer.MAX_VALUE, memoryBytes);
     while (!waiting.isEmpty()) {
-      waiting.add(spooled(taken));
-      taken = take(waiting, Integer.MAX_VALUE);
+      waiting.add(spooled(sum(taken)));
+      taken = take(waiting, Integer.MAX_VALUE, memoryBytes);
     }
     return taken;
   }
@@ -111,22 +137,22 @@ public final class ShuffleReader {
   }
 
   /**
-   * Takes up to {@code most} sorted runs: as many as the budget can read at once, but at least two
-   * if there are two.
+   * Takes up to {@code most} sorted runs: as many as can be read at once, but at least two if there
+   * are two.
    */
-  private List<SortedRun> take(Deque<SortedRun> from, int most) {
+  private static List<SortedRun> take(Deque<SortedRun> from, int most, long memoryBytes) {
     List<SortedRun> taken = new ArrayList<>();
     long memory = 0;
-    while (!from.isEmpty() && taken.size() < most && (memory < budget || taken.size() < 2)) {
+    while (!from.isEmpty() && taken.size() < most && (memory < memoryBytes || taken.size() < 2)) {
       memory += from.element().memoryToRead();
       taken.add(from.remove());
     }
     return taken;
   }
 
-  private SortedRun spooled(List<SortedRun> parts) {
-    int longestRow = parts.stream().mapToInt(SortedRun::longestRow).max().orElseThrow();
-    return new SortedRun(SpooledRows.of(sum(parts), spool, spills.blockBytes()), longestRow, false);
+  private SortedRun spooled(Cursor rows) {
+    SpooledRows copy = SpooledRows.spilled(rows, spool, spills.blockBytes());
+    return new SortedRun(copy, copy.longestRow(), false);
   }
 
   private static MergingCursor sum(List<SortedRun> parts) {

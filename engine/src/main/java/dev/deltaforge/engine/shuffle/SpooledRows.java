@@ -45,6 +45,13 @@ public final class SpooledRows {
     return new SpooledRows(blocks);
   }
 
+  int longestRow() {
+    return blocks.stream()
+        .mapToInt(it -> ShuffleBlockWriter.Header.of(it).longestRow())
+        .max()
+        .orElse(0);
+  }
+
   public Cursor cursor() {
     return new ShuffleBlockCursor(blocks);
   }

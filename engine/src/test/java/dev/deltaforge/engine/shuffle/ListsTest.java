@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.shuffle.ShuffleBlockFormat.ShuffleBlockWriter;
+import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.zset.Cursor;
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,30 +30,63 @@ class ListsTest {
       new Channel.ListKey(
           TEXT,
           new Shape.Struct(List.of(new Shape.Field("site", TEXT), new Shape.Field("word", TEXT))));
+  private static final Thresholds.Spills TINY_BLOCKS = new Thresholds.Spills(0, 0, 0, 64, 0, 0, 0);
 
   @TempDir Path scratch;
-  private int spills;
 
   @Test
   void unpackedListsAreTheSortedSumOfTheirRows() {
+    int spills = 0;
     for (int seed = 0; seed < 500; seed++) {
       Random random = new Random(seed);
       SortBuffer lists = new SortBuffer(PARTITIONS);
       Map<byte[], Long> sum = packSome(random, lists);
-      try (Spool spool = new Spool(scratch, new AtomicLong(1 << 10))) {
+      AtomicLong room = new AtomicLong(1 << 10);
+      try (Spool spool = new Spool(scratch, room)) {
+        var reader = new ShuffleReader(List.of(), 0, 0, spool, TINY_BLOCKS);
         Cursor rows =
             new ListUnpacker(
                 lists.drain(new RowSorter()),
                 TEXT,
                 1L << random.nextInt(14),
-                sorted -> {
-                  spills++;
-                  return SpooledRows.spilled(sorted, spool, 64).cursor();
-                });
+                reader.overflow(random.nextInt(1 << 17)));
         assertGives(rows, sum);
+        spills += room.get() < 1 << 10 ? 1 : 0;
       }
     }
     assertThat(spills).isPositive();
+  }
+
+  /** Each open run holds a row and a window, so one merge of them all could fill the heap. */
+  @Test
+  void theSpillsOfOnePrefixAreMergedInPassesIfTheyAreTooManyToReadAtOnce() {
+    SortBuffer lists = new SortBuffer(PARTITIONS);
+    var thresholds = new Thresholds.Lists(1, 1, 1, 0, 1 << 16);
+    ListPacker packer =
+        new ListPacker(
+            KEY, thresholds, (list, weight) -> lists.add(list.bytes(), list.length(), weight));
+    Map<byte[], Long> sum = new TreeMap<>(Arrays::compareUnsigned);
+    for (int n = 0; n < 300; n++) {
+      byte[] row = row("site", n + "x".repeat(20_000 - n));
+      if (packer.offer(row, row.length, -1)) {
+        sum.put(row, -1L);
+      }
+    }
+    packer.flush();
+    ShuffleBlockWriter writer = new ShuffleBlockWriter();
+    for (Cursor sorted = lists.drain(new RowSorter()); sorted.next(); ) {
+      writer.add(sorted);
+    }
+    ShuffleBlock block = ShuffleBlock.of(writer.finish(ShuffleReader.LISTS, 0));
+    AtomicLong room = new AtomicLong(Long.MAX_VALUE);
+
+    try (Spool spool = new Spool(scratch, room)) {
+      var reader = new ShuffleReader(List.of(block), 0, 3 << 20, spool, Thresholds.Spills.DEFAULT);
+      assertGives(reader.open(0, Optional.of(KEY), thresholds, rows -> rows), sum);
+
+      long spooled = Long.MAX_VALUE - room.get();
+      assertThat(spooled).isGreaterThan(block.size() * 3L / 2);
+    }
   }
 
   @Test
