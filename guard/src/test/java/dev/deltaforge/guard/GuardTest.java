@@ -201,6 +201,7 @@ class GuardTest {
     assertThat(resultOf(SettingUse.SET_ZONE, "Asia/Kathmandu")).isEqualTo("done");
     assertThat(resultOf(SettingUse.SET_LOCALE, "tr-TR")).isEqualTo("done");
     assertThat(refusalOf(SettingUse.SET_ZONE, "Asia/Tokyo")).contains("--time-zone Asia/Tokyo");
+    assertThat(refusalOf(SettingUse.ADD_ZONE_RULES, null)).contains("time zone rules");
     assertThat(refusalOf(SettingUse.SET_LOCALE, "fr-FR")).contains("--locale fr-FR");
     assertThat(List.<Object>of(ZoneId.systemDefault(), Locale.getDefault())).isEqualTo(ofTheJvm);
   }

@@ -6,6 +6,7 @@ import com.github.luben.zstd.Zstd;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
+import java.time.zone.ZoneRulesProvider;
 import java.util.Date;
 import java.util.Locale;
 import java.util.TimeZone;
@@ -43,6 +44,7 @@ public enum SettingUse implements Code {
   ZONE(unused -> ZoneId.systemDefault() + " " + new Date(0)),
   LOCALE(unused -> "I".toLowerCase() + String.format(" %.1f", 0.5)),
   SET_ZONE(zone -> done(() -> TimeZone.setDefault(TimeZone.getTimeZone(zone)))),
+  ADD_ZONE_RULES(unused -> done(() -> ZoneRulesProvider.registerProvider(null))),
   SET_LOCALE(
       tag ->
           done(

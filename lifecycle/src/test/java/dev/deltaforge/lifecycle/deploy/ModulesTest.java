@@ -320,7 +320,8 @@ class ModulesTest {
     build();
     install("new");
 
-    redeploy();
+    assertThat(redeploy().action()).isEqualTo("keep");
+    words.tick("owl");
 
     assertThat(words.words()).contains("none").doesNotContain("old", "new");
     assertThat(Security.getProvider("Mod")).isNull();
