@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.postgresql.copy.CopyIn;
 
 /**
@@ -32,6 +33,15 @@ final class CopyWriter implements Sink.Writer {
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("yyy-MM-dd HH:mm:ss.SSSSSSx G", Locale.US)
           .withZone(ZoneOffset.UTC);
+
+  /**
+   * PostgreSQL cannot hold U+0000, which so becomes this noncharacter and a 0. The noncharacter
+   * itself is doubled, so that different keys stay different.
+   */
+  private static final String ESCAPE = "\uFFFF";
+
+  private static final String ZERO = ESCAPE + "0";
+  private static final Pattern JSON_BACKSLASH_OR_ZERO = Pattern.compile("\\\\(?:\\\\|(u0000))");
 
   private final Database database;
   private final SinkTable table;
@@ -79,12 +89,12 @@ final class CopyWriter implements Sink.Writer {
     if (value == null) {
       lines.append("\\N");
     } else if (columns.get(field).type().equals(Column.JSON)) {
-      escape(row.json(field));
+      escape(
+          JSON_BACKSLASH_OR_ZERO
+              .matcher(row.json(field).replace(ESCAPE, ESCAPE + ESCAPE))
+              .replaceAll(found -> found.group(1) == null ? "$0" : ZERO));
     } else if (value instanceof String text) {
-      if (text.indexOf(0) >= 0) {
-        throw refusal(row, field, "the character U+0000");
-      }
-      escape(text);
+      escape(text.replace(ESCAPE, ESCAPE + ESCAPE).replace("\0", ZERO));
     } else if (value instanceof byte[] bytes) {
       HexFormat.of().formatHex(lines.append("\\\\x"), bytes);
     } else if (value instanceof LocalDate date) {

@@ -45,6 +45,22 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @Test
+  void theCharacterZeroIsEscapedSoThatNoKeysMerge() throws Exception {
+    publishEveryType();
+    add();
+    library.publish("a", null, "\0", "x\\\0", "\uFFFF0", "\\u0000");
+    sync(false);
+    String query = "SELECT id || ' ' || (list -> 0 ->> 'text') FROM %styped".formatted(name);
+    assertThat(server.sql(query))
+        .containsExactlyInAnyOrder("\uFFFF0 x\\\uFFFF0", "\uFFFF\uFFFF0 \\u0000");
+
+    library.publish("\0", null);
+    sync(false);
+    assertThat(server.sql(query + " WHERE id = list -> 0 ->> 'id'"))
+        .containsExactly("\uFFFF\uFFFF0 \\u0000");
+  }
+
+  @Test
   void aReloadKeepsTheReadersViews() throws Exception {
     add();
     library.publish("a", "red");
