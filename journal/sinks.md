@@ -41,4 +41,6 @@ In a tick, PostgreSQL's merges took 0.6 to 0.8 s, on one core. The rest is mostl
 
 - **The first load of a million pages into PostgreSQL had not ended after 450 s.** `writer <> ALL (?::bigint[])` parsed the list of writers again for each row, and that list grows with the load.
   At 100,000 pages it took 20 s of 35. The sink now counts rows by writer, and deletes only those of a writer that does not count.
+- **OpenSearch's sink knew its indexes by their names alone.** An independent review showed that it deleted a user's copy named `restored_…` as an unfinished load. An index now also needs the alias that was made with it.
+- **One URL with U+0000 stopped PostgreSQL's sink** until somebody deleted that page. To replace the character with U+FFFD could merge two keys, so it is escaped.
 - **A test saw two versions in PostgreSQL.** It read two tables with two statements, and the commit fell between them. It now joins them in one.

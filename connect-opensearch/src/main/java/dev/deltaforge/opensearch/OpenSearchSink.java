@@ -2,6 +2,7 @@ package dev.deltaforge.opensearch;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.connect.sink.Sink;
 import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.connect.sink.Step;
@@ -28,6 +29,8 @@ import java.util.stream.Collectors;
  * unfinished loads, so those cannot be swapped in later.
  */
 final class OpenSearchSink implements Sink {
+  private static final String WRITERS = ".write";
+
   private final SearchCluster cluster;
   private final String owner;
   private final String prefix;
@@ -159,7 +162,7 @@ final class OpenSearchSink implements Sink {
         cluster
             .ask("GET", "/" + alias + "/_alias?ignore_unavailable=true&expand_wildcards=all", null)
             .properties()) {
-      if (!ownName.matcher(index.getKey()).matches()) {
+      if (ifOwn(index).isEmpty()) {
         throw new DeltaForgeException(
             ErrorCode.BAD_USAGE,
             "In OpenSearch, '%s' names the index '%s', which this sink did not make. It was left as it is. Delete it, or add the sink with --option prefix=TEXT."
@@ -169,20 +172,25 @@ final class OpenSearchSink implements Sink {
   }
 
   private List<Index> ownIndexes() throws IOException {
-    List<Index> indexes = new ArrayList<>();
-    for (var index :
-        cluster.ask("GET", "/%s*.%s.*/_alias".formatted(prefix, owner), null).properties()) {
-      Matcher name = ownName.matcher(index.getKey());
-      if (name.matches()) {
-        indexes.add(
+    return cluster
+        .ask("GET", "/%s*.%s.*/_alias".formatted(prefix, owner), null)
+        .propertyStream()
+        .flatMap(index -> ifOwn(index).stream())
+        .toList();
+  }
+
+  /** A user's copy, such as "restored_" and our name, lacks the writers' alias of its own name. */
+  private Optional<Index> ifOwn(Map.Entry<String, JsonNode> index) {
+    Matcher name = ownName.matcher(index.getKey());
+    JsonNode aliases = index.getValue().path("aliases");
+    return name.matches() && aliases.has(name.group() + WRITERS)
+        ? Optional.of(
             new Index(
                 name.group(),
                 name.group(1),
                 Long.parseLong(name.group(2)),
-                index.getValue().path("aliases").has(name.group(1))));
-      }
-    }
-    return indexes;
+                aliases.has(name.group(1))))
+        : Optional.empty();
   }
 
   private String aliasOf(SinkTable table) {
@@ -194,6 +202,6 @@ final class OpenSearchSink implements Sink {
   }
 
   private String writersAliasOf(SinkTable table) {
-    return indexOf(table) + ".write";
+    return indexOf(table) + WRITERS;
   }
 }

@@ -32,7 +32,22 @@ class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
   void takesEveryType() throws Exception {
     publishEveryType();
     add();
+    library.publish("\0", "x\0");
     syncAndCompare();
+  }
+
+  @Test
+  void leavesAloneACopyOfItsIndexUnderALongerName() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    String copy = server.tables(name + "books").get(0).replace("books", "restored_books");
+    server.createForeign(copy);
+
+    library.publish("a", "grey");
+    sync(false);
+
+    assertThat(server.tables(name)).contains(copy);
   }
 
   @Test
