@@ -49,14 +49,14 @@ public final class SourcePositions {
   }
 
   /**
-   * Takes over the original's newest positions whose batches have all been replayed here.
+   * Takes over the original's positions as of the last batch that has been replayed here.
    *
+   * @param replayed that batch's number in the original, which may have accepted more since
    * @param skipped the ids of the batches that were left out. Their sources stay paused
    */
-  public void endReplayOf(Store original, Collection<String> skipped) {
+  public void endReplayOf(Store original, long replayed, Collection<String> skipped) {
     for (BatchEntry entry : original.sources().batches.entries().descendingMap().values()) {
-      if (entry.positions().values().stream()
-          .allMatch(it -> store.receiptOf(it.batch()).isPresent())) {
+      if (entry.accepted() <= replayed) {
         entry
             .positions()
             .forEach(

@@ -9,6 +9,7 @@ import dev.deltaforge.store.Limits;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.metadata.Registry;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -101,14 +102,25 @@ public record Restore(Store backup, String location) {
         restored.sources().beginReplayOf(old);
       }
       new Replay(backup, old, restored, options.filesOf()).run(steps);
-      List<String> skipped =
-          Divergence.between(old, restored).ofRestored().stream()
-              .filter(it -> it.content().equals(Divergence.SKIPPED))
-              .map(it -> it.id())
-              .toList();
-      restored.sources().endReplayOf(old, skipped);
+      takeOverConnectors(old, restored);
     }
     return Method.REPLAY;
+  }
+
+  private void takeOverConnectors(Store old, Store restored) {
+    long accepted = old.accepted();
+    Divergence divergence = Divergence.between(old, restored);
+    long replayed =
+        divergence.missing().stream().mapToLong(it -> it.number() - 1).min().orElse(accepted);
+    List<String> skipped =
+        divergence.ofRestored().stream()
+            .filter(it -> it.content().equals(Divergence.SKIPPED))
+            .map(it -> it.id())
+            .toList();
+    restored.sources().endReplayOf(old, replayed, skipped);
+    Registry before = backup.consumers().registry();
+    Registry after = old.consumers().registry();
+    restored.consumers().update(own -> own.withConnectorsChanged(before, after));
   }
 
   private void checkFollowsBackup(Store old, Options options) {

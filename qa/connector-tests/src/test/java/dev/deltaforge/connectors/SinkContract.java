@@ -9,6 +9,7 @@ import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.connectors.Library.Book;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.metadata.Registry;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -121,6 +122,20 @@ abstract class SinkContract<S extends TargetServer> {
     sync(/* reload= */ true);
     library.service.rollBack("back", 1, true);
     library.publish("c", "hen");
+    syncAndCompare();
+  }
+
+  @Test
+  void takesKeysAsLongAsTheLongestUrl() throws Exception {
+    String url = noise(30_000);
+    add();
+    library.publish("a", "red");
+    syncAndCompare();
+    library.publish(url + 1, "red", url + 2, "hen", "x".repeat(1 << 20), "fox");
+    syncAndCompare();
+    library.publish(url + 1, null, url + 2, "grey");
+    syncAndCompare();
+    server.drop(name + "books");
     syncAndCompare();
   }
 
@@ -254,6 +269,22 @@ abstract class SinkContract<S extends TargetServer> {
     library = new Library(folder.resolve("copy"));
     syncAndCompare();
     library.publish("c", "new");
+    syncAndCompare();
+  }
+
+  @Test
+  void aSinkThatWasAddedAfterTheBackupWorksInTheRestoredStore() throws Exception {
+    library.publish("a", "red");
+    library.store.copyTo(new LocalStorage(folder.resolve("backup/store")));
+    add();
+    library.publish("a", "grey");
+    syncAndCompare();
+    Registry later = library.store.consumers().registry();
+    library.close();
+
+    library = new Library(folder.resolve("backup"));
+    library.store.consumers().update(own -> own.withConnectorsChanged(Registry.EMPTY, later));
+    assertThat(library.service.connectors(ConnectorSpec.Kind.SINK).get(0).paused()).isTrue();
     syncAndCompare();
   }
 

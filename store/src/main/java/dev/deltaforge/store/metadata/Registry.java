@@ -5,8 +5,10 @@ import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConnectorStatus;
 import dev.deltaforge.protocol.ConsumerLimit;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * A store's consumers and connectors. It is part of the {@link RetentionState}, so a consumer
@@ -44,6 +46,34 @@ public record Registry(Map<String, Position> consumers, Map<String, Entry> conne
   /** Sets a connector, or removes it if {@code entry} is null. */
   public Registry withConnector(String key, Entry entry) {
     return new Registry(consumers, with(connectors, key, entry));
+  }
+
+  /**
+   * Adds, replaces and removes connectors as another store has between two of its registries, but
+   * none that has been changed here. A new sink holds no version until its first step.
+   */
+  public Registry withConnectorsChanged(Registry before, Registry after) {
+    Set<String> keys = new TreeSet<>(before.connectors.keySet());
+    keys.addAll(after.connectors.keySet());
+    Registry next = this;
+    for (String key : keys) {
+      Optional<ConnectorSpec> own = specOf(key);
+      Optional<ConnectorSpec> theirs = after.specOf(key);
+      if (own.equals(before.specOf(key)) && !own.equals(theirs)) {
+        next = next.withConnector(key, after.connectors.get(key));
+        ConnectorSpec spec = theirs.or(() -> own).orElseThrow();
+        if (spec.kind() == ConnectorSpec.Kind.SINK) {
+          Optional<Position> start =
+              theirs.map(it -> new Position(0, null, after.consumers.get(it.name()).limit()));
+          next = next.withConsumer(spec.name(), start.orElse(null));
+        }
+      }
+    }
+    return next;
+  }
+
+  private Optional<ConnectorSpec> specOf(String key) {
+    return Optional.ofNullable(connectors.get(key)).map(Entry::spec);
   }
 
   private static <T> Map<String, T> with(Map<String, T> map, String key, T value) {
