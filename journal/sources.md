@@ -15,7 +15,7 @@ so it never comes back, even after a replay. A source therefore needs no lock, a
 **The set of files is a Z-set of marks,** which grows like the archive of ids: a batch writes its own rows, and now and then compacts. Each row has the step at which it was written.
 So a replay can rebuild the set of any version from the newest segments, and clean-up keeps only those.
 
-The options below were reasoned about, and not built.
+Most options below were reasoned about, and not built.
 
 | option | why not |
 | --- | --- |
@@ -24,6 +24,7 @@ The options below were reasoned about, and not built.
 | Keep each version's own set of files | The operator may choose to replay after the rollback's target has expired. |
 | A source that returns its next batch | A backlog of a million files would be listed a thousand times. |
 | Take waiting files in the order of their names | With random names, the result would depend on whether the source had been down. |
+| One `--skip` for a rollback and for changed files | This was built first. A request that was repeated after it had ended the pause then skipped changed files too. |
 | Replay positions with their batches in a restore | Archived batches have only receipts. The restore takes over the old store's last positions instead. |
 
 ## What it costs

@@ -4,6 +4,7 @@ import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.lifecycle.restore.Restore;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
@@ -12,6 +13,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,10 +65,10 @@ class SourcesTest {
     write("a.jsonl", "a=10");
     write("c.jsonl", "c=3");
     sync(store).failed(2, "a.jsonl has changed");
-    assertThat(synced(store, "--skip")).isEqualTo("a=1 b=2 c=3");
+    assertThat(synced(store, "--skip-changed")).isEqualTo("a=1 b=2 c=3");
     write("b.jsonl", "b=20");
     sync(store).failed(2, "b.jsonl has changed");
-    assertThat(synced(store, "--replay")).isEqualTo("a=1 b=20 c=3");
+    assertThat(synced(store, "--replay-changed")).isEqualTo("a=1 b=20 c=3");
     assertThat(synced(store, "--reload")).isEqualTo("a=10 b=20 c=3");
   }
 
@@ -88,6 +91,20 @@ class SourcesTest {
     json("run", store);
     json("clean", store, "--keep", 1);
     assertThat(synced(store, "--replay")).isEqualTo("a=7 b=2 c=3");
+  }
+
+  @Test
+  void aRepeatedAnswerToARollbackDecidesNothingAboutChangedFiles() throws IOException {
+    write("a.jsonl", "a=1");
+    synced(store);
+    write("b.jsonl", "b=2");
+    synced(store);
+    json("rollback", store, "--to", 1);
+    write("a.jsonl", "a=10");
+
+    for (String answer : List.of("--skip", "--skip", "--replay")) {
+      sync(store, answer).failed(2, "a.jsonl has changed");
+    }
   }
 
   @Test
@@ -139,6 +156,38 @@ class SourcesTest {
     json("restore", backup, partial, "--catch-up-from", store, "--skip", id);
     sync(partial).failed(2, "lost its position");
     assertThat(synced(partial, "--reload")).isEqualTo("a=1 b=2 c=3");
+  }
+
+  @Test
+  void aReplayTakesOverTheOldStoresConnectorsButNoRollbackThatItLacks() throws IOException {
+    write("a.jsonl", "a=1");
+    synced(store);
+    json("source", "add", store, "removed", "--from", folder.resolve("elsewhere"));
+    json("backup", store, folder.resolve("backup"));
+    json("source", "remove", store, "removed");
+    json("source", "add", store, "added", "--from", folder.resolve("elsewhere"));
+    write("b.jsonl", "b=2");
+    synced(store);
+    Folders.damage(store.resolve("input"));
+    Path restored = folder.resolve("restored");
+
+    try (Store backup = Store.open(Storage.at(folder.resolve("backup").toString()));
+        Store old = Store.open(Storage.at(store.toString()))) {
+      var rollingBackMeanwhile =
+          new Restore.Options(
+              id -> {
+                old.rollBack("late", 1, true);
+                return Optional.of(drop.resolve("b.jsonl").toString());
+              },
+              Set.of());
+      new Restore(backup, restored.toString()).catchUpFrom(old, rollingBackMeanwhile);
+      assertThat(old.receiptOf("late")).isPresent();
+    }
+
+    assertThat(synced(restored)).isEqualTo("a=1 b=2");
+    var listed = json("source", "list", restored);
+    assertThat(listed.findValuesAsText("name")).containsExactly("added", "in");
+    assertThat(listed.findValuesAsText("paused")).containsExactly("true", "false");
   }
 
   @Test

@@ -40,7 +40,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -519,7 +518,7 @@ public final class Client implements Service {
   public ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, Resume choice) {
     return servers.ask(
         new Request("POST", "/v1/%ss/%s/syncs", kind, name)
-            .with(choice.name().toLowerCase(Locale.ROOT), choice == Resume.NONE ? null : true),
+            .with(choice.flag(), choice == Resume.NONE ? null : true),
         ConnectorStatus.class);
   }
 

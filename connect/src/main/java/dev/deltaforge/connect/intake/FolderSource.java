@@ -159,7 +159,7 @@ record FolderSource(WatchedFolder folder) implements Source {
     } else if (intake.choice() == Resume.NONE) {
       throw new DeltaForgeException(
           ErrorCode.BAD_INPUT,
-          "%s has changed since it was taken, so the source has stopped. `source sync --replay` takes all changed files again, and `source sync --skip` goes on without their changes."
+          "%s has changed since it was taken, so the source has stopped. `source sync --replay-changed` takes all changed files again, and `source sync --skip-changed` goes on without their changes."
               .formatted(folder.nameOf(file.path())));
     }
     return true;
@@ -173,7 +173,7 @@ record FolderSource(WatchedFolder folder) implements Source {
       boolean isNew = intake.choice() == Resume.NONE || intake.mark(file.path()).isEmpty();
       count += isNew ? 1 : 0;
       marks.put(file.path(), folder.markOf(file));
-      if (isNew || intake.choice() != Resume.SKIP) {
+      if (isNew || intake.choice() != Resume.SKIP_CHANGED) {
         read.add(file);
       } else {
         LOG.warn(

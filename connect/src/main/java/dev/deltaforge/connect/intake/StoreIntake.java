@@ -83,6 +83,9 @@ final class StoreIntake implements Intake, AutoCloseable {
       // The operator meant this pause, even if another process ends it first.
       choice = Resume.NONE;
       endPause(answer, at.paused());
+    } else if (choice == Resume.REPLAY || choice == Resume.SKIP) {
+      // An earlier try of the same request may have ended the pause.
+      choice = Resume.NONE;
     }
   }
 

@@ -22,8 +22,8 @@ public interface Intake {
 
   /**
    * Returns the operator's choice. {@code RELOAD} lasts until the next batch, and the position is
-   * then empty. {@code REPLAY} and {@code SKIP} are for what has changed since it was taken. A
-   * source never hears of a rollback: it only finds an earlier position.
+   * then empty. {@code REPLAY_CHANGED} and {@code SKIP_CHANGED} are for what has changed since it
+   * was taken. A source never hears of a rollback: it only finds an earlier position.
    */
   Resume choice();
 

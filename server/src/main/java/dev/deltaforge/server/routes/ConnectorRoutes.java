@@ -59,7 +59,7 @@ public record ConnectorRoutes(ConnectorSpec.Kind kind, Service service, Election
 
   private void sync(Context request) throws IOException {
     var given = new RequestParameters(request);
-    Resume choice = Resume.of(given.flag("replay"), given.flag("skip"), given.flag("reload"));
+    Resume choice = Resume.of(it -> given.flag(it.flag()));
     Responses.json(
         request, election.ask(new LeaderRequest.Sync(kind, request.pathParam("name"), choice)));
   }

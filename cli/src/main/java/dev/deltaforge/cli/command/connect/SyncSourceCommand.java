@@ -19,14 +19,19 @@ final class SyncSourceCommand extends WorkCommand {
   @Parameters(index = "1", paramLabel = "NAME", description = "The source's name.")
   String name;
 
-  @Option(
-      names = "--replay",
-      description =
-          "Take again what a rollback undid, or else the files that changed after they were taken.")
+  @Option(names = "--replay", description = "Take again what a rollback undid.")
   boolean replay;
 
-  @Option(names = "--skip", description = "Go on without that.")
+  @Option(names = "--skip", description = "Go on without what a rollback undid.")
   boolean skip;
+
+  @Option(
+      names = "--replay-changed",
+      description = "Take again the files that changed after they were taken.")
+  boolean replayChanged;
+
+  @Option(names = "--skip-changed", description = "Go on without the changes to those files.")
+  boolean skipChanged;
 
   @Option(
       names = "--reload",
@@ -37,7 +42,18 @@ final class SyncSourceCommand extends WorkCommand {
   @Override
   protected int call(Service service) {
     ConnectorStatus status =
-        service.syncConnector(ConnectorSpec.Kind.SOURCE, name, Resume.of(replay, skip, reload));
+        service.syncConnector(ConnectorSpec.Kind.SOURCE, name, Resume.of(this::isGiven));
     return report(status, () -> ConnectorText.of(List.of(status), List.of()));
+  }
+
+  private boolean isGiven(Resume choice) {
+    return switch (choice) {
+      case NONE -> false;
+      case REPLAY -> replay;
+      case SKIP -> skip;
+      case REPLAY_CHANGED -> replayChanged;
+      case SKIP_CHANGED -> skipChanged;
+      case RELOAD -> reload;
+    };
   }
 }
