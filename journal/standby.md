@@ -36,7 +36,23 @@ The 9.7 s came just after five of the six workers had been killed in turn. The s
 With kills one tick apart, the last victim's new executor is still cold. Nothing warms a leader's replaced executor.
 
 A standby executor held 320 to 360 MB with its JVM sized for 4 GiB. A worker's daemons had [peaked at 2.7 GB](../docs/reference/scale.md). Its start and three rehearsals took 15 to 20 core-seconds on the busy machine, and the next two minutes under one.
-The three ticks after a change of leader took up to 3.9 s, since the next standby starts meanwhile. We have not timed a build with and without a standby.
+The three ticks after a change of leader took up to 3.9 s, since the next standby starts meanwhile.
+
+Calm ticks on 16 workers, in three turns with `e6e3e644` on a quiet machine, have the standby together with packs, ingest processes and the cheaper engine. Each figure is one run's median.
+
+| | `e6e3e644` | `c11c0138` | share | target |
+| --- | --- | --- | --- | --- |
+| the build's runs, s | 27.0, 23.1, 19.8 | 18.9, 17.9, 19.2 | 0.82 | 1 |
+| uploads acknowledged, s | 0.83, 0.79, 0.81 | 0.52, 0.50, 0.55 | 0.64 | |
+| a tick's runs, s | 0.66, 0.63, 0.70 | 0.64, 0.62, 0.67 | 0.97 | |
+| freshness, s | 1.77, 1.61, 1.72 | 1.51, 1.37, 1.47 | 0.85 | 0.5 |
+| a tick's core-seconds | 19.8, 17.8, 19.0 | 19.3, 18.6, 19.3 | 1.02 | 0.6 |
+| of which servers | 5.5, 5.0, 5.5 | 2.2, 2.0, 2.3 | 0.40 | |
+| of which DataNodes | 4.8, 4.4, 4.7 | 3.2, 2.8, 3.0 | 0.65 | |
+| p99 of 2,000 reads a second, ms; now with `at_least` | 99, 93, 122 | 26.7, 7.1, 6.8 | | 10 ms |
+
+Freshness and cost miss their targets, and the reads do in one run. The processes that the benchmark does not list went from 2.4 to 7.3 core-seconds, which takes back what servers and DataNodes saved.
+The ingest processes and standby executors are among them. About 0.3 s of the freshness lies in neither the uploads nor the run.
 
 ## An ended application is not cut off
 
