@@ -38,7 +38,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Operating
 
-- Read: on S3, a late duplicate of a put can bring back a batch that a backup has cut from its log, without that batch's version. And a `restore` that is repeated at once can write a file again whose delete, by the failed try, is still on its way.
 - Read: a late cancellation that spares a later deployment may restart its build. A late `deploy` that is repeated from a jar of another name never counts as repeated.
 - Seen: with clocks days apart, staged receipts keep getting 503. `run --on-poison quarantine` on a store failed on a pending poison record, probably while it built a deployment.
 - Read: a file with U+F03A in its name, inside a pending folder from a local inbox, makes `backup` fail if the store goes to HDFS and back before its next run. `Hdfs` lists that character as a colon.

@@ -40,6 +40,11 @@ A backup deletes a few files and writes them again: its charter, its last retent
 `deleteForReuse` now sends one request, and repeats it only if it was turned away. After any other failure it waits for the object to go, or else fails the backup. That is 40 lines.
 Conditional deletes lost because MinIO ignores the condition. New names would have served only the charter, since entries and data files must keep theirs.
 
+Two gaps remained, which `LateRequestsTest` shows. A late put brought back a batch that a backup had cut. So a copy of a store that moved on now copies its logs once more, to a home that never had other entries.
+To fill the cut slots with empty entries lost, since somebody might copy one over the original's.
+And a repeated restore lost a file to the delete of an earlier try. So a copy to a bucket leaves surplus data files to clean-up. While it deletes one to write it again, it keeps a note in the bucket, and a restore that finds a note asks for another prefix.
+To refuse every repeat would be simpler, but a large restore could then never go on.
+
 ## The campaign
 
 `S3ClusterIT` passed with 22,000 faults in 295,000 requests. Its first two versions never reached the clean-up that the leader was to sleep through, because leases kept all versions:

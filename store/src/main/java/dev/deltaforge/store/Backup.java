@@ -82,6 +82,7 @@ record Backup(
     if (!names.contains(mark) && !names.stream().allMatch(name -> name.startsWith("."))) {
       throw notEmpty();
     }
+    FolderCopier.requireNoDeleteUnderWay(target);
     target.putIfAbsent(mark, new byte[0]);
     Optional<String> installed = LogStore.of(target).home();
     if (installed.isEmpty()) {
@@ -136,6 +137,7 @@ record Backup(
     try (RenewingPin unused = new RenewingPin(pin)) {
       Pin halt = pin.halting();
       Version head = copyLogsAndBatches(copier, halt);
+      copy.moveAwayFromLatePuts();
       FILES_OF_VERSIONS.forEach(it -> copier.update(it, it));
       store.kept().require(pin.version());
       requireSameFullVersions();

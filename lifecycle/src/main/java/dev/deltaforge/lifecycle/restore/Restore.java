@@ -7,6 +7,7 @@ import dev.deltaforge.lifecycle.deploy.DeploymentCatchUp;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.store.Limits;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.Registry;
@@ -236,6 +237,7 @@ public record Restore(Store backup, String location) {
 
   private <T> Optional<T> ifRestored(Function<Store, T> look) {
     try (Storage target = Storage.at(location)) {
+      FolderCopier.requireNoDeleteUnderWay(target);
       if (!Store.exists(target)) {
         return Optional.empty();
       }

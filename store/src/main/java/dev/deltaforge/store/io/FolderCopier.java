@@ -2,6 +2,7 @@ package dev.deltaforge.store.io;
 
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.zset.io.FileIO;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -18,6 +20,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies folders whose files only ever grow or go, so that a file of the same size is the same.
  * Names that start with a dot are not copied.
+ *
+ * <p>In a bucket, a late delete could take a file that a later restore needs. So a data file is
+ * deleted there only to be written again, and files that the source lacks are left to clean-up.
  *
  * @param leftOut is asked about each file or folder of the source just before it would be copied
  * @param inUse the files on which a store in the target depends, if there is one. They are never
@@ -29,8 +34,22 @@ public record FolderCopier(
   private static final int TRIES = 4;
   private static final int CHUNK_BYTES = 4 << 20;
 
+  /** Starts the name of an empty file that is in a bucket until a delete is known to have ended. */
+  private static final String DELETING = "delete-under-way-";
+
   public FolderCopier(Storage source, Storage target, Predicate<String> leftOut) {
     this(source, target, leftOut, Optional.empty());
+  }
+
+  /** Refuses a target in which an earlier copy's delete of a data file may yet arrive. */
+  public static void requireNoDeleteUnderWay(Storage target) {
+    if (target.hasLateRequests()
+        && target.list("").stream().anyMatch(it -> it.startsWith(DELETING))) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "An earlier copy to %s sent a delete that may yet arrive. Restore to another prefix."
+              .formatted(target.location()));
+    }
   }
 
   /** Makes a path of the target like one of the source. Returns false if a file went meanwhile. */
@@ -54,7 +73,7 @@ public record FolderCopier(
       return false;
     }
     target.prepare(to);
-    if (inUse.isEmpty() || !Folders.DATA.contains(to.split("/", 2)[0])) {
+    if (!isData(to) || (inUse.isEmpty() && !target.hasLateRequests())) {
       target.delete(
           target.list(to).stream()
               .filter(it -> !names.contains(it))
@@ -103,8 +122,23 @@ public record FolderCopier(
     }
   }
 
+  private static boolean isData(String path) {
+    return Folders.DATA.contains(path.split("/", 2)[0]);
+  }
+
+  private void deleteForReuse(String path) {
+    if (!target.hasLateRequests() || !isData(path)) {
+      target.deleteForReuse(path);
+    } else if (target.size(path).isPresent()) {
+      String note = DELETING + UUID.randomUUID();
+      target.putIfAbsent(note, new byte[0]);
+      target.deleteForReuse(path);
+      target.delete(List.of(note));
+    }
+  }
+
   private boolean copy(String from, String to, long size, int triesLeft) {
-    target.deleteForReuse(to);
+    deleteForReuse(to);
     if (leftOut.test(from)) {
       return true;
     }
@@ -124,7 +158,7 @@ public record FolderCopier(
       // A repair leaves such a file to older versions. If the newest needs it, the check says so.
       LOG.warn(
           "The copy lacks {}, which cannot be read, and so the older tables that need it.", from);
-      target.deleteForReuse(to);
+      deleteForReuse(to);
       return true;
     }
   }

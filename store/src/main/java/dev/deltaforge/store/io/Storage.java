@@ -53,6 +53,11 @@ public interface Storage extends ObjectStore {
     return new DeltaForgeException(ErrorCode.BAD_USAGE, message);
   }
 
+  /** Returns whether a request may arrive, or arrive again, after its sender has gone on. */
+  default boolean hasLateRequests() {
+    return folders().isEmpty();
+  }
+
   /** Returns this storage as a file system, if it is one. That decides how its logs commit. */
   default Optional<FolderStorage> folders() {
     return Optional.empty();

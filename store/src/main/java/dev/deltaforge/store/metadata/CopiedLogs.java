@@ -35,22 +35,36 @@ public final class CopiedLogs {
 
   private final Storage target;
   private final LogStore logs;
-  private final String home;
+  private String home;
+
+  /** The home that is not in use, or null if the target has no late requests. */
+  private String otherHome;
+
+  /** Where each log began in the last update. */
+  private final Map<String, Long> firstSlots = new TreeMap<>();
+
+  /** The first slot that was cut from the batch log since the last update. */
+  private long firstCut = Long.MAX_VALUE;
 
   public CopiedLogs(Storage target) {
     this.target = target;
     logs = LogStore.of(target);
     home = logs.newHome();
+    otherHome = target.hasLateRequests() ? logs.newHome() : null;
   }
 
   /** Notes when the backup began. */
   public void begin() {
     target.prepare(home);
     target.putIfAbsent(home + "/" + Folders.BACKUP_BEGAN, new byte[0]);
+    if (otherHome != null) {
+      target.putIfAbsent(otherHome + "/" + Folders.BACKUP_BEGAN, new byte[0]);
+    }
   }
 
   /** Makes them like the original's. Returns false if clean-up took an entry meanwhile. */
   public boolean update(StoreLogs original, FolderCopier copier) {
+    firstCut = Long.MAX_VALUE;
     LogStore source = LogStore.of(copier.source());
     if (!copier.update(source.charter(original.home()), home + LogStore.CHARTER)) {
       return false;
@@ -64,8 +78,34 @@ public final class CopiedLogs {
       // A bucket may hold late writers' entries in dropped slots, and needs markers for those
       // slots.
       log(name).dropBefore(first);
+      firstSlots.put(name, first);
     }
     return true;
+  }
+
+  /**
+   * In a bucket, a late duplicate of a put can bring back an entry that was cut or dropped. So the
+   * entries that count move to a home to which no other was ever sent. Call it once, after the last
+   * update.
+   */
+  public void moveAwayFromLatePuts() {
+    if (otherHome == null) {
+      return;
+    }
+    String used = home;
+    if (!new FolderCopier(target, target, this::wasCut).update(used, otherHome)) {
+      throw new DamagedFileException(used, "something else is writing to this copy");
+    }
+    home = otherHome;
+    otherHome = used;
+    firstSlots.forEach((name, first) -> log(name).dropBefore(first));
+  }
+
+  private boolean wasCut(String path) {
+    String name = Folders.nameOf(path);
+    return path.startsWith(home + BATCHES + "/")
+        && name.matches("[0-9]{1,18}")
+        && Long.parseLong(name) >= firstCut;
   }
 
   /** Opens them as they are now. */
@@ -125,13 +165,22 @@ public final class CopiedLogs {
   /** Makes the copy a store. Returns false if there is a store already. */
   public boolean install(Instant now) {
     seal(now);
-    return logs.install(home);
+    boolean isInstalled = logs.install(home);
+    deleteOtherHome();
+    return isInstalled;
   }
 
   /** Puts them in the place of an earlier copy's logs. */
   public void replaceInstalled(Instant now) {
     seal(now);
     logs.replace(home);
+    deleteOtherHome();
+  }
+
+  private void deleteOtherHome() {
+    if (otherHome != null) {
+      target.delete(List.of(otherHome));
+    }
   }
 
   /**
@@ -162,7 +211,8 @@ public final class CopiedLogs {
               || entry.getKey().equals(entries.firstKey())) {
             return false;
           }
-          new Epochs(target, home + BATCHES).truncate(entry.getKey());
+          firstCut = entry.getKey();
+          new Epochs(target, home + BATCHES).truncate(firstCut);
           return true;
         }
       }

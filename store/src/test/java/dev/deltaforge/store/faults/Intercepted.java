@@ -14,7 +14,7 @@ public final class Intercepted {
             FolderStorage.class.getClassLoader(),
             new Class<?>[] {FolderStorage.class},
             (proxy, method, arguments) ->
-                method.getName().matches("folders|inbox|prepare|handOver")
+                method.getName().matches("folders|hasLateRequests|inbox|prepare|handOver")
                     ? InvocationHandler.invokeDefault(proxy, method, arguments)
                     : handler.invoke(proxy, method, arguments));
   }
