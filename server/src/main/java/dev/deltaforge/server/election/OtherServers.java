@@ -26,6 +26,7 @@ final class OtherServers implements AutoCloseable {
 
   /**
    * Follows the store's list. The leader of {@code term} is remembered, to know that it has left.
+   * So is a server that still answers: its file was lost, and it will write that again.
    */
   synchronized void update(List<Member> members, long term) {
     for (Member member : members) {
@@ -36,7 +37,7 @@ final class OtherServers implements AutoCloseable {
       }
     }
     for (Peer peer : byId.values()) {
-      if (!members.contains(peer.member()) && peer.status().lastLed() != term) {
+      if (!members.contains(peer.member()) && !peer.isLive() && peer.status().lastLed() != term) {
         byId.remove(peer.member().id()).close();
       }
     }
