@@ -24,18 +24,12 @@ final class Browser implements AutoCloseable {
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-  private final Process driver = startDriver();
+  private Process driver;
   private final String session;
 
   Browser() throws Exception {
-    String started =
-        driver
-            .inputReader()
-            .lines()
-            .filter(line -> line.startsWith(STARTED))
-            .findFirst()
-            .orElseThrow();
-    String sessions = "http://127.0.0.1:%s/session".formatted(started.replaceAll("\\D", ""));
+    String sessions = "http://127.0.0.1:%s/session".formatted(startOnAFreePort());
+
     var wishes =
         Map.of(
             "goog:chromeOptions",
@@ -138,6 +132,23 @@ final class Browser implements AutoCloseable {
     JsonNode value = WIRE.read(answer.body(), JsonNode.class).get("value");
     assertThat(answer.statusCode()).as(value.path("message").asText()).isEqualTo(200);
     return value;
+  }
+
+  /** The driver picks a port that is free in one version of IP, and exits if it is not in both. */
+  private String startOnAFreePort() throws IOException {
+    for (int triesLeft = 5; ; triesLeft--) {
+      driver = startDriver();
+      var output = new StringBuilder();
+      for (String line; (line = driver.inputReader().readLine()) != null; ) {
+        if (line.startsWith(STARTED)) {
+          return line.replaceAll("\\D", "");
+        }
+        output.append(line).append('\n');
+      }
+      if (triesLeft == 0 || output.indexOf("port not available") < 0) {
+        throw new IOException("ChromeDriver did not start:\n" + output);
+      }
+    }
   }
 
   private static Process startDriver() {
