@@ -7,19 +7,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.lifecycle.restore.Restore;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sources through the command, without a server. */
 class SourcesTest {
@@ -60,6 +65,9 @@ class SourcesTest {
     sync(store).failed(2, "b.jsonl");
     assertThat(run("status", store).out()).contains("b.jsonl");
     write("b.jsonl", "b=2");
+    write("plain.jsonl.gz", "b=3");
+    sync(store).failed(2, "plain.jsonl.gz");
+    Files.delete(drop.resolve("plain.jsonl.gz"));
     assertThat(synced(store)).isEqualTo("a=1 b=2");
 
     write("a.jsonl", "a=10");
@@ -70,6 +78,43 @@ class SourcesTest {
     sync(store).failed(2, "b.jsonl has changed");
     assertThat(synced(store, "--replay-changed")).isEqualTo("a=1 b=20 c=3");
     assertThat(synced(store, "--reload")).isEqualTo("a=10 b=20 c=3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"z.jsonl", "done/a.jsonl", "a.jsonl.gz", "done/z.jsonl.gz"})
+  void aTakenFileUnderAnotherNameStopsTheSource(String name) throws IOException {
+    write("a.jsonl", "a=1 ".repeat(10_000));
+    write("b.jsonl", "a=2");
+    sync(store).succeeded();
+    Path old = drop.resolve("a.jsonl");
+    Files.createDirectories(drop.resolve("done"));
+    if (name.endsWith(".gz")) {
+      Files.write(drop.resolve(name), gzip(Files.readAllBytes(old)));
+      Files.setLastModifiedTime(drop.resolve(name), Files.getLastModifiedTime(old));
+      Files.delete(old);
+    } else {
+      Files.move(old, drop.resolve(name));
+    }
+    write("c.jsonl", "c=3");
+
+    sync(store).failed(2, name + " seems to be", old.toString(), "--skip-changed");
+    assertThat(synced(store, "--skip-changed")).isEqualTo("a=2 c=3");
+    assertThat(sync(store).succeeded().json().at("/source/position/files").asInt()).isEqualTo(3);
+
+    Files.move(drop.resolve(name), drop.resolve("again"));
+    sync(store).failed(2, "again seems to be");
+    assertThat(synced(store, "--replay-changed")).isEqualTo("a=1 c=3");
+  }
+
+  @Test
+  void newFilesMayRepeatTheContentOrTheTimeOfDeletedOnes() throws IOException {
+    for (int day = 0; day < 4; day++) {
+      Path file = drop.resolve(day + "/part.jsonl");
+      write(day + "/part.jsonl", "a=" + (1 + day % 2));
+      Files.setLastModifiedTime(file, FileTime.fromMillis(day / 2));
+      assertThat(synced(store)).isEqualTo("a=" + (1 + day % 2));
+      Files.delete(file);
+    }
   }
 
   @Test
@@ -244,6 +289,14 @@ class SourcesTest {
     return items
         .replaceAll("(\\w+)=(\\S+) ?", "{\"id\": \"$1\", \"size\": $2}\n")
         .getBytes(StandardCharsets.UTF_8);
+  }
+
+  static byte[] gzip(byte[] plain) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(bytes)) {
+      out.write(plain);
+    }
+    return bytes.toByteArray();
   }
 
   /** Publishes, and returns the table as such items. */

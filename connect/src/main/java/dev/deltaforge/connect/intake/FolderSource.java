@@ -169,8 +169,19 @@ record FolderSource(WatchedFolder folder) implements Source {
     long count = Long.parseLong(intake.position().getOrDefault(FILES, "0"));
     Map<String, String> marks = new HashMap<>();
     List<Found> read = new ArrayList<>();
+    var lookalikes = new Lookalikes(folder, intake);
+    Map<Found, String> formerPaths = lookalikes.formerPathsOf(files);
     for (Found file : files) {
-      boolean isNew = intake.choice() == Resume.NONE || intake.mark(file.path()).isEmpty();
+      Optional<String> former = Optional.ofNullable(formerPaths.get(file));
+      if (former.isPresent() && intake.choice() == Resume.NONE) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_INPUT,
+            "%s seems to be the taken file %s under a new name, so the source has stopped. `source sync --skip-changed` goes on without all renamed or changed files. If it is new, `source sync --replay-changed` takes them all."
+                .formatted(folder.nameOf(file.path()), folder.nameOf(former.get())));
+      }
+      boolean isNew =
+          former.isEmpty()
+              && (intake.choice() == Resume.NONE || intake.mark(file.path()).isEmpty());
       count += isNew ? 1 : 0;
       marks.put(file.path(), folder.markOf(file));
       if (isNew || intake.choice() != Resume.SKIP_CHANGED) {
@@ -180,6 +191,7 @@ record FolderSource(WatchedFolder folder) implements Source {
             "The change to {} is skipped, as the operator has asked.", folder.nameOf(file.path()));
       }
     }
+    marks.putAll(lookalikes.marks());
     if (!files.isEmpty()) {
       intake.accept(
           SourceBatch.ofFiles(
