@@ -38,15 +38,18 @@ record ChangeFeed(Failover servers, String table) {
   }
 
   Step upserts(List<String> fields, long from, String fromId, long to) throws IOException {
-    return fetch(request(from, fromId, to).with("format", "upsert").withEach("fields", fields));
+    return fetch(
+        request(from, fromId, to)
+            .with("format", "upsert")
+            .withEach("fields", fields)
+            .withHeader("Accept-Encoding", "gzip"));
   }
 
   private Request request(long from, String fromId, long to) {
     return new Request("GET", "/v1/tables/%s/changes", table)
         .with("from", from)
         .with("from_id", fromId)
-        .with("to", to)
-        .withHeader("Accept-Encoding", "gzip");
+        .with("to", to);
   }
 
   private Step fetch(Request request) throws IOException {
