@@ -51,6 +51,7 @@ Where each of 990 workers takes one upload, each writes its own pack.
 
 On 32 quiet cores, a local cluster of 8 workers accepted 1,187 batches a second from 1,000 senders, while it published them, and `verify` agreed. That is one run of 25 s, after 20 s of warm-up.
 Half were acknowledged in 0.7 s, and 99% in 2.3 s. A batch cost 16 core-ms: 7.6 in the ingest processes, 4.1 in HDFS, 3.4 in the servers and 1.0 in runs. A profile of an ingest process was flat.
+Over ten minutes, in one run of `e26cdd29` on a contended host, it accepted 1,070 a second at 13 core-ms each, and 99% within 2.5 s.
 The build before was not measured beside it, nor were packs and the one committer measured apart.
 
-**Ingest processes start cold.** With 16 workers and 200,000 pages, in one try each, the first tick after the build took 4.2 s, where it took 2.7 s before. Warm ticks have not been compared.
+**Ingest processes start cold.** With 16 workers and 200,000 pages, in one try each, the first tick after the build took 4.2 s, where it took 2.7 s before. Three later turns with 400,000 pages did not show that: 2.7 to 2.9 s, against 2.9 to 3.3. [Warm ticks](standby.md#results) cost what they did.

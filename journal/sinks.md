@@ -31,10 +31,11 @@ All are single runs of `webindex` on a local cluster with HDFS. Each tick change
 | target | pages | machine | first load | lag: first tick; later ones |
 | --- | --- | --- | --- | --- |
 | OpenSearch, `pages` and `domains`: 2.5 million rows | 1,000,000 | 32 quiet cores, 12 workers | 25 s | 1.7 s; 0.6 to 1.2 s |
+| PostgreSQL, all tables: 55 million rows | 1,000,000 | the same | 99 s | 2.3 s; 1.8 to 2.3 s |
 | OpenSearch, all tables: 1.4 million rows | 20,000 | 32 cores at a load of 120, 4 workers | 38 s | 8.3 s; 2.8 to 4.2 s |
 | PostgreSQL, all tables: 6.3 million rows | 100,000 | the same | 14 s | 6.6 s; 2.8 to 3.6 s |
 
-The first row is `qa/connector-tests/lag opensearch 1000000 pages domains`. All tables at a million pages have not been measured.
+The first row is `qa/connector-tests/lag opensearch 1000000 pages domains`. OpenSearch with all tables at a million pages has not been measured.
 In a tick, PostgreSQL's merges took 0.6 to 0.8 s, on one core. The rest is mostly the leader's reading from HDFS, which has no cache on this path.
 
 ## What failed
