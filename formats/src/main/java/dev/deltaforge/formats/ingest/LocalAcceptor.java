@@ -26,6 +26,9 @@ import java.util.stream.Stream;
 
 /** Judges and commits uploads in this process, wherever they were read. */
 public final class LocalAcceptor implements Acceptor {
+  /** Read once, since the parallel collector's answer varies as it resizes its spaces. */
+  static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
   /** An upload whose reader may have died counts as under way for so long. */
   private static final Duration AWAITED_FOR = Duration.ofMinutes(1);
 
@@ -58,7 +61,7 @@ public final class LocalAcceptor implements Acceptor {
               underWay.remove(outlook.upload());
               count.accept(-1);
             });
-    return new Ticket(outlook, Runtime.getRuntime().maxMemory());
+    return new Ticket(outlook, HEAP_BYTES);
   }
 
   @Override

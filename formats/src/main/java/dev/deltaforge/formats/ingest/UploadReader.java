@@ -132,7 +132,7 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) {
             boolean isNoVerdict =
                 Attempt.isRefusal(e)
                     && HeapLimits.areTheCauseOf(e)
-                    && ticket.heapBytes() > Runtime.getRuntime().maxMemory();
+                    && ticket.heapBytes() > LocalAcceptor.HEAP_BYTES;
             throw isNoVerdict
                 ? new DeltaForgeException(
                     ErrorCode.UNAVAILABLE,
