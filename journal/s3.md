@@ -45,6 +45,9 @@ To fill the cut slots with empty entries lost, since somebody might copy one ove
 And a repeated restore lost a file to the delete of an earlier try. So a copy to a bucket leaves surplus data files to clean-up. While it deletes one to write it again, it keeps a note in the bucket, and a restore that finds a note asks for another prefix.
 To refuse every repeat would be simpler, but a large restore could then never go on.
 
+A third gap was a `clean` between two tries: the second try copied the expired files again, and the late deletes took them. So a copy's first clean-up leaves a note for good, and a repeat then replays batches, as it does on a store that has published.
+A note only while deletes are under way lost, since a delete that succeeded on its second try may still have a first on its way. The rule is 25 lines.
+
 ## The campaign
 
 `S3ClusterIT` passed with 22,000 faults in 295,000 requests. Its first two versions never reached the clean-up that the leader was to sleep through, because leases kept all versions:

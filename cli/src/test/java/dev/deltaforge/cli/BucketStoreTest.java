@@ -109,6 +109,24 @@ class BucketStoreTest {
   }
 
   @Test
+  void aRestoreGoesOnAfterACleanUpAndBringsBackNoDeletedFile() throws IOException {
+    String restored = bucket + "/restored";
+    json("backup", store, bucket + "/backup");
+    json("submit", store, book.batch("a", "later"));
+    json("run", store, "--mode", "full");
+    json("restore", bucket + "/backup", restored, "--catch-up-from", store);
+    json("clean", restored, "--keep", 1);
+    List<String> drafts = Storage.at(restored).list("state");
+    json("submit", store, book.batch("d", "last"));
+
+    json("restore", bucket + "/backup", restored, "--catch-up-from", store);
+
+    assertThat(Storage.at(restored).list("state")).isEqualTo(drafts);
+    json("run", restored);
+    assertThat(wordsIn(restored)).isEqualTo(book.expected());
+  }
+
+  @Test
   void anExportFillsAnEmptyPrefixAndReplacesNothing() {
     json("export", store, "--out", bucket + "/out");
     run("export", store, "--out", bucket + "/out").failed(2, "Choose an empty prefix");

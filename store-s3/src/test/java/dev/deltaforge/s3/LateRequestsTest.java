@@ -7,15 +7,18 @@ import static dev.deltaforge.store.Fixtures.submit;
 import static dev.deltaforge.store.Fixtures.wordsOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.s3server.Relay;
 import dev.deltaforge.s3server.Relay.Fate;
 import dev.deltaforge.s3server.S3Server;
+import dev.deltaforge.store.Retention;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Disk;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -88,6 +91,32 @@ class LateRequestsTest {
 
     Store restored = Store.open(target);
     assertThat(wordsOf(restored, run(restored).number())).containsExactly("since");
+  }
+
+  @Test
+  void aLateDeleteOfCleanUpTakesNoFileOfARepeatedRestore() throws IOException {
+    Store backup = backup();
+    advance(store, "a", 3);
+    store.restoreTo(target, backup, copy -> {});
+    AtomicInteger deletes = new AtomicInteger();
+    relay.rule(
+        request ->
+            request.target().contains("?delete") && deletes.getAndIncrement() % 2 == 0
+                ? Fate.LATE
+                : Fate.PASS);
+    Store.open(target).clean(new Retention(1, Duration.ZERO));
+    relay.heal();
+    submit(store, "since");
+    Throwable refusal = catchThrowable(() -> store.restoreTo(target, backup, copy -> {}));
+
+    relay.deliverLateRequests();
+
+    assertThat(deletes).hasPositiveValue();
+    Store restored = Store.open(target);
+    assertThat(restored.state(Math.max(1, restored.kept().oldest())).files())
+        .isNotEmpty()
+        .allMatch(file -> target.size(file).isPresent());
+    assertThat(refusal).hasMessageContaining("Restore to another prefix");
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.store.Draft.DraftFolders;
 import dev.deltaforge.store.clean.LeaseReleaser;
 import dev.deltaforge.store.clean.ReservedSpace;
+import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.OverlayStorage;
 import dev.deltaforge.store.io.Storage;
@@ -54,6 +55,7 @@ public final class Store implements AutoCloseable {
   private final UploadHold hold;
   private final Outlooks outlooks;
   private final PackWriter packs;
+  private volatile boolean hasCleaned;
 
   Store(Storage storage, StoreLogs logs, Clock clock) {
     this(storage, logs, clock, Limits.ofThisProcess());
@@ -519,6 +521,10 @@ public final class Store implements AutoCloseable {
 
   /** As {@link #clean(RetentionOptions)}, but versions after {@code upTo} displace none. */
   public CleanUp clean(RetentionOptions options, long upTo) {
+    if (!hasCleaned && storage.hasLateRequests() && mayBeUnusedBackup()) {
+      FolderCopier.noteCleanUp(storage);
+    }
+    hasCleaned = true;
     return new Cleaner(storage, logs, drafts, clock).clean(options, upTo);
   }
 
@@ -553,6 +559,7 @@ public final class Store implements AutoCloseable {
    * @param backup this store, or the backup that makes it whole
    */
   public Version restoreTo(Storage target, Store backup, Consumer<Store> check) {
+    FolderCopier.requireNoCleanUp(target);
     return new Backup(this, logs, target, new CopiedLogs(target), clock, check)
         .restore(backup.markOfRestore());
   }

@@ -78,8 +78,10 @@ public record Restore(Store backup, String location) {
 
   private Method copyOrReplay(Store old, Store damaged, Options options) {
     checkFollowsBackup(old, options);
-    // A copy would take the place of versions that readers may have seen.
-    boolean mayCopy = ifRestored(restored -> isUnused(restored, old)).orElse(true);
+    // A copy would take the place of versions that readers may have seen, or write files again
+    // whose deletes are on their way. A replay accepts no file that clean-up has given up.
+    boolean mayCopy =
+        ifRestored(it -> isUnused(it, old) && !FolderCopier.wasCleaned(it.storage())).orElse(true);
     Optional<Store> whole =
         mayCopy && options.skipped().isEmpty() ? repaired(damaged) : Optional.empty();
     if (whole.isPresent()) {
