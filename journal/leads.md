@@ -23,7 +23,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: markers count as no bytes when a run is sized, and a poison record in an incremental slice makes the run take all later slices at once. Clean-up may stop at an older version's lost manifest until that version expires.
 - Each ingest process loads a version's whole list of segments. Asking an owner for fingerprints cost 2 core-ms, which with 1,200 owners is more than a marker saves in CPU.
 - Read: one refused connection deposes a leader that was reached before. Three cases of `StoreElectionIT` have margins of only 1 to 3 s.
-- Packs, and two writers of one draft's slices, have no model. The audit does not cover the packing of lists.
+- Packs, and two writers of one draft's slices, have no model.
 - Seen: a job with Jackson 2.15 breaks the test kit, and `ImageIO.getImageWriter(reader)` finds no plug-in of a job.
 
 ## Jobs

@@ -8,7 +8,7 @@ Each of 9.6 million totals was then decoded twice, copied between modules twice,
 ## What we built
 
 **Lists** (`ListPacker`, `ListUnpacker`, about 330 lines with their wiring). Unlike [bags](bags.md), which took twice the lines, the receiver has no hash table: it sorts a prefix's suffixes with the usual radix sort.
-Packing comes after a record's output hash, so saved state is unchanged. The audit's digest covers lists as they are sent. Like the sender's sort, the receiver's sort is outside it.
+Packing comes after a record's output hash, so saved state is unchanged. The audit's digests first covered lists as they were sent, so a bug in packing or unpacking would have passed. They are now of the rows before packing and after unpacking, which takes fewer lines, and one more hash for each row.
 
 - A sender samples 8,192 rows in every 262,144, and packs only if runs are long and keys seldom repeat. Otherwise a job with few keys would lose its map-side combine.
 - Hot keys take the skew path as before, and that path never packs, since one receiver would have to sort all that it sends.

@@ -5,7 +5,6 @@ import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Digest;
 import java.io.Serializable;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Optional;
 
 /** The shuffle's input to one step, which any number of tasks may send rows to. */
@@ -60,16 +59,8 @@ public interface Channel {
     private final Digest.Sum digest = new Digest.Sum();
     private long count;
 
-    /** If some of the rows came in lists, all that came, as it was sent. Otherwise null. */
-    private final List<ChannelInput> asSent;
-
     public ChannelInput(Cursor rows) {
-      this(rows, null);
-    }
-
-    ChannelInput(Cursor rows, List<ChannelInput> asSent) {
       this.rows = rows;
-      this.asSent = asSent;
     }
 
     @Override
@@ -78,17 +69,13 @@ public interface Channel {
         return false;
       }
       standOn(rows);
-      if (asSent == null) {
-        digest.add(row, length, weight);
-      }
+      digest.add(row, length, weight);
       count++;
       return true;
     }
 
     public Digest digest() {
-      return asSent == null
-          ? digest.digest()
-          : asSent.stream().map(ChannelInput::digest).reduce(Digest.EMPTY, Digest::plus);
+      return digest.digest();
     }
 
     public long count() {

@@ -4,9 +4,11 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.task.Thresholds;
+import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.Varints;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -32,6 +34,7 @@ final class ListPacker {
 
   private int prefixEnd;
   private long listWeight;
+  private Digest.Sum digest = new Digest.Sum();
   private long grossWeight;
   private boolean packs;
   private long rowsUntilSample;
@@ -54,11 +57,10 @@ final class ListPacker {
     }
     rowsUntilSample--;
     if (packs) {
+      digest.add(row, length, weight);
+      grossWeight = Weights.plus(grossWeight, Math.abs(weight));
       if (!continuesRun(row, length, weight) || list.length() >= thresholds.listBytes()) {
         beginRun(row, weight);
-      }
-      if (list.length() > prefixEnd) {
-        grossWeight = Weights.plus(grossWeight, Math.abs(weight));
       }
       Varints.write(list, length - prefixEnd);
       list.writeBytes(row, prefixEnd, length);
@@ -74,9 +76,15 @@ final class ListPacker {
     }
   }
 
-  /** Returns the unsigned weight of the rows packed since the last call, but each list's first. */
-  long takeGrossWeight() {
-    long taken = grossWeight;
+  /**
+   * Returns what the audit must know of the rows taken since the last call. The digest is of the
+   * rows as they were offered, so it covers their packing, sorting and unpacking.
+   *
+   * @param shards those that their lists went to
+   */
+  Channel.ChannelOutput takeOutput(BitSet shards) {
+    var taken = new Channel.ChannelOutput(digest.digest(), grossWeight, shards);
+    digest = new Digest.Sum();
     grossWeight = 0;
     return taken;
   }

@@ -74,16 +74,15 @@ public final class ShuffleReader {
     }
     // Three merges go on at once: of single rows, of lists, and of a prefix's overflow.
     long share = budget / 3;
-    ChannelInput single = new ChannelInput(open(number, share));
-    ChannelInput lists = new ChannelInput(open(number + LISTS, share));
+    Cursor single = open(number, share);
     Cursor unpacked =
         new ListUnpacker(
-            lists,
+            open(number + LISTS, share),
             key.orElseThrow().prefix(),
             Math.min(thresholds.sortBytes(), budget / 8),
             overflow(share));
     Cursor all = MergingCursor.of(List.of(single, unpacked));
-    return new ChannelInput(readAhead.apply(all), List.of(single, lists));
+    return new ChannelInput(readAhead.apply(all));
   }
 
   Cursor open(int channel) {

@@ -126,19 +126,15 @@ public final class ShuffleWriter {
   public void flush(int channel) {
     SortBuffer rows = buffers[channel];
     if (rows != null) {
-      send(
-          channel,
-          channel,
-          channels.get(channel).combine(rows.drain(sorter)),
-          stays(channel, rows));
+      Cursor combined = channels.get(channel).combine(rows.drain(sorter));
+      sent.merge(
+          channel, send(channel, channel, combined, stays(channel, rows)), ChannelOutput::plus);
     }
     if (packers[channel] != null) {
       packers[channel].flush();
-      send(channel, channel + ShuffleReader.LISTS, lists[channel].drain(sorter), false);
-      // A list's weight counts once for each of its rows.
-      long weight = packers[channel].takeGrossWeight();
-      sent.merge(
-          channel, new ChannelOutput(Digest.EMPTY, weight, new BitSet()), ChannelOutput::plus);
+      Cursor sorted = lists[channel].drain(sorter);
+      BitSet reached = send(channel, channel + ShuffleReader.LISTS, sorted, false).shards();
+      sent.merge(channel, packers[channel].takeOutput(reached), ChannelOutput::plus);
     }
   }
 
@@ -167,7 +163,7 @@ public final class ShuffleWriter {
   }
 
   /** Cuts sorted rows into blocks for their shards, and takes the audit's digest. */
-  private void send(int channel, int label, Cursor rows, boolean stays) {
+  private ChannelOutput send(int channel, int label, Cursor rows, boolean stays) {
     Digest.Sum digest = new Digest.Sum();
     BitSet reached = new BitSet();
     long grossWeight = 0;
@@ -187,7 +183,6 @@ public final class ShuffleWriter {
         reached.set(shard);
       }
     }
-    sent.merge(
-        channel, new ChannelOutput(digest.digest(), grossWeight, reached), ChannelOutput::plus);
+    return new ChannelOutput(digest.digest(), grossWeight, reached);
   }
 }

@@ -9,9 +9,11 @@ import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.zset.Cursor;
+import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Partitions;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,11 +75,7 @@ class ListsTest {
       }
     }
     packer.flush();
-    ShuffleBlockWriter writer = new ShuffleBlockWriter();
-    for (Cursor sorted = lists.drain(new RowSorter()); sorted.next(); ) {
-      writer.add(sorted);
-    }
-    ShuffleBlock block = ShuffleBlock.of(writer.finish(ShuffleReader.LISTS, 0));
+    ShuffleBlock block = blockOf(lists);
     AtomicLong room = new AtomicLong(Long.MAX_VALUE);
 
     try (Spool spool = new Spool(scratch, room)) {
@@ -86,6 +84,22 @@ class ListsTest {
 
       long spooled = Long.MAX_VALUE - room.get();
       assertThat(spooled).isGreaterThan(block.size() * 3L / 2);
+    }
+  }
+
+  /** Otherwise a bug in packing or unpacking would pass the audit. */
+  @Test
+  void theReceiversDigestIsOfTheRowsThatItsStepTook() {
+    SortBuffer lists = new SortBuffer(PARTITIONS);
+    packSome(new Random(1), lists);
+    try (Spool spool = new Spool(scratch, new AtomicLong())) {
+      var reader = new ShuffleReader(List.of(blockOf(lists)), 0, 1 << 20, spool, TINY_BLOCKS);
+      var rows = reader.open(0, Optional.of(KEY), Thresholds.Lists.DEFAULT, same -> same);
+      Digest.Sum taken = new Digest.Sum();
+      while (rows.next()) {
+        taken.add(rows.row(), rows.length(), rows.weight());
+      }
+      assertThat(rows.digest()).isEqualTo(taken.digest()).isNotEqualTo(Digest.EMPTY);
     }
   }
 
@@ -120,9 +134,20 @@ class ListsTest {
       }
     }
     packer.flush();
-    assertThat(packer.takeGrossWeight() + (long) lists.weightAdded()).isEqualTo(grossWeight);
+    Digest.Sum digest = new Digest.Sum();
+    sum.forEach((row, weight) -> digest.add(row, row.length, weight));
+    assertThat(packer.takeOutput(new BitSet()))
+        .isEqualTo(new Channel.ChannelOutput(digest.digest(), grossWeight, new BitSet()));
     sum.values().removeIf(weight -> weight == 0);
     return sum;
+  }
+
+  private static ShuffleBlock blockOf(SortBuffer lists) {
+    ShuffleBlockWriter writer = new ShuffleBlockWriter();
+    for (Cursor sorted = lists.drain(new RowSorter()); sorted.next(); ) {
+      writer.add(sorted);
+    }
+    return ShuffleBlock.of(writer.finish(ShuffleReader.LISTS, 0));
   }
 
   private static void assertGives(Cursor rows, Map<byte[], Long> sum) {
