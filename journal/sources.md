@@ -15,9 +15,10 @@ so it never comes back, even after a replay. A source therefore needs no lock, a
 **The set of files is a Z-set of marks,** which grows like the archive of ids: a batch writes its own rows, and now and then compacts. Each row has the step at which it was written.
 So a replay can rebuild the set of any version from the newest segments, and clean-up keeps only those.
 
-**A file that may be a renamed one stops the source.** Known by its path alone, a moved or compressed file was taken again, and undid newer values. `Lookalikes` has the rule.
-It never skips by itself, since on S3 a move cannot be told from a deletion and a repeat. It costs the leader a short read and two more marks for each file.
-On a busy machine, syncing 10,000 local files of 10 KB went from 5.5–5.8 s to 6.4–7.5 s. The lookups of marks were then sorted, whose gain has not been measured.
+**A file with the content of a taken one stops the source.** Known by its path alone, a moved or compressed file was taken again, and undid newer values.
+The first fix guessed from the first 8 KiB, the time or size, and whether the original was gone. It missed copies, and stopped at sound files on S3.
+No guess can work: `cp` of an old file and a new file with the same bytes leave the same folder. So the rule is now exact, and the operator decides, once or with the option `repeats`.
+Whoever parses a file computes its checksum on the way, so the leader reads nothing more. The price is that A, B, A stops a source until that option is set.
 
 Most options below were reasoned about, and not built.
 
@@ -26,8 +27,7 @@ Most options below were reasoned about, and not built.
 | The last name or time as a folder's position | Files arrive in any order, so late ones would be lost. |
 | A batch for each file, with its name as the id | An id is spent for ever, so nothing could be replayed, and a change would show only by reading the file again. |
 | Keep each version's own set of files | The operator may choose to replay after the rollback's target has expired. |
-| Know a file by its content alone | A, B, A would be skipped or stopped. |
-| Hash whole files to find renamed ones | The leader would read all that the workers parse. |
+| Compare files by the hash of their records, which the parser has anyway | That hash depends on the job's fields. It would miss a copy after a deployment, and stop at files that differ only in an undeclared field. |
 | Know a file by its inode | Inodes are reused, compression makes a new one, and S3 has none. |
 | A source that returns its next batch | A backlog of a million files would be listed a thousand times. |
 | Take waiting files in the order of their names | With random names, the result would depend on whether the source had been down. |

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A source on a bucket, where a move is a copy and a deletion. */
 class BucketSourceIT {
   @Test
-  void repeatedContentIsTakenButAMovedOrCompressedFileIsNot(@TempDir Path folder)
+  void onlyAFileWithTheWholeContentOfATakenOneStopsTheSource(@TempDir Path folder)
       throws IOException {
     Path jar = folder.resolve("sizes.jar");
     Jars.sizes(jar, Shop.PLAIN);
@@ -24,22 +24,22 @@ class BucketSourceIT {
     json("init", store, "--pipeline", "com.example.Sizes", "--jar", jar, "--partitions", 2);
     try (Storage bucket = Storage.at(S3Server.shared().newLocation())) {
       json("source", "add", store, "in", "--from", bucket.location());
-      for (int day = 0; day < 4; day++) {
-        String item = "a=" + (1 + day % 2);
-        bucket.putIfAbsent(day + "/part.jsonl", lines(item));
-        json("source", "sync", store, "in");
-        assertThat(SourcesTest.published(store)).isEqualTo(item);
-      }
+      String start = "b=1 ".repeat(1000);
+      bucket.putIfAbsent("0.jsonl", lines(start + "a=1"));
+      json("source", "sync", store, "in");
+      bucket.delete(List.of("0.jsonl"));
+      bucket.putIfAbsent("1.jsonl", lines(start + "a=2"));
+      bucket.putIfAbsent("2.jsonl", lines("a=3"));
+      json("source", "sync", store, "in");
 
-      bucket.putIfAbsent("2/part.jsonl.gz", SourcesTest.gzip(lines("a=1")));
-      run("source", "sync", store, "in").failed(2, "2/part.jsonl.gz seems to be");
+      bucket.putIfAbsent("done/1.jsonl", lines(start + "a=2"));
+      run("source", "sync", store, "in").failed(2, "done/1.jsonl has the same content");
       json("source", "sync", store, "in", "--skip-changed");
 
-      bucket.putIfAbsent("done/first.jsonl", lines("a=1"));
-      bucket.delete(List.of("0/part.jsonl"));
-      run("source", "sync", store, "in").failed(2, "first.jsonl seems to be", "0/part.jsonl");
+      bucket.putIfAbsent("first.jsonl.gz", SourcesTest.gzip(lines(start + "a=1")));
+      run("source", "sync", store, "in").failed(2, "first.jsonl.gz has the same", "0.jsonl");
       json("source", "sync", store, "in", "--skip-changed");
-      assertThat(SourcesTest.published(store)).isEqualTo("a=2");
+      assertThat(SourcesTest.published(store)).isEqualTo("a=3 b=1");
     }
   }
 }

@@ -97,17 +97,38 @@ class SourcesTest {
     }
     write("c.jsonl", "c=3");
 
-    sync(store).failed(2, name + " seems to be", old.toString(), "--skip-changed");
+    sync(store).failed(2, name + " has the same content", old.toString(), "--skip-changed");
     assertThat(synced(store, "--skip-changed")).isEqualTo("a=2 c=3");
     assertThat(sync(store).succeeded().json().at("/source/position/files").asInt()).isEqualTo(3);
 
     Files.move(drop.resolve(name), drop.resolve("again"));
-    sync(store).failed(2, "again seems to be");
+    sync(store).failed(2, "again has the same content");
     assertThat(synced(store, "--replay-changed")).isEqualTo("a=1 c=3");
   }
 
   @Test
-  void newFilesMayRepeatTheContentOrTheTimeOfDeletedOnes() throws IOException {
+  void aCopyOfATakenFileNeverUndoesNewerValues() throws IOException {
+    write("a.jsonl", "a=1");
+    write("b.jsonl", "a=2");
+    write("blank.jsonl", "\n");
+    write("blank-too.jsonl", "\n");
+    sync(store).succeeded();
+    Files.copy(drop.resolve("a.jsonl"), drop.resolve("copy.jsonl"));
+    sync(store).failed(2, "copy.jsonl has the same content", "a.jsonl", "repeats=skip");
+    sync(store, "--reload").failed(2, "copy.jsonl has the same content");
+    assertThat(synced(store, "--skip-changed")).isEqualTo("a=2");
+
+    setRepeats("skip");
+    Files.createLink(drop.resolve("link.jsonl"), drop.resolve("a.jsonl"));
+    write("c.jsonl", "c=3");
+    assertThat(synced(store)).isEqualTo("a=2 c=3");
+    Files.writeString(drop.resolve("d.jsonl"), "{\"id\": \"a\", \"size\": 1, \"seen\": 2}\n");
+    assertThat(synced(store)).isEqualTo("a=1 c=3");
+  }
+
+  @Test
+  void newFilesMayRepeatDeletedOnesIfTheSourceTakesRepeats() throws IOException {
+    setRepeats("take");
     for (int day = 0; day < 4; day++) {
       Path file = drop.resolve(day + "/part.jsonl");
       write(day + "/part.jsonl", "a=" + (1 + day % 2));
@@ -321,6 +342,11 @@ class SourcesTest {
         "--partitions",
         2);
     return folder.resolve(name);
+  }
+
+  private void setRepeats(String choice) {
+    json("source", "remove", store, "in");
+    json("source", "add", store, "in", "--from", drop, "--option", "repeats=" + choice);
   }
 
   private void write(String name, String items) throws IOException {

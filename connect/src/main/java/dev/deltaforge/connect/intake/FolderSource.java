@@ -18,7 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * Takes each finished file under a folder once, the oldest first. Files arrive in any order, so the
  * position is the set of those taken: a mark for each path, which also shows a later change.
  */
-record FolderSource(WatchedFolder folder) implements Source {
+record FolderSource(WatchedFolder folder, Repeats repeats) implements Source {
   private static final Logger LOG = LoggerFactory.getLogger(FolderSource.class);
   private static final String FILES = "files";
   private static final int FILES_IN_A_BATCH = 1000;
@@ -52,7 +53,7 @@ record FolderSource(WatchedFolder folder) implements Source {
 
     @Override
     public Set<String> options() {
-      return Set.of(Sources.SKIP_REVISITS, Sources.IGNORE_TABLE_LOG);
+      return Set.of(Sources.SKIP_REVISITS, Sources.IGNORE_TABLE_LOG, Repeats.OPTION);
     }
 
     @Override
@@ -62,10 +63,15 @@ record FolderSource(WatchedFolder folder) implements Source {
           "No module on the class path serves the source's URL. Name a folder by its absolute path, hdfs://…, s3://… or deltaforge:TARGET#TABLE.");
       spec.options()
           .forEach(
-              (name, value) ->
-                  Sources.require(
-                      value.matches("true|false"),
-                      "The option '%s' is true or false.".formatted(name)));
+              (name, value) -> {
+                List<String> allowed =
+                    name.equals(Repeats.OPTION)
+                        ? List.of("stop", "take", "skip")
+                        : List.of("true", "false");
+                Sources.require(
+                    allowed.contains(value),
+                    "The option '%s' is %s.".formatted(name, String.join(" or ", allowed)));
+              });
       String watched = asFolder(spec.url());
       String own = asFolder(store.location());
       Sources.require(
@@ -76,7 +82,8 @@ record FolderSource(WatchedFolder folder) implements Source {
 
     @Override
     public Source open(ConnectorConfig config) {
-      return new FolderSource(new WatchedFolder(store.beside(config.spec().url())));
+      return new FolderSource(
+          new WatchedFolder(store.beside(config.spec().url())), Repeats.of(config.spec()));
     }
 
     private static String asFolder(String location) {
@@ -166,39 +173,38 @@ record FolderSource(WatchedFolder folder) implements Source {
   }
 
   private void take(Intake intake, List<Found> files) throws IOException {
-    long count = Long.parseLong(intake.position().getOrDefault(FILES, "0"));
-    Map<String, String> marks = new HashMap<>();
-    List<Found> read = new ArrayList<>();
-    var lookalikes = new Lookalikes(folder, intake);
-    Map<Found, String> formerPaths = lookalikes.formerPathsOf(files);
-    for (Found file : files) {
-      Optional<String> former = Optional.ofNullable(formerPaths.get(file));
-      if (former.isPresent() && intake.choice() == Resume.NONE) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_INPUT,
-            "%s seems to be the taken file %s under a new name, so the source has stopped. `source sync --skip-changed` goes on without all renamed or changed files. If it is new, `source sync --replay-changed` takes them all."
-                .formatted(folder.nameOf(file.path()), folder.nameOf(former.get())));
-      }
-      boolean isNew =
-          former.isEmpty()
-              && (intake.choice() == Resume.NONE || intake.mark(file.path()).isEmpty());
-      count += isNew ? 1 : 0;
-      marks.put(file.path(), folder.markOf(file));
-      if (isNew || intake.choice() != Resume.SKIP_CHANGED) {
-        read.add(file);
-      } else {
-        LOG.warn(
-            "The change to {} is skipped, as the operator has asked.", folder.nameOf(file.path()));
-      }
+    if (files.isEmpty()) {
+      return;
     }
-    marks.putAll(lookalikes.marks());
-    if (!files.isEmpty()) {
-      intake.accept(
-          SourceBatch.ofFiles(
-                  Map.of(FILES, Long.toString(count)),
-                  folder.toRead(read),
-                  () -> folder.checkUnchanged(files))
-              .marking(marks));
+    Set<Found> changed =
+        files.stream()
+            .filter(file -> intake.choice() != Resume.NONE && intake.mark(file.path()).isPresent())
+            .collect(Collectors.toSet());
+    Set<Found> skipped = new HashSet<>(intake.choice() == Resume.SKIP_CHANGED ? changed : Set.of());
+    try {
+      intake.accept(batchOf(intake, files, changed, skipped));
+    } catch (Repeats.MustSkip repeats) {
+      files.stream().filter(file -> repeats.paths().contains(file.path())).forEach(skipped::add);
+      intake.accept(batchOf(intake, files, changed, skipped));
     }
+    for (Found file : skipped) {
+      LOG.warn("{} is skipped, as the operator has asked.", folder.nameOf(file.path()));
+    }
+  }
+
+  private SourceBatch batchOf(
+      Intake intake, List<Found> files, Set<Found> changed, Set<Found> skipped) {
+    List<Found> read = files.stream().filter(file -> !skipped.contains(file)).toList();
+    long count =
+        Long.parseLong(intake.position().getOrDefault(FILES, "0"))
+            + read.stream().filter(file -> !changed.contains(file)).count();
+    return SourceBatch.ofFiles(
+            Map.of(FILES, Long.toString(count)),
+            folder.toRead(read),
+            checksums -> {
+              folder.checkUnchanged(files);
+              return repeats.unless(intake.choice()).marksFor(intake, folder, read, checksums);
+            })
+        .marking(files.stream().collect(Collectors.toMap(Found::path, folder::markOf)));
   }
 }

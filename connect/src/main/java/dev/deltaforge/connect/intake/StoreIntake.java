@@ -6,6 +6,7 @@ import dev.deltaforge.connect.source.SourceBatch;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.LocalFile;
 import dev.deltaforge.formats.source.StoredFile;
@@ -30,13 +31,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -118,7 +120,12 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   @Override
   public Resume choice() {
-    return point().reloads() ? Resume.RELOAD : choice;
+    return choice;
+  }
+
+  @Override
+  public boolean reloads() {
+    return point().reloads();
   }
 
   @Override
@@ -171,15 +178,14 @@ final class StoreIntake implements Intake, AutoCloseable {
             batch.lines() != null || isSet(Sources.IGNORE_TABLE_LOG));
     var point = new SourcePoint(nextStep(), new TreeMap<>(batch.position()), false);
     var move = new AtomicReference<SourceMove>();
-    UnaryOperator<Batch> whenRead =
-        read -> {
-          batch.whenRead().run();
+    BiFunction<Batch, List<ParsedFile>, Batch> whenRead =
+        (read, parsed) -> {
+          Map<String, String> newMarks = new HashMap<>(batch.marks());
+          newMarks.putAll(batch.whenRead().marksFor(checksumsOf(files, parsed)));
           checkWanted.run();
           move.set(
               moveTo(
-                  id,
-                  point,
-                  readingMarks(() -> marks.plus(spec.name(), point.step(), batch.marks()))));
+                  id, point, readingMarks(() -> marks.plus(spec.name(), point.step(), newMarks))));
           return read.moving(move.get());
         };
     boolean isShared = files.stream().allMatch(StoredFile.class::isInstance);
@@ -198,6 +204,16 @@ final class StoreIntake implements Intake, AutoCloseable {
           done.refetch().urls().stream().limit(100).toList());
     }
     reach(move.get().to());
+  }
+
+  private static Map<String, String> checksumsOf(List<FileSource> files, List<ParsedFile> parsed) {
+    Map<String, String> checksums = new HashMap<>();
+    for (int i = 0; i < files.size(); i++) {
+      if (parsed.get(i).checksum() != null) {
+        checksums.put(files.get(i).name(), parsed.get(i).checksum());
+      }
+    }
+    return checksums;
   }
 
   private Submission.Kind kindOf(SourceBatch batch) {

@@ -13,7 +13,6 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConsumerStatus;
-import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.TableSchema;
 import dev.deltaforge.store.Store;
 import java.io.IOException;
@@ -129,7 +128,7 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
                     head.versionId()),
                 out ->
                     copy(from, fromId, head, new UpsertLines(out, intake.input().deleteMarker())));
-        intake.accept(intake.choice() == Resume.RELOAD ? batch.asSnapshot() : batch);
+        intake.accept(intake.reloads() ? batch.asSnapshot() : batch);
         upstream.saveConsumer(consumer, head.version(), head.versionId(), null);
       }
     } catch (DeltaForgeException e) {

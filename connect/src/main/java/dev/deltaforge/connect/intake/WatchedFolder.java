@@ -1,18 +1,14 @@
 package dev.deltaforge.connect.intake;
 
-import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.LocalFile;
 import dev.deltaforge.formats.source.StoredFile;
-import dev.deltaforge.formats.stream.FileStream;
-import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -22,7 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -40,8 +35,6 @@ record WatchedFolder(Storage storage) {
    * change.
    */
   private static final Duration QUIET = Duration.ofMinutes(1);
-
-  private static final int START_BYTES = 8 << 10;
 
   /** A file as it was at one moment. */
   record Found(String path, FileStatus status) {}
@@ -101,41 +94,18 @@ record WatchedFolder(Storage storage) {
     return Long.toString(file.status.bytes(), 36) + " " + Long.toString(version, 36);
   }
 
-  /**
-   * Returns the time of modification, which {@code mv} and {@code gzip} keep. In a bucket a move is
-   * a copy, which is only sure to keep the size.
-   */
-  long keptByAMove(Found file) {
-    return storage.folders().isPresent() ? file.status.modifiedNanos() : file.status.bytes();
-  }
-
-  /** Hashes a file's first bytes after decompression, if it has any. */
-  Optional<String> hashOfStart(Found file) {
-    try (InputStream stored = new FileStream(storage, file.path, file.status.bytes());
-        InputStream plain = StreamCompression.ofName(file.path).decompress(stored)) {
-      return Optional.of(plain.readNBytes(START_BYTES))
-          .filter(start -> start.length > 0)
-          .map(start -> UUID.nameUUIDFromBytes(start).toString());
-    } catch (IOException badArchive) {
-      // The parser refuses it, and says why. A storage's own failures are unchecked, and pass.
-      return Optional.empty();
-    } catch (DamagedFileException e) {
-      throw BatchFiles.unreadable(
-          nameOf(file.path), "it has just changed, or is damaged", new IOException(e));
-    }
-  }
-
   List<FileSource> toRead(List<Found> files) {
     return storage.each(
         files,
         file ->
             BatchFiles.isUrl(storage.location())
                 ? new StoredFile(
-                    storage.location(),
-                    file.path,
-                    file.status.bytes(),
-                    storage.stamp(file.path).orElse(0))
-                : new LocalFile(nameOf(file.path)));
+                        storage.location(),
+                        file.path,
+                        file.status.bytes(),
+                        storage.stamp(file.path).orElse(0))
+                    .withChecksum()
+                : new LocalFile(nameOf(file.path), /* needsChecksum= */ true));
   }
 
   String nameOf(String path) {

@@ -21,11 +21,14 @@ public interface Intake {
   Optional<String> mark(String key);
 
   /**
-   * Returns the operator's choice. {@code RELOAD} lasts until the next batch, and the position is
-   * then empty. {@code REPLAY_CHANGED} and {@code SKIP_CHANGED} are for what has changed since it
-   * was taken. A source never hears of a rollback: it only finds an earlier position.
+   * Returns the operator's choice for what has changed since it was taken: {@code REPLAY_CHANGED},
+   * {@code SKIP_CHANGED} or {@code NONE}. A source never hears of a rollback: it only finds an
+   * earlier position.
    */
   Resume choice();
+
+  /** Returns whether the position is empty because the operator has asked for a reload. */
+  boolean reloads();
 
   /** Returns once the batch and its position are durable. Let any failure of this pass. */
   void accept(SourceBatch batch) throws IOException;

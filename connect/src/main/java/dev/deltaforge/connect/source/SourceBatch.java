@@ -12,7 +12,6 @@ import java.util.Map;
  * @param position is repeated in every entry of the batch log, so it may have 16,000 characters at
  *     most
  * @param lines writes the records, or is null if they are in {@code files}
- * @param whenRead is called once the records have been read, and throws if they must not count
  * @param marks see {@link #marking}
  * @param snapshot whether all other records of the input are deleted
  */
@@ -20,7 +19,7 @@ public record SourceBatch(
     Map<String, String> position,
     Lines lines,
     List<FileSource> files,
-    Runnable whenRead,
+    Check whenRead,
     Map<String, String> marks,
     boolean snapshot) {
   /** Writes JSON Lines, as {@code submit} takes them. */
@@ -28,8 +27,19 @@ public record SourceBatch(
     void writeTo(OutputStream out) throws IOException;
   }
 
+  /** Is called once the records have been read, and throws if they must not count. */
+  public interface Check {
+    /**
+     * Returns more marks to save.
+     *
+     * @param checksums by name, of the files that have records and {@linkplain
+     *     FileSource#needsChecksum asked for one}
+     */
+    Map<String, String> marksFor(Map<String, String> checksums);
+  }
+
   public static SourceBatch ofLines(Map<String, String> position, Lines lines) {
-    return new SourceBatch(position, lines, List.of(), () -> {}, Map.of(), false);
+    return new SourceBatch(position, lines, List.of(), checksums -> Map.of(), Map.of(), false);
   }
 
   /**
@@ -37,7 +47,7 @@ public record SourceBatch(
    * URLs.
    */
   public static SourceBatch ofFiles(
-      Map<String, String> position, List<FileSource> files, Runnable whenRead) {
+      Map<String, String> position, List<FileSource> files, Check whenRead) {
     return new SourceBatch(position, null, files, whenRead, Map.of(), false);
   }
 

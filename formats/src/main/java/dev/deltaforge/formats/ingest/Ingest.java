@@ -61,6 +61,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -289,23 +290,21 @@ public final class Ingest implements AutoCloseable {
       Submission submission,
       List<FileSource> files,
       Optional<Runner> runner,
-      UnaryOperator<Batch> whenRead) {
+      BiFunction<Batch, List<ParsedFile>, Batch> whenRead) {
     if (!submission.ignoresTableLog()) {
       FileSources.checkNoTable(store.storage(), files);
     }
     Function<JointIngestion, Submitted> work =
         ingestion -> {
           BatchIngestion only = ingestion.shares().get(0);
+          List<ParsedFile> parsed = parse(only, files, runner);
           List<List<StagedBatch>> staged =
-              List.of(
-                  parse(only, files, runner).stream()
-                      .map(it -> only.staged(it, null, null))
-                      .toList());
+              List.of(parsed.stream().map(it -> only.staged(it, null, null)).toList());
           LateChecks checks = checksOf(job.get());
           Batch batch =
               ingestion.batch(staged, orderKinds, file -> checks.run(file, ErrorCode.UNAVAILABLE));
           return ingestion.submitted(
-              ingestion.accept(whenRead.apply(batch), ingestion.upload()::accept), staged);
+              ingestion.accept(whenRead.apply(batch, parsed), ingestion.upload()::accept), staged);
         };
     try (BatchKeys keys = new BatchKeys(submission)) {
       return ingest(List.of(submission), Attempt.ONLY, List.of(keys), work);

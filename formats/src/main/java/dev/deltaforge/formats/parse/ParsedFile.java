@@ -1,5 +1,6 @@
 package dev.deltaforge.formats.parse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.store.model.Part;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
  * @param skipped how many records of a web archive made no line
  * @param gaps those of them whose pages may exist. Receipts store it under this name.
  * @param offered as {@code content}, but with the pages that the job's checks made it skip
+ * @param checksum of the bytes of a file that asked for one and has records, or else null
  */
 public record ParsedFile(
     List<Part> parts,
@@ -25,12 +27,13 @@ public record ParsedFile(
     Set<Stamp.Kind> orderKinds,
     long skipped,
     SkippedRecords gaps,
-    ContentHash offered)
+    ContentHash offered,
+    @JsonInclude(JsonInclude.Include.NON_NULL) String checksum)
     implements Serializable {
 
   /** Returns the same lines, whose parts have moved. */
   public ParsedFile movedTo(List<Part> moved) {
-    return new ParsedFile(moved, content, stamps, orderKinds, skipped, gaps, offered);
+    return new ParsedFile(moved, content, stamps, orderKinds, skipped, gaps, offered, checksum);
   }
 
   public static ParsedFile join(List<ParsedFile> pieces) {
@@ -41,7 +44,8 @@ public record ParsedFile(
         pieces.stream().flatMap(piece -> piece.orderKinds().stream()).collect(Collectors.toSet()),
         pieces.stream().mapToLong(ParsedFile::skipped).sum(),
         pieces.stream().map(ParsedFile::gaps).reduce(SkippedRecords.NONE, SkippedRecords::plus),
-        pieces.stream().map(ParsedFile::offered).reduce(ContentHash.EMPTY, ContentHash::then));
+        pieces.stream().map(ParsedFile::offered).reduce(ContentHash.EMPTY, ContentHash::then),
+        null);
   }
 
   /**

@@ -16,6 +16,8 @@ import dev.deltaforge.formats.json.InputChecks;
 import dev.deltaforge.formats.json.RecordMemory;
 import dev.deltaforge.formats.json.RecordReader;
 import dev.deltaforge.formats.marker.Marking;
+import dev.deltaforge.formats.source.ChecksummedFile;
+import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.Source;
 import dev.deltaforge.formats.source.Source.SourceFormat;
 import dev.deltaforge.formats.stream.BufferPool;
@@ -225,8 +227,11 @@ public final class Parser {
 
     ParsedFile parse() {
       List<CompletableFuture<ChunkResult>> chunks = new ArrayList<>();
+      Source bytes =
+          source instanceof FileSource it && it.needsChecksum() ? new ChecksummedFile(it) : source;
+      String checksum = null;
       try (Chunker<?> chunker =
-          format.chunks(source, config.schema(), input, this::add, buffers, config.isRepeat())) {
+          format.chunks(bytes, config.schema(), input, this::add, buffers, config.isRepeat())) {
         while (chunker.hasNext() && precedesAnyFailure(number)) {
           int mib = nextChunkMib();
           source.gather(format.bytesNeededFor((long) mib << 20));
@@ -235,6 +240,7 @@ public final class Parser {
           chunks.add(threads.inTurn(() -> startNext(chunker, mib)));
         }
         chunker.checkEnd();
+        checksum = bytes instanceof ChecksummedFile it ? it.checksum() : null;
       } catch (IOException e) {
         String reason = Objects.requireNonNullElse(e.getMessage(), "the file ends too soon");
         String problem = "cannot be read: " + reason.replaceFirst("\\.$", "");
@@ -242,7 +248,7 @@ public final class Parser {
       } catch (RuntimeException | Error e) {
         chunks.add(CompletableFuture.failedFuture(e));
       }
-      return join(HelperThreads.join(chunks));
+      return join(HelperThreads.join(chunks), checksum);
     }
 
     private synchronized void add(SkippedRecords more) {
@@ -346,7 +352,7 @@ public final class Parser {
           file, config, keeper.orElse(null), keeper.isPresent() ? Marking.NONE : marking);
     }
 
-    private ParsedFile join(List<ChunkResult> chunks) {
+    private ParsedFile join(List<ChunkResult> chunks, String checksum) {
       List<ParsedFile> parts = new ArrayList<>();
       long line = 0;
       for (ChunkResult chunk : chunks) {
@@ -378,7 +384,8 @@ public final class Parser {
           parsed.orderKinds(),
           skipped,
           skippedRecords,
-          parsed.offered());
+          parsed.offered(),
+          parsed.content().lines() + parsed.stamps().lines() == 0 ? null : checksum);
     }
   }
 }

@@ -210,7 +210,8 @@ final class PartWriter {
                 keys ->
                     new Part(keys, bodies.finish().orElseThrow(), rawBytes, original, null, marked))
             .toList();
-    return new ParsedFile(parts, content, stamps, orderKinds, 0, SkippedRecords.NONE, offered);
+    return new ParsedFile(
+        parts, content, stamps, orderKinds, 0, SkippedRecords.NONE, offered, null);
   }
 
   private boolean mayMark(int recordBytes) {

@@ -16,6 +16,11 @@ public interface FileSource extends Source, Serializable {
     return Optional.empty();
   }
 
+  /** Returns whether its parser must report a {@linkplain ChecksummedFile checksum}. */
+  default boolean needsChecksum() {
+    return false;
+  }
+
   @Override
   default Optional<Supplier<Part.Original>> keeper(SegmentFile file) {
     return keptAs().map(path -> () -> new Part.Original(path, 0, size()));

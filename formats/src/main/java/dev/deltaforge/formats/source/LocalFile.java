@@ -10,7 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A file on this machine, or a pipe, whose size is 0. */
-public record LocalFile(String name) implements FileSource {
+public record LocalFile(String name, boolean needsChecksum) implements FileSource {
+  public LocalFile(String name) {
+    this(name, false);
+  }
+
   @Override
   public long size() {
     return new File(name).length();

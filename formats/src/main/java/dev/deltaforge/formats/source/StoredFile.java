@@ -18,10 +18,16 @@ import java.util.OptionalLong;
  * @param followsLinks false if whoever named it may not read all that this process can
  */
 public record StoredFile(
-    String location, String path, long size, long stamp, String destination, boolean followsLinks)
+    String location,
+    String path,
+    long size,
+    long stamp,
+    String destination,
+    boolean followsLinks,
+    boolean needsChecksum)
     implements FileSource {
   public StoredFile(String location, String path, long size, long stamp) {
-    this(location, path, size, stamp, null, true);
+    this(location, path, size, stamp, null, true, false);
   }
 
   @Override
@@ -79,15 +85,20 @@ public record StoredFile(
   }
 
   public StoredFile keptAs(String newPath) {
-    return new StoredFile(location, path, size, stamp, newPath, followsLinks);
+    return new StoredFile(location, path, size, stamp, newPath, followsLinks, needsChecksum);
   }
 
   /** Returns this file as it is found once it has been moved to where it is kept. */
   public StoredFile onceKept() {
-    return new StoredFile(location, keptAs().orElse(path), size, stamp, destination, followsLinks);
+    return new StoredFile(
+        location, keptAs().orElse(path), size, stamp, destination, followsLinks, needsChecksum);
   }
 
   public StoredFile withoutLinks() {
-    return new StoredFile(location, path, size, stamp, destination, false);
+    return new StoredFile(location, path, size, stamp, destination, false, needsChecksum);
+  }
+
+  public StoredFile withChecksum() {
+    return new StoredFile(location, path, size, stamp, destination, followsLinks, true);
   }
 }

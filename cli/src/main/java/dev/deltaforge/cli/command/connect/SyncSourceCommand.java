@@ -27,10 +27,11 @@ final class SyncSourceCommand extends WorkCommand {
 
   @Option(
       names = "--replay-changed",
-      description = "Take again the files that changed after they were taken.")
+      description =
+          "Take the files that changed after they were taken, or that repeat a taken file.")
   boolean replayChanged;
 
-  @Option(names = "--skip-changed", description = "Go on without the changes to those files.")
+  @Option(names = "--skip-changed", description = "Go on without those changes and repeats.")
   boolean skipChanged;
 
   @Option(
