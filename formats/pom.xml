@@ -8,12 +8,16 @@
   </parent>
 
   <artifactId>deltaforge-formats</artifactId>
-  <description>Reads JSON Lines, WARC and Parquet into batches, and exports tables.</description>
+  <description>Reads JSON Lines, CSV, WARC and Parquet into batches, and exports tables.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.deltaforge</groupId>
       <artifactId>deltaforge-engine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-csv</artifactId>
     </dependency>
     <dependency>
       <groupId>org.netpreserve</groupId>

@@ -92,6 +92,14 @@ class ClientTest(unittest.TestCase):
         step = next(steps)
         self.assertEqual([it["op"] for changes in step.changes.values() for it in changes], ["upsert", "upsert"])
 
+    def test_a_partition_folder_gives_its_value(self) -> None:
+        client = self.connect("now")
+        file = self.folder / "text=tea" / "part.csv"
+        file.parent.mkdir()
+        file.write_text("id\na\nb\n")
+        client.wait_for(client.submit(file)["input_version"])
+        self.assertEqual(client.get("words").rows, [{"word": "tea", "count": 2}])
+
     def test_refusals_have_the_servers_code(self) -> None:
         client = self.connect("off")
         client.submit([{"id": "a", "text": "x"}], id="a/b")

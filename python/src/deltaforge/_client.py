@@ -238,6 +238,12 @@ def _target(*path: object, **query: object) -> str:
     return f"/v1/{quoted}?{urllib.parse.urlencode(pairs)}".rstrip("?")
 
 
+def _name_of(path: "str | os.PathLike[str]") -> str:
+    """Keeps the folders that may stand for a column, such as day=1, also behind links."""
+    folders = [it for full in (os.path.abspath(path), os.path.realpath(path)) for it in full.split(os.sep)[:-1]]
+    return "/".join([*dict.fromkeys(it for it in folders if "=" in it), os.path.basename(path)])
+
+
 @contextlib.contextmanager
 def _opened(content: Content) -> Iterator[tuple[IO[bytes], str | None]]:
     """Yields bytes that can be sent again, and the name that tells their format."""
@@ -246,7 +252,7 @@ def _opened(content: Content) -> Iterator[tuple[IO[bytes], str | None]]:
             with open(content, "rb") as file:
                 if not file.seekable():
                     shutil.copyfileobj(file, copy)
-                yield file if file.seekable() else copy, os.path.basename(content)
+                yield file if file.seekable() else copy, _name_of(content)
         else:
             for record in content:
                 copy.write(line_of(record))

@@ -2,7 +2,9 @@ package dev.deltaforge.protocol;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.Serializable;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Says that a batch is durable, and in the log.
@@ -16,6 +18,7 @@ import java.util.List;
  * @param refetch the URLs whose revisit record or 304 did not match the kept page
  * @param lacksNewFields whether it is a duplicate of a batch that was accepted before its input
  *     gained a field, or a wider number. Any values that its lines have for those were not kept
+ * @param warnings what may be amiss with its files, such as a column that one lacks
  */
 public record Submitted(
     long inputVersion,
@@ -24,7 +27,34 @@ public record Submitted(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<LostPages> lost,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long otherUrlRevisits,
     @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = Refetch.class) Refetch refetch,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksNewFields) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksNewFields,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Warning> warnings) {
+  /**
+   * One thing that may be amiss with some files.
+   *
+   * @param problem words that can follow a file's name
+   * @param example the name of the first
+   */
+  public record Warning(String problem, long files, String example) implements Serializable {
+    /** Returns one warning for each problem. */
+    public static List<Warning> join(List<Warning> warnings) {
+      Map<String, Warning> byProblem = new LinkedHashMap<>();
+      for (Warning warning : warnings) {
+        byProblem.merge(
+            warning.problem,
+            warning,
+            (first, next) -> new Warning(first.problem, first.files + next.files, first.example));
+      }
+      return List.copyOf(byProblem.values());
+    }
+
+    /** Returns it as a sentence or two. */
+    public String text() {
+      return "%s %s.%s"
+          .formatted(example, problem, files > 1 ? " That holds for " + files + " files." : "");
+    }
+  }
+
   /**
    * The fetches that gave no page for one reason. Their URLs keep the pages that they had.
    *
@@ -49,10 +79,11 @@ public record Submitted(
 
   public Submitted {
     lost = lost == null ? List.of() : List.copyOf(lost);
+    warnings = warnings == null ? List.of() : List.copyOf(warnings);
     refetch = refetch == null ? Refetch.NONE : refetch;
   }
 
   public Submitted(long inputVersion, boolean duplicate, long skipped) {
-    this(inputVersion, duplicate, skipped, List.of(), 0, Refetch.NONE, false);
+    this(inputVersion, duplicate, skipped, List.of(), 0, Refetch.NONE, false, List.of());
   }
 }

@@ -51,6 +51,34 @@ class BatchesTest extends ServerCase {
   }
 
   @Test
+  void tablesAreUploadedWithTheirFoldersAndAnsweredWithWarnings() throws IOException {
+    Client client = Rig.client(rig.start());
+    Path partition = Files.createDirectory(folder.resolve("text=b"));
+    List<Path> files =
+        List.of(
+            Files.writeString(folder.resolve("a.csv"), "A title\nid;text\n1;a\n"),
+            Files.writeString(partition.resolve("b.tsv"), "id\n2\n"));
+
+    assertThat(client.submit(BATCH, files).warnings()).singleElement().asString().contains("a.csv");
+
+    client.run("auto");
+    assertThat(words(client)).isEqualTo(Map.of("a", 1L, "b", 1L));
+  }
+
+  @Test
+  void aContentTypeTellsCsv() throws Exception {
+    Server server = rig.start();
+    HttpRequest put =
+        HttpRequest.newBuilder(URI.create(server.url() + "/v1/inputs/-/batches/1"))
+            .header("Content-Type", "text/csv; charset=utf-8")
+            .PUT(HttpRequest.BodyPublishers.ofString("id,text\n1,a\n"))
+            .build();
+
+    assertThat(HttpClient.newHttpClient().send(put, HttpResponse.BodyHandlers.ofString()).body())
+        .contains("\"input_version\"");
+  }
+
+  @Test
   void aPipeIsNotTakenForAnEmptyFile() throws Exception {
     Client client = Rig.client(rig.start());
     Path pipe = folder.resolve("pipe");

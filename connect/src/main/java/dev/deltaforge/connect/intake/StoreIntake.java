@@ -195,6 +195,7 @@ final class StoreIntake implements Intake, AutoCloseable {
             .get()
             .submitOnce(
                 submission, files, isShared ? sources.workers().get() : Optional.empty(), whenRead);
+    done.warnings().forEach(warning -> LOG.warn("Batch '{}': {}", id, warning.text()));
     if (!done.lost().isEmpty() || done.refetch().count() > 0) {
       LOG.warn(
           "Batch '{}' has fetches that gave no page: {}. {} URLs should be fetched again: {}",

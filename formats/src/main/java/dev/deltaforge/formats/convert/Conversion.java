@@ -5,12 +5,15 @@ import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import dev.deltaforge.formats.stream.BulkStream;
+import dev.deltaforge.formats.stream.FieldChunker;
+import dev.deltaforge.formats.stream.HeapLimits;
+import dev.deltaforge.formats.stream.LineChunker;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** JSON Lines that are made as they are read, a record at a time. */
-abstract class Conversion extends BulkStream {
+abstract class Conversion extends BulkStream implements LineChunker.Converted {
   private static final JsonFactory JSON =
       new JsonFactoryBuilder().rootValueSeparator((String) null).build();
 
@@ -20,11 +23,32 @@ abstract class Conversion extends BulkStream {
   private JsonGenerator json;
   private ByteBuffer line = NO_LINE;
 
-  /** Writes the next record as an object. Returns false at the end. */
+  private final HeapLimits limits;
+  private final String format;
+  private long rowBytes;
+  private Runnable outgrow = () -> {};
+
+  Conversion(HeapLimits limits, String format) {
+    this.limits = limits;
+    this.format = format;
+  }
+
+  /** Writes the next row as an object, or nothing if it has no record. Returns false at the end. */
   abstract boolean convertNext(JsonGenerator out) throws IOException;
 
   /** Is told of memory that the current record is about to take, and throws if that is too much. */
-  abstract void charge(long bytes);
+  final void charge(long bytes) {
+    rowBytes += bytes;
+    if (rowBytes > FieldChunker.LARGE_RECORD) {
+      limits.checkRow(rowBytes, format);
+      outgrow.run();
+    }
+  }
+
+  @Override
+  public final void onLargeLine(Runnable action) {
+    outgrow = action;
+  }
 
   @Override
   protected final int readSome(byte[] into, int offset, int length) throws IOException {
@@ -52,6 +76,7 @@ abstract class Conversion extends BulkStream {
                 }
               });
     }
+    rowBytes = 0;
     try {
       if (!convertNext(json)) {
         return false;

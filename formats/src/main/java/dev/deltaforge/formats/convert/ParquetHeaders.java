@@ -58,7 +58,8 @@ final class ParquetHeaders {
       empty.read(new TCompactProtocol(new TIOStreamTransport(in), longest, longest));
       return empty;
     } catch (TException e) {
-      throw new IOException("it is corrupt (%s)".formatted(e.getMessage()), e);
+      throw new IOException(
+          "it is corrupt, or has a newer encoding than is read (%s)".formatted(e.getMessage()), e);
     }
   }
 }

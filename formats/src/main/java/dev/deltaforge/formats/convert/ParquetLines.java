@@ -1,10 +1,7 @@
 package dev.deltaforge.formats.convert;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.formats.stream.FieldChunker;
 import dev.deltaforge.formats.stream.HeapLimits;
-import dev.deltaforge.formats.stream.LineChunker;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,7 +14,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
-import java.util.stream.Stream;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.column.page.PageReader;
@@ -41,7 +37,7 @@ import org.apache.parquet.schema.Type;
  * Reads some columns of a Parquet file, holding one page of each. The library decodes the pages,
  * but we find them: its own file reader cannot be loaded without Hadoop.
  */
-public final class ParquetLines extends Conversion implements LineChunker.Converted {
+public final class ParquetLines extends Conversion {
   private static final int MAGIC = 0x31524150;
   private static final int TAIL_BYTES = 8;
   private static final int DEEPEST = 100;
@@ -53,9 +49,8 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
   private static final int COLUMN_BYTES = 4 << 10;
 
   private final SeekableByteChannel file;
-  private final Shape.Struct record;
+  private final Columns declared;
   private final List<String> wanted;
-  private final PartitionFolders folders;
   private final HeapLimits limits;
   private MessageType columns;
   private ParquetValues values;
@@ -63,21 +58,14 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
   private RecordReader<Group> rows;
   private GroupRecordConverter builder;
   private long rowsLeft;
-  private long rowBytes;
   private Runnable reserved;
-  private Runnable outgrow = () -> {};
 
-  private ParquetLines(
-      SeekableByteChannel file,
-      Shape.Struct record,
-      String deleteMarker,
-      PartitionFolders folders,
-      HeapLimits limits) {
-    this.folders = folders;
+  private ParquetLines(SeekableByteChannel file, Columns declared, HeapLimits limits) {
+    super(limits, "Parquet");
     this.file = file;
-    this.record = record;
+    this.declared = declared;
     this.limits = limits;
-    wanted = Stream.concat(record.names().stream(), Stream.of(deleteMarker)).toList();
+    wanted = declared.wanted().names();
   }
 
   /**
@@ -86,14 +74,9 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
    * @param reserve waits for so many bytes, and returns what gives them back
    */
   public static ParquetLines open(
-      SeekableByteChannel file,
-      Shape.Struct record,
-      String deleteMarker,
-      PartitionFolders folders,
-      LongFunction<Runnable> reserve,
-      HeapLimits limits)
+      SeekableByteChannel file, Columns declared, LongFunction<Runnable> reserve, HeapLimits limits)
       throws IOException {
-    ParquetLines lines = new ParquetLines(file, record, deleteMarker, folders, limits);
+    ParquetLines lines = new ParquetLines(file, declared, limits);
     boolean isOpen = false;
     try {
       lines.prepare(reserve);
@@ -117,20 +100,6 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
   }
 
   @Override
-  public void onLargeLine(Runnable action) {
-    outgrow = action;
-  }
-
-  @Override
-  void charge(long bytes) {
-    rowBytes += bytes;
-    if (rowBytes > FieldChunker.LARGE_RECORD) {
-      limits.checkParquetRow(rowBytes);
-      outgrow.run();
-    }
-  }
-
-  @Override
   boolean convertNext(JsonGenerator out) throws IOException {
     while (rowsLeft == 0) {
       if (!groups.hasNext()) {
@@ -139,9 +108,11 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
       start(groups.next());
     }
     rowsLeft--;
-    rowBytes = 0;
     rows.read();
-    values.writeRow(builder.getCurrentRecord(), record, out);
+    out.writeStartObject();
+    values.writeColumns(builder.getCurrentRecord(), declared.wanted(), out);
+    declared.writeFolders(out);
+    out.writeEndObject();
     // This lets go of the row.
     builder.getRootConverter().start();
     return true;
@@ -158,6 +129,7 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
     long footerBytes = FOOTER_EXPANSION * seekFooter();
     reserved = reserve.apply(footerBytes);
     readFooter();
+    declared.begin(columns.getFields().stream().map(Type::getName).toList());
     long readerBytes = 0;
     for (ColumnDescriptor column : columns.getColumns()) {
       long depth = column.getPath().length;
@@ -215,11 +187,18 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
     int length = seekFooter();
     long footerStart = file.position();
     FileMetaData stored = ParquetHeaders.footer(file, length);
-    checkDepth(stored.getSchema());
+    simplify(stored.getSchema());
+    // These may be of newer kinds, and matter only to statistics.
+    stored.unsetColumn_orders();
     // The library would keep the path of each chunk for good, in a static map.
     List<RowGroup> blocks = stored.getRow_groups();
     stored.setRow_groups(List.of());
-    ParquetMetadata footer = new ParquetMetadataConverter().fromParquetMetadata(stored);
+    ParquetMetadata footer;
+    try {
+      footer = new ParquetMetadataConverter().fromParquetMetadata(stored);
+    } catch (IllegalStateException e) {
+      throw new IOException("a declared column has a type that is not read: " + e.getMessage(), e);
+    }
     MessageType all = footer.getFileMetaData().getSchema();
     columns =
         new MessageType(
@@ -228,7 +207,6 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
     if (columns.getFieldCount() == 0) {
       throw new IOException("it has none of the columns " + wanted);
     }
-    folders.checkColumns(columns.getFields().stream().map(Type::getName).toList());
     checkRowCounts(stored.getNum_rows(), blocks, all);
     checkIsOneFile(blocks, footerStart);
     values = new ParquetValues(footer.getFileMetaData().getKeyValueMetaData());
@@ -295,16 +273,32 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
     }
   }
 
-  /** The library keeps a path for each column, and tables that grow with the cube of its depth. */
-  private static void checkDepth(List<SchemaElement> schema) throws IOException {
+  /**
+   * Drops the logical types that the library does not know or need, so that none of them fails it.
+   * Also limits the depth, since the library keeps tables that grow with its cube.
+   */
+  private void simplify(List<SchemaElement> schema) throws IOException {
     int[] childrenLeft = new int[DEEPEST];
     int depth = 0;
+    boolean isWanted = false;
     for (SchemaElement element : schema) {
       while (depth > 0 && childrenLeft[depth - 1]-- <= 0) {
         depth--;
       }
       if (depth == DEEPEST) {
         throw new IOException("its columns are nested over " + DEEPEST + " deep");
+      }
+      if (depth == 1) {
+        isWanted = wanted.stream().anyMatch(element.getName()::equalsIgnoreCase);
+      }
+      if (element.isSetLogicalType()
+          && (!isWanted || element.getLogicalType().getSetField() == null)) {
+        element.unsetLogicalType();
+      }
+      if (!isWanted) {
+        element.unsetConverted_type();
+        element.unsetPrecision();
+        element.unsetScale();
       }
       childrenLeft[depth++] = element.getNum_children();
     }

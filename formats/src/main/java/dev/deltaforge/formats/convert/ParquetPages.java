@@ -9,11 +9,13 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.util.Arrays;
 import java.util.zip.CRC32;
 import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
 import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -27,6 +29,7 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.PageHeader;
+import org.brotli.dec.BrotliInputStream;
 
 /** The pages of one column of one row group, read and decompressed as they are asked for. */
 final class ParquetPages implements PageReader {
@@ -202,9 +205,16 @@ final class ParquetPages implements PageReader {
             case UNCOMPRESSED -> bytes;
             case SNAPPY -> unsnap(bytes, size);
             case ZSTD -> Zstd.decompress(bytes, size);
-            case GZIP -> gunzip(bytes, size);
-            case LZ4_RAW -> LZ4Factory.fastestInstance().safeDecompressor().decompress(bytes, size);
-            default -> throw new IOException(chunk.getCodec() + " compression is not supported");
+            case GZIP ->
+                readExactly(
+                    StreamCompression.GZIP.decompress(new ByteArrayInputStream(bytes)), size);
+            case BROTLI ->
+                readExactly(new BrotliInputStream(new ByteArrayInputStream(bytes)), size);
+            case LZ4_RAW -> lz4().decompress(bytes, size);
+            case LZ4 -> olderLz4(bytes, size);
+            default ->
+                throw new IOException(
+                    chunk.getCodec() + " compression is not read. Use Snappy or zstd");
           });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -221,8 +231,34 @@ final class ParquetPages implements PageReader {
     return page;
   }
 
-  private static byte[] gunzip(byte[] bytes, int size) throws IOException {
-    try (InputStream in = StreamCompression.GZIP.decompress(new ByteArrayInputStream(bytes))) {
+  /** Hadoop puts two lengths before each block, but fastparquet writes one bare block. */
+  private static byte[] olderLz4(byte[] bytes, int size) {
+    ByteBuffer in = ByteBuffer.wrap(bytes);
+    byte[] page = new byte[size];
+    int filled = 0;
+    try {
+      while (in.hasRemaining()) {
+        for (int end = filled + in.getInt(); filled < end; ) {
+          int stored = in.getInt();
+          filled += lz4().decompress(bytes, in.position(), stored, page, filled);
+          in.position(in.position() + stored);
+        }
+      }
+    } catch (RuntimeException unframed) {
+      filled = -1;
+    }
+    if (filled != size && lz4().decompress(bytes, page) != size) {
+      throw new UncheckedIOException(new IOException("a page is corrupt"));
+    }
+    return page;
+  }
+
+  private static LZ4SafeDecompressor lz4() {
+    return LZ4Factory.fastestInstance().safeDecompressor();
+  }
+
+  private static byte[] readExactly(InputStream in, int size) throws IOException {
+    try (in) {
       byte[] page = new byte[size];
       // One more than there is, to reach the checksum.
       if (in.readNBytes(page, 0, size) < size || in.read() >= 0) {

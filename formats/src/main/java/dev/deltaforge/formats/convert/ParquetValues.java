@@ -22,6 +22,7 @@ import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DateLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.Float16LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapKeyValueTypeAnnotation;
@@ -56,8 +57,7 @@ final class ParquetValues {
   /** Before this, the old calendar also has other offsets of time zones. */
   private static final Instant FIRST_SAME_INSTANT = Instant.parse("1900-01-01T00:00:00Z");
 
-  private static final Pattern NO_TEXT =
-      Pattern.compile("INTERVAL|GEOMETRY|GEOGRAPHY|FLOAT16|BSON");
+  private static final Pattern NO_TEXT = Pattern.compile("INTERVAL|GEOMETRY|GEOGRAPHY|BSON");
 
   private final boolean isStrict;
   private final boolean hasJulianDates;
@@ -88,14 +88,21 @@ final class ParquetValues {
   }
 
   /** Writes all columns of a row, which are the input's fields and its delete marker. */
-  void writeRow(Group row, Shape wanted, JsonGenerator out) throws IOException {
-    writeObject(row, wanted, name -> true, out);
+  void writeColumns(Group row, Shape wanted, JsonGenerator out) throws IOException {
+    writeFields(row, wanted, name -> true, out);
   }
 
   private void writeObject(
       Group group, Shape wanted, Predicate<String> isWritten, JsonGenerator out)
       throws IOException {
     out.writeStartObject();
+    writeFields(group, wanted, isWritten, out);
+    out.writeEndObject();
+  }
+
+  private void writeFields(
+      Group group, Shape wanted, Predicate<String> isWritten, JsonGenerator out)
+      throws IOException {
     for (int field = 0; field < group.getType().getFieldCount(); field++) {
       String name = group.getType().getFieldName(field);
       if (isWritten.test(name)) {
@@ -103,7 +110,6 @@ final class ParquetValues {
         writeField(group, field, fieldOf(wanted, name), out);
       }
     }
-    out.writeEndObject();
   }
 
   /** Writes a MAP for a record, whose fields its keys name as they would in JSON. */
@@ -158,6 +164,7 @@ final class ParquetValues {
         writeEntries(group.getGroup(field, i), map, out);
       } else if (wanted instanceof Shape.Struct record
           && isMap(meaning)
+          && !type.asGroupType().getType(0).isPrimitive()
           && !sharesAField(type, record)) {
         writeAsRecord(group.getGroup(field, i), record, out);
       } else if (wanted instanceof Shape.Struct record) {
@@ -329,6 +336,8 @@ final class ParquetValues {
     } else if (meaning instanceof UUIDLogicalTypeAnnotation) {
       ByteBuffer halves = ByteBuffer.wrap(bytes);
       out.writeString(new UUID(halves.getLong(), halves.getLong()).toString());
+    } else if (meaning instanceof Float16LogicalTypeAnnotation) {
+      out.writeNumber(float16(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getShort()));
     } else if (isStrict
         && meaning != null
         && !(meaning instanceof StringLogicalTypeAnnotation)
@@ -338,6 +347,19 @@ final class ParquetValues {
     } else {
       out.writeUTF8String(bytes, 0, bytes.length);
     }
+  }
+
+  /** Java has this only from release 20 on. */
+  private static double float16(short bits) {
+    int exponent = bits >> 10 & 0x1F;
+    int fraction = bits & 0x3FF;
+    double size;
+    if (exponent == 0x1F) {
+      size = fraction == 0 ? Double.POSITIVE_INFINITY : Double.NaN;
+    } else {
+      size = Math.scalb(exponent == 0 ? 2.0 * fraction : 1024.0 + fraction, exponent - 25);
+    }
+    return bits < 0 ? -size : size;
   }
 
   private static boolean isUnsigned(LogicalTypeAnnotation meaning) {

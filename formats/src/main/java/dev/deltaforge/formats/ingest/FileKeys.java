@@ -2,6 +2,7 @@ package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.formats.source.FileSource;
+import dev.deltaforge.formats.source.Source;
 import dev.deltaforge.formats.source.Source.Decompressor;
 import dev.deltaforge.formats.source.Source.SourceFormat;
 import dev.deltaforge.formats.source.StoredFile;
@@ -19,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -79,9 +79,7 @@ public final class FileKeys {
   private static String keyOf(
       String name, StreamCompression compression, long size, long checksum) {
     List<String> columns =
-        Stream.of(name.substring(0, name.lastIndexOf('/') + 1).split("/"))
-            .filter(folder -> folder.contains("="))
-            .toList();
+        Source.foldersIn(name).stream().filter(folder -> folder.contains("=")).toList();
     return RequestKeys.keyOf(
         SourceFormat.ofName(name).name(), compression.name(), columns, size, checksum);
   }

@@ -163,7 +163,7 @@ final class InboxClaim {
                 () -> files.stream().filter(file -> mover().secure(file.path())).collect(toSet()));
     for (StoredFile file : files) {
       String rest = file.path().substring(found.length());
-      StoredFile source = asker == Asker.CLIENT ? file.withoutLinks() : file;
+      StoredFile source = (asker == Asker.CLIENT ? file.withoutLinks() : file).givenAs(path + rest);
       claimed.put(fullName + rest, secured.contains(file) ? source.keptAs(place + rest) : source);
     }
     return claimed;

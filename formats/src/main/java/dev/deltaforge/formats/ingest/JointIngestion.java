@@ -91,7 +91,8 @@ final class JointIngestion implements AutoCloseable {
         new Submitted.Refetch(
             refetch.stream().mapToLong(Submitted.Refetch::count).sum(),
             refetch.stream().flatMap(it -> it.urls().stream()).toList()),
-        shares.stream().anyMatch(BatchIngestion::lacksNewFields));
+        shares.stream().anyMatch(BatchIngestion::lacksNewFields),
+        all.warnings());
   }
 
   @Override

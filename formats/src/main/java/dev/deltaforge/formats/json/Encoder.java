@@ -55,8 +55,8 @@ interface Encoder {
     return switch ((Shape.Scalar) shape) {
       case STRING -> Encoder::string;
       case BOOLEAN -> Encoder::truth;
-      case INT -> (in, out) -> out.writeLong(number(in, "a 32-bit integer", Integer::valueOf));
-      case LONG -> (in, out) -> out.writeLong(number(in, "a 64-bit integer", Long::valueOf));
+      case INT -> (in, out) -> out.writeLong(integer(in));
+      case LONG -> (in, out) -> out.writeLong(whole(in, "a 64-bit integer"));
       case FLOAT -> (in, out) -> out.writeFloat(floating(in, Float::valueOf));
       case DOUBLE -> (in, out) -> out.writeDouble(floating(in, Double::valueOf));
       case DATE, INSTANT, UUID -> quoted((Shape.Scalar) shape);
@@ -183,12 +183,17 @@ interface Encoder {
   }
 
   private static <N extends Number> N floating(JsonScanner in, Function<String, N> parser) {
+    String text;
     if (in.peek() == '"') {
-      String text = text(in);
-      require(NOT_FINITE.contains(text), "a number");
-      return parser.apply(text);
+      text = text(in);
+      if (NOT_FINITE.contains(text)) {
+        return parser.apply(text);
+      }
+      text = Numbers.unquoted(text, "a number");
+    } else {
+      text = Numbers.next(in, "a number");
     }
-    N value = number(in, "a number", parser);
+    N value = number(text, parser);
     if (in.strictness != Strictness.ACCEPTED && Double.isInfinite(value.doubleValue())) {
       throw new TypeMismatchException(
           "is too large for a " + (value instanceof Float ? "float" : "double"));
@@ -197,7 +202,7 @@ interface Encoder {
   }
 
   private static void decimal(JsonScanner in, RowWriter out) {
-    BigDecimal value = number(in, "a number", BigDecimal::new);
+    BigDecimal value = number(Numbers.next(in, "a number"), BigDecimal::new);
     if (Math.abs((long) value.scale()) > WIDEST_SCALE) {
       throw new TypeMismatchException("has an exponent beyond " + WIDEST_SCALE);
     }
@@ -219,12 +224,22 @@ interface Encoder {
     return new RowReader().reset(encoded.bytes(), 0).readString();
   }
 
-  private static <N> N number(JsonScanner in, String kind, Function<String, N> parser) {
-    require(in.atNumber(), kind);
+  private static long whole(JsonScanner in, String kind) {
+    return Numbers.whole(Numbers.next(in, kind), kind);
+  }
+
+  private static long integer(JsonScanner in) {
+    String kind = "a 32-bit integer";
+    long value = whole(in, kind);
+    require(value == (int) value, kind);
+    return value;
+  }
+
+  private static <N> N number(String text, Function<String, N> parser) {
     try {
-      return parser.apply(in.number());
+      return parser.apply(text);
     } catch (NumberFormatException e) {
-      throw new TypeMismatchException("is not " + kind);
+      throw new TypeMismatchException("is not a number");
     }
   }
 

@@ -14,7 +14,7 @@ class JsonScanner {
   static final byte[] NULL = {'n', 'u', 'l', 'l'};
 
   /** Converting a number takes time that grows with the square of its length. */
-  private static final int LONGEST_NUMBER = 1000;
+  static final int LONGEST_NUMBER = 1000;
 
   /** Room for the sign, the point, the leading zeros or the exponent that an export may add. */
   private static final int NUMBER_SLACK = 64;
@@ -170,7 +170,21 @@ class JsonScanner {
     } while (depth > 0);
   }
 
+  /** Returns whether these bytes come next, given as characters. */
+  boolean isAt(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (bytes[position + i] != (byte) text.charAt(i)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   BadLineException expected(String what) {
+    if (isAt("NaN") || isAt("Infinity")) {
+      return new BadLineException(
+          "is not JSON: it has a bare NaN or Infinity. Write null for no value, or put the word in quotes");
+    }
     int found = bytes[position] & 0xFF;
     String description =
         found == '\n'

@@ -14,6 +14,8 @@ public final class LineReader extends RecordReader {
   /** How many bytes, of any value, the array must have after the last line's line feed. */
   public static final int PADDING = OriginalFormat.PADDING;
 
+  private static final String BYTE_ORDER_MARK = "\357\273\277";
+
   private final JsonScanner in;
   private final int end;
   private final byte[] bytes;
@@ -113,6 +115,12 @@ public final class LineReader extends RecordReader {
         continue;
       }
       if (in.peek() != '{') {
+        if (in.isAt(BYTE_ORDER_MARK)) {
+          // Files that were joined have one at any line. The line starts again after it.
+          in.position += BYTE_ORDER_MARK.length();
+          line--;
+          continue;
+        }
         in.skipValue();
         throw new BadLineException("is not a JSON object");
       }

@@ -3,6 +3,7 @@ package dev.deltaforge.formats.parse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.formats.convert.SkippedRecords;
+import dev.deltaforge.protocol.Submitted.Warning;
 import dev.deltaforge.store.model.Part;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
@@ -18,7 +19,9 @@ import java.util.stream.Collectors;
  * @param skipped how many records of a web archive made no line
  * @param gaps those of them whose pages may exist. Receipts store it under this name.
  * @param offered as {@code content}, but with the pages that the job's checks made it skip
- * @param checksum of the bytes of a file that asked for one and has records, or else null
+ * @param checksum of the bytes and folder values of a file that asked for one and has records, or
+ *     else null
+ * @param warnings what its sender should know
  */
 public record ParsedFile(
     List<Part> parts,
@@ -28,12 +31,14 @@ public record ParsedFile(
     long skipped,
     SkippedRecords gaps,
     ContentHash offered,
-    @JsonInclude(JsonInclude.Include.NON_NULL) String checksum)
+    @JsonInclude(JsonInclude.Include.NON_NULL) String checksum,
+    List<Warning> warnings)
     implements Serializable {
 
   /** Returns the same lines, whose parts have moved. */
   public ParsedFile movedTo(List<Part> moved) {
-    return new ParsedFile(moved, content, stamps, orderKinds, skipped, gaps, offered, checksum);
+    return new ParsedFile(
+        moved, content, stamps, orderKinds, skipped, gaps, offered, checksum, warnings);
   }
 
   public static ParsedFile join(List<ParsedFile> pieces) {
@@ -45,7 +50,8 @@ public record ParsedFile(
         pieces.stream().mapToLong(ParsedFile::skipped).sum(),
         pieces.stream().map(ParsedFile::gaps).reduce(SkippedRecords.NONE, SkippedRecords::plus),
         pieces.stream().map(ParsedFile::offered).reduce(ContentHash.EMPTY, ContentHash::then),
-        null);
+        null,
+        Warning.join(pieces.stream().flatMap(piece -> piece.warnings().stream()).toList()));
   }
 
   /**

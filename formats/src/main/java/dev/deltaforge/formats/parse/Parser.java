@@ -20,10 +20,12 @@ import dev.deltaforge.formats.source.ChecksummedFile;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.Source;
 import dev.deltaforge.formats.source.Source.SourceFormat;
+import dev.deltaforge.formats.source.SourceReader;
 import dev.deltaforge.formats.stream.BufferPool;
 import dev.deltaforge.formats.stream.Chunker;
 import dev.deltaforge.formats.stream.Chunker.Chunk;
 import dev.deltaforge.formats.stream.StreamCompression;
+import dev.deltaforge.protocol.Submitted.Warning;
 import dev.deltaforge.store.io.PackName;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentFile;
@@ -32,9 +34,11 @@ import dev.deltaforge.zset.io.FileIO;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -198,9 +202,10 @@ public final class Parser {
     private final Source source;
     private final int number;
     private final SegmentFile file;
-    private final SourceFormat format;
-    private final Optional<Supplier<Part.Original>> keeper;
-    private final Optional<PartWriter> onlyPart;
+    private final Set<String> warnings = new LinkedHashSet<>();
+    private SourceFormat format;
+    private Optional<Supplier<Part.Original>> keeper;
+    private Optional<PartWriter> onlyPart;
     private SkippedRecords skippedRecords = SkippedRecords.NONE;
 
     /**
@@ -217,12 +222,19 @@ public final class Parser {
       this.source = source;
       this.number = number;
       this.file = file;
-      format = SourceFormat.of(source);
-      keeper = format == SourceFormat.JSON_LINES ? source.keeper(file) : Optional.empty();
+      format = SourceFormat.ofName(source.name());
+      keeper = format.isText() ? source.keeper(file) : Optional.empty();
+    }
+
+    private Chunker<?> chunksOf(SourceReader reader) throws IOException {
+      format = reader.format();
+      keeper = keeper.filter(kept -> format == SourceFormat.JSON_LINES);
       onlyPart =
           keeper
               .filter(kept -> source.compression() != StreamCompression.UNSTATED)
               .map(kept -> new PartWriter(file, config, kept, marking));
+      return reader.chunks(
+          config.schema(), input, this::add, warnings::add, buffers, config.isRepeat());
     }
 
     ParsedFile parse() {
@@ -230,8 +242,8 @@ public final class Parser {
       Source bytes =
           source instanceof FileSource it && it.needsChecksum() ? new ChecksummedFile(it) : source;
       String checksum = null;
-      try (Chunker<?> chunker =
-          format.chunks(bytes, config.schema(), input, this::add, buffers, config.isRepeat())) {
+      try (SourceReader reader = new SourceReader(bytes);
+          Chunker<?> chunker = chunksOf(reader)) {
         while (chunker.hasNext() && precedesAnyFailure(number)) {
           int mib = nextChunkMib();
           source.gather(format.bytesNeededFor((long) mib << 20));
@@ -240,7 +252,8 @@ public final class Parser {
           chunks.add(threads.inTurn(() -> startNext(chunker, mib)));
         }
         chunker.checkEnd();
-        checksum = bytes instanceof ChecksummedFile it ? it.checksum() : null;
+        checksum =
+            bytes instanceof ChecksummedFile it ? it.checksum() + reader.folderValues() : null;
       } catch (IOException e) {
         String reason = Objects.requireNonNullElse(e.getMessage(), "the file ends too soon");
         String problem = "cannot be read: " + reason.replaceFirst("\\.$", "");
@@ -385,7 +398,10 @@ public final class Parser {
           skipped,
           skippedRecords,
           parsed.offered(),
-          parsed.content().lines() + parsed.stamps().lines() == 0 ? null : checksum);
+          parsed.content().lines() + parsed.stamps().lines() == 0 ? null : checksum,
+          warnings.stream()
+              .map(it -> new Warning(it, 1, SkippedRecords.printable(source.name())))
+              .toList());
     }
   }
 }

@@ -211,7 +211,7 @@ final class PartWriter {
                     new Part(keys, bodies.finish().orElseThrow(), rawBytes, original, null, marked))
             .toList();
     return new ParsedFile(
-        parts, content, stamps, orderKinds, 0, SkippedRecords.NONE, offered, null);
+        parts, content, stamps, orderKinds, 0, SkippedRecords.NONE, offered, null, List.of());
   }
 
   private boolean mayMark(int recordBytes) {

@@ -37,6 +37,8 @@ public final class ChecksummedFile implements FileSource {
   @Override
   public InputStream decompress() throws IOException {
     isRead = true;
+    first.reset();
+    second.reset();
     return new CheckedInputStream(new CheckedInputStream(file.decompress(), first), second);
   }
 
@@ -56,7 +58,8 @@ public final class ChecksummedFile implements FileSource {
   }
 
   @Override
-  public SeekableByteChannel openSeekable() throws IOException {
-    return file.openSeekable();
+  public SeekableByteChannel openSeekable(InputStream in) throws IOException {
+    isRead = false;
+    return file.openSeekable(in);
   }
 }

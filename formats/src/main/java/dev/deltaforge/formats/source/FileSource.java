@@ -1,8 +1,11 @@
 package dev.deltaforge.formats.source;
 
+import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentFile;
 import java.io.Serializable;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -19,6 +22,13 @@ public interface FileSource extends Source, Serializable {
   /** Returns whether its parser must report a {@linkplain ChecksummedFile checksum}. */
   default boolean needsChecksum() {
     return false;
+  }
+
+  @Override
+  default List<String> folders() {
+    return BatchFiles.isUrl(name())
+        ? Source.super.folders()
+        : BatchFiles.foldersAbove(Path.of(name()));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.deltaforge.formats.source;
 
-import dev.deltaforge.formats.stream.StreamCompression;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -26,9 +25,17 @@ public record LocalFile(String name, boolean needsChecksum) implements FileSourc
   }
 
   @Override
-  public SeekableByteChannel openSeekable() throws IOException {
-    return compression() == StreamCompression.UNSTATED
-        ? Files.newByteChannel(Path.of(name))
-        : FileSource.super.openSeekable();
+  public SeekableByteChannel openSeekable(InputStream in) throws IOException {
+    if (!new File(name).isFile() || !isPlainParquet()) {
+      return FileSource.super.openSeekable(in);
+    }
+    in.close();
+    return Files.newByteChannel(Path.of(name));
+  }
+
+  private boolean isPlainParquet() throws IOException {
+    try (FileStart stored = new FileStart(open())) {
+      return stored.isParquet();
+    }
   }
 }

@@ -6,6 +6,7 @@ import dev.deltaforge.formats.stream.FileStream;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.store.io.Storage;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -16,6 +17,7 @@ import java.util.OptionalLong;
  * @param stamp {@linkplain Storage#stamp that} of the file that was listed
  * @param destination as {@link #keptAs}, or null
  * @param followsLinks false if whoever named it may not read all that this process can
+ * @param givenAs the path that its sender named, from which an earlier try may have moved it
  */
 public record StoredFile(
     String location,
@@ -24,15 +26,23 @@ public record StoredFile(
     long stamp,
     String destination,
     boolean followsLinks,
-    boolean needsChecksum)
+    boolean needsChecksum,
+    String givenAs)
     implements FileSource {
   public StoredFile(String location, String path, long size, long stamp) {
-    this(location, path, size, stamp, null, true, false);
+    this(location, path, size, stamp, null, true, false, path);
   }
 
   @Override
   public String name() {
     return location.replaceFirst("/?$", "/") + path;
+  }
+
+  @Override
+  public List<String> folders() {
+    return givenAs.equals(path)
+        ? FileSource.super.folders()
+        : new StoredFile(location, givenAs, size, stamp).folders();
   }
 
   @Override
@@ -85,20 +95,33 @@ public record StoredFile(
   }
 
   public StoredFile keptAs(String newPath) {
-    return new StoredFile(location, path, size, stamp, newPath, followsLinks, needsChecksum);
+    return new StoredFile(
+        location, path, size, stamp, newPath, followsLinks, needsChecksum, givenAs);
   }
 
   /** Returns this file as it is found once it has been moved to where it is kept. */
   public StoredFile onceKept() {
     return new StoredFile(
-        location, keptAs().orElse(path), size, stamp, destination, followsLinks, needsChecksum);
+        location,
+        keptAs().orElse(path),
+        size,
+        stamp,
+        destination,
+        followsLinks,
+        needsChecksum,
+        givenAs);
   }
 
   public StoredFile withoutLinks() {
-    return new StoredFile(location, path, size, stamp, destination, false, needsChecksum);
+    return new StoredFile(location, path, size, stamp, destination, false, needsChecksum, givenAs);
   }
 
   public StoredFile withChecksum() {
-    return new StoredFile(location, path, size, stamp, destination, followsLinks, true);
+    return new StoredFile(location, path, size, stamp, destination, followsLinks, true, givenAs);
+  }
+
+  public StoredFile givenAs(String named) {
+    return new StoredFile(
+        location, path, size, stamp, destination, followsLinks, needsChecksum, named);
   }
 }

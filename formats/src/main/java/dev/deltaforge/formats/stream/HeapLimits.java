@@ -68,8 +68,8 @@ public record HeapLimits(long heapBytes) {
   }
 
   /** Throws unless a row, as objects and as JSON, may take so many bytes. */
-  public void checkParquetRow(long bytes) {
-    check(bytes, Math.min(heapBytes / 4, 4L * LONGEST_LINE), "a row of a Parquet file");
+  public void checkRow(long bytes, String format) {
+    check(bytes, Math.min(heapBytes / 4, 4L * LONGEST_LINE), "a row of a " + format + " file");
   }
 
   private void check(long bytes, long most, String what) {

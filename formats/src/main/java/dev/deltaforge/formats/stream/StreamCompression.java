@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
+import java.util.Arrays;
 
 /** How a stream is compressed. An archive that is cut, corrupt or followed by garbage fails. */
 public enum StreamCompression {
@@ -13,6 +14,7 @@ public enum StreamCompression {
   ZSTD;
 
   private static final int GZIP_START = 0x1F;
+  private static final byte[] PARQUET_START = {'P', 'A', 'R', '1'};
   private static final int ZSTD_START = 0x28;
 
   /** Returns what a file's name says. */
@@ -59,7 +61,7 @@ public enum StreamCompression {
 
   private InputStream decompress(InputStream compressed, boolean checksHeaders) throws IOException {
     try {
-      return open(new PushbackInputStream(compressed), checksHeaders);
+      return open(new PushbackInputStream(compressed, PARQUET_START.length), checksHeaders);
     } catch (IOException e) {
       compressed.close();
       throw e;
@@ -72,12 +74,21 @@ public enum StreamCompression {
       return in;
     }
     in.unread(first);
-    return switch (this == UNSTATED ? ofFirstByte(first) : this) {
+    // The name a.parquet.gz may only say how the pages inside are compressed.
+    return switch (this == UNSTATED || (first == PARQUET_START[0] && isParquet(in))
+        ? ofFirstByte(first)
+        : this) {
       case UNSTATED -> in;
       case GZIP -> new Gunzip(in, checksHeaders);
       case ZSTD ->
           new Unzstd(in, checksHeaders ? HeapLimits.ofThisProcess().zstdWindow() : Long.MAX_VALUE);
     };
+  }
+
+  private static boolean isParquet(PushbackInputStream in) throws IOException {
+    byte[] start = in.readNBytes(PARQUET_START.length);
+    in.unread(start);
+    return Arrays.equals(start, PARQUET_START);
   }
 
   /** Detects the compression of a stream from its first byte. */

@@ -62,7 +62,9 @@ class ParquetValuesTest {
   private static String json(Group row, Class<?> type) throws IOException {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try (JsonGenerator out = new JsonFactory().createGenerator(text)) {
-      new ParquetValues(Map.of()).writeRow(row, Codec.of(type).shape(), out);
+      out.writeStartObject();
+      new ParquetValues(Map.of()).writeColumns(row, Codec.of(type).shape(), out);
+      out.writeEndObject();
     }
     return text.toString(StandardCharsets.UTF_8);
   }

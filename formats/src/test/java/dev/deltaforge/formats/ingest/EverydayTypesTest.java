@@ -102,10 +102,10 @@ class EverydayTypesTest {
       {"day", "\"2027-02-30\"", "\"day\" that is not a date such as"},
       {"at", "\"2027-01-31T09:30:00\"", "\"at\" that is not a time with an offset"},
       {"at", "1800000000", "\"at\" that is not a time with an offset"},
-      {"score", "\"1\"", "\"score\" that is not a number"},
+      {"score", "\"1f\"", "\"score\" that is not a number"},
       {"body", "\"a b\"", "\"body\" that is not a string in Base64"},
       {"tags", "[null]", "\"tags\" that is not a string"},
-      {"parts", "{\"01\":null}", "\"parts.key\" that is not a 32-bit integer"},
+      {"parts", "{\"1.5\":null}", "\"parts.key\" that is not a 32-bit integer"},
       {"parts", "{\"4294967296\":null}", "\"parts.key\" that is not a 32-bit integer"},
       {"parts", "{\"1\":2}", "\"parts.value\" that is not a string in Base64"},
       {"slots", "{}", "\"slots\" that is not a list of keys and values"}

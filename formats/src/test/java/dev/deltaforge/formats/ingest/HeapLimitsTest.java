@@ -4,12 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.deltaforge.api.codec.Codec;
-import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.schema.InputSchema;
+import dev.deltaforge.formats.convert.Columns;
 import dev.deltaforge.formats.convert.ParquetLines;
-import dev.deltaforge.formats.convert.PartitionFolders;
 import dev.deltaforge.formats.convert.WarcPages;
 import dev.deltaforge.formats.parse.HelperThreads;
 import dev.deltaforge.formats.parse.ParsedFile;
@@ -61,7 +59,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HeapLimitsTest extends SiteTest {
   record Post(String url, List<Long> tags) {}
 
-  private static final Shape.Struct POST = (Shape.Struct) Codec.of(Post.class).shape();
+  private static final Input<Post> POST = Input.of("posts", Post.class, "url");
 
   private final BufferPool buffers =
       new BufferPool(8 << 20, Duration.ZERO, new HeapLimits(64 << 20));
@@ -254,9 +252,7 @@ class HeapLimitsTest extends SiteTest {
   private InputStream reader(Path file) throws IOException {
     return ParquetLines.open(
         Files.newByteChannel(file),
-        POST,
-        "deleted",
-        new PartitionFolders("a.parquet", POST, "deleted"),
+        new Columns(POST, InputSchema.of(POST), List.of(), warning -> {}),
         bytes -> buffers.reserveForReader(bytes, true),
         buffers.limits());
   }

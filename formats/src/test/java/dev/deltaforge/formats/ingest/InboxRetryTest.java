@@ -96,6 +96,20 @@ class InboxRetryTest extends SiteTest {
   }
 
   @Test
+  void aRetryKnowsTheFoldersThatTheTakenFilesHaveLeft() throws IOException {
+    Path file = site.file("store/inbox/html=x/a.csv", "url\n1\n");
+    try (Store store = pausing(STEPS, 2, DIE);
+        Ingest ingest = new Ingest(store, site.job, 1)) {
+      assertThatThrownBy(() -> ingest.submit(MONDAY, List.of(file))).isInstanceOf(Death.class);
+    }
+    assertThat(file).doesNotExist();
+
+    site.ingest.submit(MONDAY, List.of(file));
+
+    assertThat(site.publish()).isEqualTo(Map.of("1", "x"));
+  }
+
+  @Test
   void whatATryTookComesBackIfAnUploadSpendsItsId() throws IOException {
     dieAfter(3);
     site.ingest.submit(

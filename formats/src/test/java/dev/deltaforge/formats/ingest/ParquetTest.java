@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.metadata.ColumnPath;
@@ -285,10 +286,9 @@ class ParquetTest extends SiteTest {
   }
 
   @Test
-  void aColumnThatOnlyAFolderGivesIsRefused() throws Exception {
+  void linesWhoseFieldOnlyAFolderGivesAreRefused() throws Exception {
     String rows =
         "from (values ('a', 'x', true, 1), ('b', 'y', false, 1)) t(url, html, deleted, day)";
-    copy(rows, "moved", "format parquet, partition_by (deleted)");
     copy(rows, "kept", "format parquet, partition_by (deleted), write_partition_columns true");
     copy(rows, "undeclared", "format parquet, partition_by (day)");
     site.file("lines/deleted=true/part-0.json", Site.page("a", "x".repeat(2 << 20)));
@@ -296,10 +296,100 @@ class ParquetTest extends SiteTest {
     site.file("whole/html=x/part-0.json", Site.page("c", "x"));
     site.file("whole/html=x/part-1.json", Site.delete("d"));
 
-    assertRefused(() -> site.submit("moved"), BAD_INPUT, "its folder 'deleted=true'");
     assertRefused(() -> site.submit("lines"), BAD_INPUT, "its folder 'deleted=true'");
     site.submit("kept", "undeclared", "whole");
     assertThat(site.publish()).containsOnlyKeys("b", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"parquet", "csv"})
+  void foldersGiveTheirValues(String format) throws Exception {
+    String rows = "from (values ('a', 'x', true), ('b', 'é/1+1=2 %', false)) t(url, html, deleted)";
+    copy(rows, "moved", "format %s, partition_by (deleted, html)".formatted(format));
+    site.file("first.jsonl", Site.page("a", "old"));
+
+    assertThat(site.submit("first.jsonl", "moved").warnings()).isEmpty();
+
+    assertThat(site.publish()).isEqualTo(Map.of("b", "é/1+1=2 %"));
+  }
+
+  @Test
+  void aFolderGivesANumberOrNoneAndAMissingColumnIsReported() throws Exception {
+    byte[] file = Files.readAllBytes(copy("select ''::blob as rawData", "a", "format parquet"));
+    try (Site shop =
+        new Site(site.folder.resolve("shop"), Input.of("sales", Sale.class, "id"), "id")) {
+      shop.file("t/id=07/netcents=__HIVE_DEFAULT_PARTITION__/a.parquet", file);
+
+      assertThat(shop.submit("t").warnings()).singleElement().asString().contains("column 'item'");
+
+      assertThat(shop.records().toString()).startsWith("[{\"id\":7,\"netCents\":null");
+    }
+  }
+
+  @Test
+  void foldersThatDisagreeAreRefused() throws Exception {
+    site.file(
+        "html=x/html=y/a", Files.readAllBytes(copy("select 'a' as url", "a", "format parquet")));
+    assertRefused(() -> site.submit("html=x"), BAD_INPUT, "several values");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"000000_0", "a.PARQUET", "a.parquet.gzip", "a.parquet.gz", "store/inbox/a"})
+  void theFirstBytesTellParquetUnderAnyName(String name) throws Exception {
+    copy("select 'a' as url, 'x' as html", name, "format parquet, compression gzip");
+    site.submit(name);
+    assertThat(site.publish()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void aSumOfIntegersFillsALong() throws Exception {
+    try (Site shop =
+        new Site(site.folder.resolve("shop"), Input.of("sales", Sale.class, "id"), "id")) {
+      copy("select sum(i) as id from range(100000) t(i)", "shop/a.parquet", "format parquet");
+      shop.submit("a.parquet");
+      assertThat(shop.records().at("/0/id").asLong()).isEqualTo(4_999_950_000L);
+    }
+  }
+
+  /** The file is pyarrow's. */
+  @Test
+  void brotliAndHalfPrecisionAreRead() throws Exception {
+    record Embedded(long id, List<Float> vector) {}
+    try (Site vectors =
+            new Site(site.folder.resolve("v"), Input.of("in", Embedded.class, "id"), "id");
+        InputStream file = getClass().getResourceAsStream("brotli-float16.parquet")) {
+      vectors.file("a.parquet", file.readAllBytes());
+      vectors.submit("a.parquet");
+      assertThat(vectors.records().at("/0/vector"))
+          .map(number -> Float.valueOf(number.asText()))
+          .containsExactly(0.5f, -1f, 0x1p-24f, 65504f, Float.POSITIVE_INFINITY);
+    }
+  }
+
+  @Test
+  void theOlderLz4AndANewerTypeAreRead() throws Exception {
+    String rows = "select 'a' as url, 'x' as html, uuid() as extra";
+    byte[] sound = Files.readAllBytes(copy(rows, "a.parquet", "compression lz4_raw"));
+    int end = sound.length - 8;
+    int start = end - ByteBuffer.wrap(sound).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
+    FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(sound, start, end));
+    footer
+        .getRow_groups()
+        .get(0)
+        .getColumns()
+        .forEach(it -> it.getMeta_data().setCodec(CompressionCodec.LZ4));
+    var edited = new ByteArrayOutputStream();
+    edited.write(sound, 0, start);
+    Util.writeFileMetaData(footer, edited);
+    edited.write(sound, end, 8);
+    // In Thrift: the logical type 14, which is UUID, becomes 9, which is not assigned.
+    String known = edited.toString(ISO_8859_1);
+    assertThat(known).contains("extra\154\354");
+
+    upload(known.replace("extra\154\354", "extra\154\234").getBytes(ISO_8859_1));
+
+    assertThat(site.publish()).containsEntry("a", "x");
   }
 
   @Test

@@ -91,7 +91,8 @@ class WarcDigestTest {
 
   /**
    * The checksums are from release 0.2, which agreed with the reader that went through JSON. Three
-   * have changed since, as a delete without a valid key is now passed over.
+   * have changed since, as a delete without a valid key is now passed over, and one as the text 1.5
+   * now fills a number.
    */
   static Stream<Arguments> inputs() {
     return Stream.of(
@@ -106,7 +107,7 @@ class WarcDigestTest {
         arguments(Input.of("in", Backwards.class, "url"), "6c8c3192"),
         arguments(Input.of("in", OnlyKey.class, "url"), "3ed57078"),
         arguments(Input.of("in", ByText.class, "html"), "4fa27d4c"),
-        arguments(Input.of("in", Numeric.class, "url"), "d4ebdf39"),
+        arguments(Input.of("in", Numeric.class, "url"), "e8d8049f"),
         arguments(Input.of("in", Listed.class, "url"), "3ec34a73"),
         arguments(Input.of("in", Chosen.class, "url"), "2883fc8d"),
         arguments(Input.of("in", Other.class, "url"), "ad3e24a1"));

@@ -16,12 +16,13 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import com.github.luben.zstd.Zstd;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.convert.WarcPages;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.json.NamedValue;
 import dev.deltaforge.formats.source.Source;
-import dev.deltaforge.formats.source.Source.SourceFormat;
+import dev.deltaforge.formats.source.SourceReader;
 import dev.deltaforge.formats.source.UploadSource;
 import dev.deltaforge.formats.stream.BufferPool;
 import dev.deltaforge.formats.stream.Chunker.Chunk;
@@ -38,6 +39,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
@@ -818,9 +820,14 @@ class WarcTest extends SiteTest {
   }
 
   private static Chunk firstChunk(Source archive, BufferPool buffers) {
-    return SourceFormat.WARC
-        .chunks(archive, null, Site.PAGES, onSkipped -> {}, buffers, false)
-        .next(16);
+    try {
+      return new SourceReader(archive)
+          .chunks(
+              InputSchema.of(Site.PAGES), Site.PAGES, skipped -> {}, warning -> {}, buffers, false)
+          .next(16);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static Chunk firstChunk(InputStream archive, BufferPool buffers) {

@@ -92,10 +92,13 @@ class LineReaderTest {
       delimiter = '|',
       textBlock =
           """
-          "id":1.0                               | has a field "id" that is not a 64-bit integer
+          "id":1.5                               | has a field "id" that is not a 64-bit integer
           "id":9223372036854775808               | has a field "id" that is not a 64-bit integer
-          "weight":"1"                           | has a field "weight" that is not a number
+          "weight":"1d"                          | has a field "weight" that is not a number
           "price":1e999999999                    | has a field "price" that has an exponent beyond 1000
+          "id":9007199254740992.0                | has a field "id" that is a floating-point number so large that it may have lost digits. Write it as an integer
+          "id":1e999999999                       | has a field "id" that is not a 64-bit integer
+          "id":1e-999999999                      | has a field "id" that is not a 64-bit integer
           "paid_for":null                        | has a field "paid_for" that is not true or false
           "items":[{"size":"HUGE","count":1}]    | has a field "items.size" that is not one of [SMALL, LARGE]
           "items":[{"size":"SMALL","count":3e9}] | has a field "items.count" that is not a 32-bit integer

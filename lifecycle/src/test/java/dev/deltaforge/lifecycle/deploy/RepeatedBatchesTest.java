@@ -69,7 +69,8 @@ class RepeatedBatchesTest {
     site.run();
 
     assertThat(site.submit(TUESDAY, coloured))
-        .isEqualTo(new Submitted(2, true, 0, List.of(), 0, Submitted.Refetch.NONE, true));
+        .isEqualTo(
+            new Submitted(2, true, 0, List.of(), 0, Submitted.Refetch.NONE, true, List.of()));
     site.submit(MONDAY.withId("again"), coloured);
     assertThat(site.submit(MONDAY.withId("again"), coloured).lacksNewFields()).isFalse();
   }

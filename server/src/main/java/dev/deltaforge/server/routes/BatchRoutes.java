@@ -215,7 +215,14 @@ public final class BatchRoutes {
 
   /** The name tells the format, and appears in messages. No file is ever opened by it. */
   private static String name(Context request) {
-    String name = new RequestParameters(request).text("name").orElse("the request's body");
+    String type = String.valueOf(request.contentType()).split(";", 2)[0].strip();
+    String unnamed =
+        switch (type.toLowerCase(Locale.ROOT)) {
+          case "text/csv" -> "body.csv";
+          case "text/tab-separated-values" -> "body.tsv";
+          default -> "the request's body";
+        };
+    String name = new RequestParameters(request).text("name").orElse(unnamed);
     if (name.length() > 1024) {
       throw new BadRequestResponse("'name' may have 1,024 characters at most.");
     }

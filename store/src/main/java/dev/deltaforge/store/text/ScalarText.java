@@ -11,7 +11,9 @@ import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Base64;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -22,6 +24,12 @@ public final class ScalarText {
   /** {@link UUID#fromString} also takes 1-2-3-4-5, and cuts off groups that are too long. */
   private static final Pattern FULL_UUID =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+  /** A time as SQL databases, Python, Go and Java's ZonedDateTime write it. */
+  private static final Pattern TIME_WITH_ZONE =
+      Pattern.compile(
+          "([-+\\d]{10,17})[T ]([\\d:.]{5,18}) ?"
+              + "(?:Z|UTC|GMT|(?:UTC|GMT)?([-+]\\d\\d)(?::?(\\d\\d))?(?: [A-Z]{3,5})?)(?:\\[[-+\\w/]+])?");
 
   /** Parsing a decimal takes time that grows with the square of its length. */
   static final int LONGEST_NUMBER = 10_000;
@@ -93,10 +101,18 @@ public final class ScalarText {
     if (usual != null) {
       return usual;
     }
+    Matcher parts = TIME_WITH_ZONE.matcher(text);
+    String iso = text;
+    if (parts.matches()) {
+      String minutes = Objects.requireNonNullElse(parts.group(4), "00");
+      String offset = parts.group(3) == null ? "Z" : parts.group(3) + ":" + minutes;
+      iso = parts.group(1) + "T" + parts.group(2) + offset;
+      usual = UsualTimes.parse(iso);
+    }
     try {
-      return Instant.parse(text);
+      return usual != null ? usual : Instant.parse(iso);
     } catch (DateTimeParseException e) {
-      return OffsetDateTime.parse(text).toInstant();
+      return OffsetDateTime.parse(iso).toInstant();
     }
   }
 }

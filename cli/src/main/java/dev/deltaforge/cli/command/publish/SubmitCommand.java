@@ -32,7 +32,7 @@ public final class SubmitCommand extends WorkCommand {
       arity = "0..*",
       paramLabel = "PATH",
       description =
-          "JSON Lines (plain, .gz or .zst), WARC or Parquet, or folders of those, here or at "
+          "JSON Lines, CSV, TSV, WARC or Parquet (plain, .gz or .zst), or folders, here or at "
               + "hdfs://... or s3://... Those in the store's inbox are taken over, not copied.")
   List<String> paths = List.of();
 
@@ -103,6 +103,7 @@ public final class SubmitCommand extends WorkCommand {
               that its lines have for it were not kept. To add them, submit this batch and then \
               each later one under a new id.""");
     }
+    accepted.warnings().forEach(warning -> err().println("Warning: " + warning.text()));
     return report(
         accepted,
         () -> text.formatted(accepted.inputVersion()) + skipped(accepted) + refetch(accepted));

@@ -1,0 +1,118 @@
+package dev.deltaforge.formats.convert;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.schema.InputSchema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * The columns that an input reads from one file of Parquet or CSV. A column that the file lacks may
+ * get its value from a folder's name. If not, that is reported.
+ */
+public final class Columns {
+  private final Shape.Struct wanted;
+  private final List<String> key;
+  private final String deleteMarker;
+  private final PartitionFolders folders;
+  private final Consumer<String> warnings;
+  private final Map<Shape.Field, String> fromFolders = new LinkedHashMap<>();
+
+  /**
+   * Takes the names of the folders above the file.
+   *
+   * @param warnings is told of what the file's sender should know, in words that follow its name
+   */
+  public Columns(
+      Input<?> input, InputSchema schema, List<String> folderNames, Consumer<String> warnings) {
+    this.warnings = warnings;
+    deleteMarker = input.deleteMarker();
+    List<String> declared = schema.current().names();
+    key = declared.subList(0, schema.keyFields());
+    List<Shape.Field> fields = new ArrayList<>(schema.current().fields());
+    input
+        .orderField()
+        .filter(name -> !declared.contains(name))
+        .ifPresent(name -> fields.add(new Shape.Field(name, new Shape.Maybe(Shape.Scalar.STRING))));
+    if (!declared.contains(deleteMarker)) {
+      fields.add(new Shape.Field(deleteMarker, new Shape.Maybe(Shape.Scalar.BOOLEAN)));
+    }
+    wanted = new Shape.Struct(fields);
+    folders = new PartitionFolders(folderNames, wanted.names(), deleteMarker);
+  }
+
+  public PartitionFolders folders() {
+    return folders;
+  }
+
+  /** Returns the record's fields, the field that orders it, and its delete marker. */
+  Shape.Struct wanted() {
+    return wanted;
+  }
+
+  /** Returns the fields of the key that the file itself must have. */
+  List<String> keyInFile() {
+    return key.stream().filter(name -> !folders.gives(name)).toList();
+  }
+
+  /** Returns the field that one of a file's columns stands for. */
+  Optional<Shape.Field> fieldOf(String column, List<String> all) {
+    return wanted.fields().stream()
+        .filter(
+            it ->
+                all.contains(it.name())
+                    ? it.name().equals(column)
+                    : it.name().equalsIgnoreCase(column))
+        .findFirst();
+  }
+
+  /** Takes the names of the file's columns, before its first row is written. */
+  void begin(List<String> present) throws IOException {
+    List<Shape.Field> absent = new ArrayList<>();
+    for (Shape.Field field : wanted.fields()) {
+      if (present.stream().anyMatch(field.name()::equalsIgnoreCase)) {
+        continue;
+      }
+      if (folders.gives(field.name())) {
+        fromFolders.put(field, folders.valueOf(field.name()));
+      } else if (!field.name().equals(deleteMarker)) {
+        absent.add(field);
+      }
+    }
+    // A file that lacks a required column is refused at its first upsert, or has only deletes.
+    if (absent.stream().allMatch(field -> TextCells.isOptional(field.shape()))) {
+      for (Shape.Field field : absent) {
+        warn("has no column '%s', so its rows have no value for it".formatted(field.name()));
+      }
+    }
+  }
+
+  /** Returns the fields that the file takes from its folders, as {@code /day=1/hour=2}. */
+  public String folderValues() {
+    StringBuilder text = new StringBuilder();
+    fromFolders.forEach((field, value) -> text.append("/" + field.name() + "=" + value));
+    return text.toString();
+  }
+
+  void warn(String problem) {
+    warnings.accept(problem);
+  }
+
+  /** Adds the fields that the folders give to a row. */
+  void writeFolders(JsonGenerator out) throws IOException {
+    for (Map.Entry<Shape.Field, String> given : fromFolders.entrySet()) {
+      out.writeFieldName(given.getKey().name());
+      if (given.getValue() == null) {
+        out.writeNull();
+      } else {
+        TextCells.write(given.getValue(), given.getKey().shape(), out);
+      }
+    }
+  }
+}

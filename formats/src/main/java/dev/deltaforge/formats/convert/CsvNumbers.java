@@ -1,0 +1,86 @@
+package dev.deltaforge.formats.convert;
+
+import dev.deltaforge.api.codec.Shape;
+import java.io.IOException;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Reads the numbers of one CSV file as a spreadsheet wrote them. One that separates cells by
+ * semicolons has decimal commas, and any other has points. The other mark may group thousands, so
+ * it counts as the decimal mark only if some number of the file rules that out.
+ */
+final class CsvNumbers {
+  private static final Set<Shape> WHOLE = Set.of(Shape.Scalar.INT, Shape.Scalar.LONG);
+  private static final Set<Shape> FRACTIONAL =
+      Set.of(Shape.Scalar.FLOAT, Shape.Scalar.DOUBLE, Shape.Scalar.DECIMAL);
+  private static final Pattern MAYBE_GROUPED = Pattern.compile("[-+]?[1-9]\\d{0,2}[.,]\\d{3}");
+
+  /** Excel saves a number of twelve digits or more as it shows it, with at most six. */
+  private static final Pattern ROUNDED = Pattern.compile("-?\\d([.,]\\d{1,5})?E\\+1[1-9]");
+
+  private final char unusualMark;
+
+  /** The first number that had a mark, or null. */
+  private String first;
+
+  private boolean isInDoubt;
+
+  CsvNumbers(char separator) {
+    unusualMark = separator == ';' ? '.' : ',';
+  }
+
+  static boolean isNumber(Shape declared) {
+    Shape shape = ParquetValues.plain(declared);
+    return WHOLE.contains(shape) || FRACTIONAL.contains(shape);
+  }
+
+  /** Returns a cell of a numeric column, with a decimal point if it has a mark. */
+  String read(String cell, Shape declared) throws IOException {
+    String text = cell.strip();
+    if (text.indexOf('E') > 0
+        && WHOLE.contains(ParquetValues.plain(declared))
+        && ROUNDED.matcher(text).matches()) {
+      throw new IOException(
+          "a spreadsheet has rounded a whole number to %s. Format its column to show all digits"
+              .formatted(text));
+    }
+    int at = Math.max(text.lastIndexOf('.'), text.lastIndexOf(','));
+    if (at < 0) {
+      return text;
+    }
+    char mark = text.charAt(at);
+    String number = text.replace(',', '.');
+    if (number.indexOf('.') < at) {
+      throw grouped("the number %s has several points or commas".formatted(shown(text)));
+    } else if (first == null) {
+      first = text;
+      isInDoubt = mark == unusualMark;
+    } else if (first.indexOf(mark) < 0) {
+      throw grouped(
+          "the file has numbers with a point and with a comma, %s and %s"
+              .formatted(shown(first), shown(text)));
+    }
+    isInDoubt = isInDoubt && MAYBE_GROUPED.matcher(text).matches();
+    return number;
+  }
+
+  /** Throws if the whole file has left the meaning of its mark open. */
+  void checkEnd() throws IOException {
+    if (isInDoubt) {
+      throw grouped(
+          "the file ends, and no number has shown whether the '%c' in %s marks thousands or decimals"
+              .formatted(unusualMark, first));
+    }
+  }
+
+  private IOException grouped(String problem) {
+    return new IOException(
+        "%s. Save numbers without thousands separators, and with a decimal %s"
+            .formatted(problem, unusualMark == '.' ? "comma" : "point"));
+  }
+
+  private static String shown(String cell) {
+    return SkippedRecords.printable(cell);
+  }
+}
