@@ -87,7 +87,8 @@ public final class Server implements AutoCloseable {
     tables = new TableRoutes(store, backend.files(), head, limiters, repairs::onDamage);
     LocalService service = LocalService.withoutRunner(store, backend.job());
     var peers = new Peers(store, settings.address().tokens());
-    uploads = new ServerUploads(store, backend.ingest(), election, peers);
+    uploads =
+        new ServerUploads(store, backend.ingest(), election, peers, settings.address().host());
     routes =
         Stream.of(
                 List.of(BatchRoutes.inputs(backend.job(), limiters)),

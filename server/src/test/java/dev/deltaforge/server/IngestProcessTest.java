@@ -12,10 +12,15 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.server.ingest.IngestServer;
+import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.File;
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -67,6 +72,34 @@ class IngestProcessTest extends ServerCase {
 
     assertThat(client.ingestUrls()).isEmpty();
     assertThat(published(server)).isEqualTo(Map.of(LONG_WORD, 2L));
+  }
+
+  @Test
+  void anOwnerAnswersDatagramsAndReadsNoVersion() throws Exception {
+    Server server = rig.start();
+    Rig.submit(Rig.client(server), "1", LONG_WORD);
+    published(server);
+    URI process = URI.create(startIngest(server).url());
+    Client direct = Client.connect(process.toString());
+    Rig.submit(direct, "2", "a");
+    published(server);
+    try (var stranger = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      var address = new InetSocketAddress(process.getHost(), process.getPort());
+      stranger.send(new DatagramPacket(new byte[100], 100, address));
+    }
+    calls.clear();
+
+    // An answer that comes late gives no marker, so the page is sent until it has one.
+    try (Store store = Store.open(new LocalStorage(folder.resolve("store")))) {
+      await(
+          () -> {
+            long number = direct.submit(NewBatch.of(BATCH.input()), document("1", LONG_WORD)).inputVersion();
+            return store.batches(number - 1, number).get(0).parts().get(0).wholeLines() == 0;
+          });
+    }
+
+    assertThat(calls).noneMatch(call -> call.contains("logs/versions"));
+    assertThat(published(server)).isEqualTo(Map.of(LONG_WORD, 1L, "a", 1L));
   }
 
   @Test

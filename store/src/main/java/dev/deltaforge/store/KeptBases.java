@@ -11,11 +11,13 @@ import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Version;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -59,7 +61,7 @@ public final class KeptBases {
 
   /** Returns what takes this process's leases for a batch that is being uploaded. */
   public Holder holderFor(String batchId) {
-    return new Holder(nameOf(batchId));
+    return new Holder(batchId);
   }
 
   /**
@@ -68,13 +70,31 @@ public final class KeptBases {
    * go.
    */
   public final class Holder {
-    private final String batch;
+    private final String batchId;
+    private final List<String> paths = new ArrayList<>();
     private final long beganMillis = clock.millis();
     private long oldest = Long.MAX_VALUE;
     private long dueMillis;
+    private boolean isShared;
 
-    private Holder(String batch) {
-      this.batch = batch;
+    private Holder(String batchId) {
+      this.batchId = batchId;
+    }
+
+    /** Notes that other processes may take leases for the batch too. */
+    public synchronized void share() {
+      isShared = true;
+    }
+
+    /**
+     * Ends the batch's leases. Unless it is shared, that needs no listing of all uploads' leases.
+     */
+    public synchronized void release() {
+      if (isShared) {
+        KeptBases.this.release(List.of(batchId));
+      } else {
+        delete(() -> paths);
+      }
     }
 
     /** Notes that the batch is still being read. */
@@ -91,7 +111,9 @@ public final class KeptBases {
         long age = Math.max(0, now - beganMillis);
         long length = Math.min(SHORTEST_LEASE.toMillis() + age, LONGEST_LEASE.toMillis());
         oldest = Math.min(oldest, version);
-        storage.putIfAbsent(new Lease(batch, oldest, now + length).path(), new byte[0]);
+        String path = new Lease(nameOf(batchId), oldest, now + length).path();
+        paths.add(path);
+        storage.putIfAbsent(path, new byte[0]);
         dueMillis = now + length / 4;
       }
     }
@@ -103,9 +125,13 @@ public final class KeptBases {
       return;
     }
     Set<String> batches = batchIds.stream().map(KeptBases::nameOf).collect(Collectors.toSet());
+    delete(
+        () -> leases().stream().filter(it -> batches.contains(it.batch)).map(Lease::path).toList());
+  }
+
+  private void delete(Supplier<List<String>> leases) {
     try {
-      storage.delete(
-          leases().stream().filter(it -> batches.contains(it.batch)).map(Lease::path).toList());
+      storage.delete(leases.get());
     } catch (DeltaForgeException e) {
       LOG.warn("A batch keeps old versions until its leases run out: {}", e.getMessage());
     }

@@ -736,7 +736,8 @@ public final class Ingest implements AutoCloseable {
   /** Parses files in this process. */
   List<ParsedFile> parse(
       BatchIngestion ingestion, ParseConfig config, List<? extends FileSource> files) {
-    return parser(ingestion, config, store.storage(), markingOf(ingestion, /* isBrief= */ false))
+    return parser(
+            ingestion, config, store.storage(), markingOf(ingestion, /* isWholeBatch= */ false))
         .parse(files);
   }
 
@@ -804,12 +805,12 @@ public final class Ingest implements AutoCloseable {
   }
 
   /** As {@link Markings#begin}. */
-  Marking markingOf(BatchIngestion ingestion, boolean isBrief) {
+  Marking markingOf(BatchIngestion ingestion, boolean isWholeBatch) {
     LongSupplier head =
         () -> ingestion.upload().outlook().map(Outlook::version).orElseGet(store::peekHead);
     return ingestion.isRepeat()
         ? Marking.NONE
-        : markings.begin(ingestion.submission().id(), ingestion.input(), head, isBrief);
+        : markings.begin(ingestion.submission().id(), ingestion.input(), head, isWholeBatch);
   }
 
   private Parser parser(

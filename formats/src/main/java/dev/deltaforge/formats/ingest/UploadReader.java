@@ -94,7 +94,7 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) {
   private StagedBatch stage(
       BatchIngestion ingestion, KeyedStream sent, UploadWait uploadWait, boolean isResendable) {
     Marking marking =
-        isResendable ? ingest.markingOf(ingestion, /* isBrief= */ false) : Marking.NONE;
+        isResendable ? ingest.markingOf(ingestion, /* isWholeBatch= */ false) : Marking.NONE;
     StagedBatch staged =
         ingest
             .admission()
@@ -159,7 +159,7 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) {
                           sent,
                           bytes,
                           Optional.of(file),
-                          ingest.markingOf(ingestion, bytes.isComplete()));
+                          ingest.markingOf(ingestion, /* isWholeBatch= */ true));
                   if (file.heldBytes() <= TINY_BYTES) {
                     return () -> store(ingestion, parsed, file);
                   }

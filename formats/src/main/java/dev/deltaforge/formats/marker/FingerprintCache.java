@@ -1,27 +1,30 @@
 package dev.deltaforge.formats.marker;
 
 import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.formats.marker.FingerprintTable.Source;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.zset.Segment;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers from the store's fingerprints, of which it keeps whole segments in memory. A new version
- * shares most segments with the last, so only its new ones are read. Thread-safe.
+ * Answers from the store's fingerprints, of which it keeps a table for each segment in memory. A
+ * new version shares most segments with the last, so only its new ones are read. Thread-safe.
  *
  * <p>A segment is read only once the records that were asked about have paid for it. So one small
  * batch does not load a large store, and the reads never cost more than markers could have saved.
@@ -42,6 +45,7 @@ public final class FingerprintCache implements FingerprintLookup {
   private static final int MOST_VIEWS = 4;
 
   private final Store store;
+  private final Function<FingerprintRange, List<Segment>> segments;
   private final Function<String, Shape> keyOf;
   private final long budgetBytes;
   private final int costOfAFile;
@@ -57,47 +61,69 @@ public final class FingerprintCache implements FingerprintLookup {
 
   /** A segment, whose table is null until it has been read. */
   private static final class Slot {
-    final Segment segment;
+    final Source source;
     volatile FingerprintTable table;
 
     /** Guarded by the cache. */
     boolean isCounted;
 
-    Slot(Segment segment) {
-      this.segment = segment;
+    Slot(Source source) {
+      this.source = source;
     }
   }
 
-  /** The fingerprints of one input in one version. */
+  /** The segments of a range. */
   private static final class View {
-    final long version;
+    final FingerprintRange range;
     final List<Slot> slots;
-    final long tableBytes;
-    final AtomicReferenceArray<Slot[]> byPartition;
 
-    View(long version, List<Slot> slots, int partitions) {
-      this.version = version;
+    /** Starts with the range's first partition. */
+    private final Slot[][] byPartition;
+
+    View(FingerprintRange range, List<Slot> slots) {
+      this.range = range;
       this.slots = slots;
-      tableBytes = slots.stream().mapToLong(it -> FingerprintTable.bytesFor(it.segment)).sum();
-      byPartition = new AtomicReferenceArray<>(partitions);
+      byPartition = new Slot[range.last() - range.first() + 1][];
+
+      // Partitions share their list up to the next start or end of a segment.
+      NavigableMap<Integer, List<Slot>> from = new TreeMap<>();
+      from.put(range.first(), new ArrayList<>());
+      for (Slot slot : slots) {
+        from.putIfAbsent(slot.source.first(), new ArrayList<>());
+        from.putIfAbsent(slot.source.last() + 1, new ArrayList<>());
+      }
+      for (Slot slot : slots) {
+        from.subMap(slot.source.first(), slot.source.last() + 1)
+            .values()
+            .forEach(it -> it.add(slot));
+      }
+      int end = byPartition.length;
+      for (Map.Entry<Integer, List<Slot>> own : from.descendingMap().entrySet()) {
+        int start = own.getKey() - range.first();
+        Arrays.fill(byPartition, start, end, own.getValue().toArray(Slot[]::new));
+        end = start;
+      }
     }
 
     Slot[] slotsOf(int partition) {
-      Slot[] own = byPartition.get(partition);
-      if (own == null) {
-        own =
-            slots.stream()
-                .filter(it -> it.segment.overlaps(partition, partition))
-                .toArray(Slot[]::new);
-        byPartition.set(partition, own);
-      }
-      return own;
+      int at = partition - range.first();
+      return at >= 0 && at < byPartition.length ? byPartition[at] : new Slot[0];
     }
   }
 
-  /** {@code keyOf} returns the layout of an input's keys. */
-  public FingerprintCache(Store store, Function<String, Shape> keyOf, long budgetBytes) {
+  /**
+   * Makes an empty cache.
+   *
+   * @param segments lists a range's segments. If it throws, so does the lookup
+   * @param keyOf returns the layout of an input's keys
+   */
+  public FingerprintCache(
+      Store store,
+      Function<FingerprintRange, List<Segment>> segments,
+      Function<String, Shape> keyOf,
+      long budgetBytes) {
     this.store = store;
+    this.segments = segments;
     this.keyOf = keyOf;
     this.budgetBytes = budgetBytes;
     boolean isRemote = BatchFiles.isUrl(store.storage().location());
@@ -106,21 +132,20 @@ public final class FingerprintCache implements FingerprintLookup {
 
   @Override
   public BitSet find(long version, String input, List<Probe> probes) {
+    return find(new FingerprintRange(version, input, 0, store.partitions() - 1), probes);
+  }
+
+  /** As the other {@code find}, but it reads and finds nothing outside the range. */
+  public BitSet find(FingerprintRange range, List<Probe> probes) {
     BitSet found = new BitSet();
-    View view = viewOf(version, input);
+    View view = viewOf(range);
     for (int i = 0; view != null && i < probes.size(); i++) {
       if (credit.get() < MOST_CREDIT) {
         credit.addAndGet(probes.get(i).bytes());
       }
-      found.set(i, has(view, input, probes.get(i)));
+      found.set(i, has(view, range.input(), probes.get(i)));
     }
     return found;
-  }
-
-  /** Returns whether all of a version's fingerprints would fit. */
-  public boolean hasRoomFor(long version, String input) {
-    View view = viewOf(version, input);
-    return view == null || view.tableBytes <= budgetBytes;
   }
 
   private boolean has(View view, String input, Probe probe) {
@@ -135,35 +160,39 @@ public final class FingerprintCache implements FingerprintLookup {
   }
 
   /** Returns null for a version that is too old. */
-  private View viewOf(long version, String input) {
-    View view = knownView(version, input);
-    return view != null ? view : addView(version, input);
+  private View viewOf(FingerprintRange range) {
+    View view = knownView(range);
+    return view != null ? view : addView(range);
   }
 
-  private View knownView(long version, String input) {
-    for (View view : views.getOrDefault(input, List.of())) {
-      if (view.version == version) {
+  private View knownView(FingerprintRange range) {
+    for (View view : views.getOrDefault(range.input(), List.of())) {
+      if (view.range.equals(range)) {
         return view;
       }
     }
     return null;
   }
 
-  private synchronized View addView(long version, String input) {
-    List<View> known = views.getOrDefault(input, List.of());
-    if (knownView(version, input) != null
-        || (known.size() == MOST_VIEWS && version < known.get(MOST_VIEWS - 1).version)) {
-      return knownView(version, input);
+  private synchronized View addView(FingerprintRange range) {
+    List<View> known = views.getOrDefault(range.input(), List.of());
+    if (knownView(range) != null
+        || (known.size() == MOST_VIEWS
+            && range.version() < known.get(MOST_VIEWS - 1).range.version())) {
+      return knownView(range);
     }
-    Map<Segment, Slot> old = new HashMap<>();
-    known.forEach(view -> view.slots.forEach(slot -> old.put(slot.segment, slot)));
+
+    Map<Source, Slot> old = new HashMap<>();
+    known.forEach(view -> view.slots.forEach(slot -> old.put(slot.source, slot)));
     List<Slot> slots =
-        segmentsOf(version, input).stream().map(it -> old.computeIfAbsent(it, Slot::new)).toList();
-    View added = new View(version, slots, store.partitions());
+        segments.apply(range).stream()
+            .map(it -> old.computeIfAbsent(range.within(it), Slot::new))
+            .toList();
+    View added = new View(range, slots);
     views.put(
-        input,
+        range.input(),
         Stream.concat(Stream.of(added), known.stream())
-            .sorted(Comparator.comparingLong(view -> -view.version))
+            .sorted(Comparator.comparingLong(view -> -view.range.version()))
             .toList());
     keepNewestViews(MOST_VIEWS);
     long now = System.nanoTime();
@@ -181,22 +210,13 @@ public final class FingerprintCache implements FingerprintLookup {
             .flatMap(view -> view.slots.stream())
             .filter(slot -> slot.isCounted)
             .distinct()
-            .mapToLong(slot -> FingerprintTable.bytesFor(slot.segment))
+            .mapToLong(slot -> slot.source.tableBytes())
             .sum();
-  }
-
-  private List<Segment> segmentsOf(long version, String input) {
-    try {
-      return store.state(version).segments(SetNames.fingerprints(input));
-    } catch (DeltaForgeException e) {
-      LOG.debug("Version {} gives no markers.", version, e);
-      return List.of();
-    }
   }
 
   /** A file that is damaged or cleaned up is paid for again at each try. */
   private boolean tryToLoad(Slot slot, String input) {
-    long cost = costOfAFile + COST_OF_A_BYTE * slot.segment.bytes();
+    long cost = costOfAFile + COST_OF_A_BYTE * slot.source.fileBytes();
     if (credit.get() < cost) {
       return false;
     }
@@ -204,9 +224,9 @@ public final class FingerprintCache implements FingerprintLookup {
       if (slot.table == null && tryToReserve(slot)) {
         credit.addAndGet(-cost);
         try {
-          slot.table = new FingerprintTable(slot.segment, keyOf.apply(input), store.storage());
+          slot.table = new FingerprintTable(slot.source, keyOf.apply(input), store.storage());
         } catch (DeltaForgeException e) {
-          LOG.debug("{} gives no markers.", slot.segment.file(), e);
+          LOG.debug("{} gives no markers.", slot.source.segment().file(), e);
         }
       }
       return slot.table != null;
@@ -214,7 +234,7 @@ public final class FingerprintCache implements FingerprintLookup {
   }
 
   private synchronized boolean tryToReserve(Slot slot) {
-    long bytes = FingerprintTable.bytesFor(slot.segment);
+    long bytes = slot.source.tableBytes();
     if (usedBytes + bytes > budgetBytes && views.values().stream().anyMatch(it -> it.size() > 1)) {
       keepNewestViews(1);
     }

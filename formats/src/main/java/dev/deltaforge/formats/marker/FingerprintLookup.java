@@ -15,8 +15,13 @@ public interface FingerprintLookup {
   /** Returns the positions of the probes that surely are current records of the version's input. */
   BitSet find(long version, String input, List<Probe> probes);
 
-  /** Returns whether a call is so costly that it should ask about many records. */
-  default boolean isRemote(long version, String input) {
+  /** Returns whether a call waits for other processes, and so should ask about many records. */
+  default boolean isRemote() {
     return false;
+  }
+
+  /** Returns the size below which no record would be looked up. */
+  default int leastBytes() {
+    return 0;
   }
 }

@@ -5,36 +5,77 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.Segment;
+import dev.deltaforge.zset.SegmentCursor;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.io.FileIO;
 import java.nio.ByteBuffer;
+import java.util.PrimitiveIterator;
+import java.util.stream.LongStream;
 
 /**
- * The fingerprints of one segment with their weights, as an open-addressing hash table. A slot is a
- * fingerprint whose last byte is replaced by the weight, which is never 0. Immutable.
+ * The fingerprints that one segment has in some partitions, with their weights, as an
+ * open-addressing hash table. A slot is a fingerprint whose last byte is replaced by the weight,
+ * which is never 0. Immutable.
  */
 final class FingerprintTable {
   private static final double LOAD_FACTOR = 0.7;
 
   private final long[] slots;
 
-  FingerprintTable(Segment segment, Shape key, FileIO files) {
-    slots = new long[Math.toIntExact(bytesFor(segment) / Long.BYTES)];
-    RowReader in = new RowReader();
-    try (SegmentReader reader = new SegmentReader(files)) {
-      for (Cursor row = reader.cursor(segment); row.next(); ) {
-        key.skip(in.reset(row.row(), Partitions.PREFIX));
-        ByteBuffer fingerprint = ByteBuffer.wrap(row.row(), in.position(), PartLayout.FINGERPRINT);
-        add(fingerprint.getLong(), fingerprint.getLong(), row.weight());
-      }
+  /** The rows of a segment from one of its partitions to another, inclusive. */
+  record Source(Segment segment, int first, int last) {
+    /** Returns about how many bytes of the file those rows take. */
+    long fileBytes() {
+      return (long) (share() * segment.bytes());
+    }
+
+    /** Returns about how large their table is. */
+    long tableBytes() {
+      return PartLayout.FINGERPRINT * slotsFor(entries());
+    }
+
+    private long entries() {
+      return (long) (share() * segment.entries());
+    }
+
+    private double share() {
+      return (last - first + 1.0) / (segment.lastPartition() - segment.firstPartition() + 1);
     }
   }
 
-  static long bytesFor(Segment segment) {
-    return PartLayout.FINGERPRINT * ((long) (segment.entries() / LOAD_FACTOR) + 1);
+  FingerprintTable(Source source, Shape key, FileIO files) {
+    LongStream.Builder read = LongStream.builder();
+    long count = 0;
+    RowReader in = new RowReader();
+    byte[] start = new byte[Partitions.PREFIX];
+    Partitions.set(start, source.first);
+    try (SegmentReader reader = new SegmentReader(files)) {
+      SegmentCursor row = reader.cursor(source.segment);
+      for (boolean isOnRow = row.seek(start, start.length) >= 0;
+          isOnRow && Partitions.of(row.row()) <= source.last;
+          isOnRow = row.next()) {
+        if (row.weight() != (byte) row.weight()) {
+          throw new DeltaForgeException(
+              ErrorCode.UNAVAILABLE, "A fingerprint weighs " + row.weight() + ".");
+        }
+        key.skip(in.reset(row.row(), Partitions.PREFIX));
+        ByteBuffer fingerprint = ByteBuffer.wrap(row.row(), in.position(), PartLayout.FINGERPRINT);
+        read.add(fingerprint.getLong())
+            .add((fingerprint.getLong() & ~0xFFL) | (row.weight() & 0xFF));
+        count++;
+      }
+    }
+
+    slots = new long[Math.toIntExact(2 * slotsFor(count))];
+    for (PrimitiveIterator.OfLong halves = read.build().iterator(); halves.hasNext(); ) {
+      add(halves.nextLong(), halves.nextLong());
+    }
+  }
+
+  private static long slotsFor(long entries) {
+    return (long) (entries / LOAD_FACTOR) + 1;
   }
 
   /** Returns the sum of the weights of the rows that have this fingerprint. */
@@ -48,16 +89,13 @@ final class FingerprintTable {
     return weight;
   }
 
-  private void add(long firstHalf, long secondHalf, long weight) {
-    if (weight != (byte) weight) {
-      throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "A fingerprint weighs " + weight + ".");
-    }
+  private void add(long firstHalf, long weighedHalf) {
     int at = homeOf(firstHalf);
     while (slots[at + 1] != 0) {
       at = after(at);
     }
     slots[at] = firstHalf;
-    slots[at + 1] = (secondHalf & ~0xFFL) | (weight & 0xFF);
+    slots[at + 1] = weighedHalf;
   }
 
   private int homeOf(long firstHalf) {

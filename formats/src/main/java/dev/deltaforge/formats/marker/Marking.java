@@ -24,6 +24,7 @@ public final class Marking {
   private final String input;
   private final int partitions;
   private final int leastBytes;
+  private final boolean isRemote;
   private final LongSupplier head;
   private final LongConsumer lease;
   private final Runnable renewal;
@@ -50,7 +51,8 @@ public final class Marking {
     this.seen = seen;
     this.input = input;
     this.partitions = partitions;
-    this.leastBytes = leastBytes;
+    this.leastBytes = lookup == null ? leastBytes : Math.max(leastBytes, lookup.leastBytes());
+    isRemote = lookup != null && lookup.isRemote();
     this.head = head;
     this.lease = lease;
     this.renewal = renewal;
@@ -85,8 +87,8 @@ public final class Marking {
   }
 
   /** As {@link FingerprintLookup#isRemote}. */
-  public boolean isRemote(long version) {
-    return lookup.isRemote(version, input);
+  public boolean isRemote() {
+    return isRemote;
   }
 
   /** Returns the probe for a record of so many bytes, given its row of a part's index. */

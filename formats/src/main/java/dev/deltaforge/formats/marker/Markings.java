@@ -6,6 +6,8 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.store.KeptBases;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.zset.Segment;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +22,9 @@ import java.util.function.LongSupplier;
 public final class Markings {
   /** A smaller record costs less to write than to look up. */
   private static final int LEAST_BYTES = 256;
+
+  /** A batch that comes in one request is mostly accepted by then, and needs no lease. */
+  private static final Duration FIRST_LEASE_AFTER = Duration.ofSeconds(5);
 
   private final Store store;
   private final Function<String, Shape> keyOf;
@@ -38,12 +43,22 @@ public final class Markings {
   public Markings(Store store, Function<String, Shape> keyOf) {
     this.store = store;
     this.keyOf = input -> keys.computeIfAbsent(input, keyOf);
-    lookup = new FingerprintCache(store, this.keyOf, Runtime.getRuntime().maxMemory() / 8);
+    lookup =
+        new FingerprintCache(
+            store,
+            range -> range.segmentsIn(store),
+            this.keyOf,
+            Runtime.getRuntime().maxMemory() / 8);
   }
 
-  /** Has uploads ask another lookup, which is given a cache of this size. */
-  public void lookUpThrough(long cacheBytes, Function<FingerprintCache, FingerprintLookup> around) {
-    lookup = around.apply(new FingerprintCache(store, keyOf, cacheBytes));
+  /** Returns a cache of this size, whose lists of segments come from {@code segments}. */
+  public FingerprintCache newCache(long bytes, Function<FingerprintRange, List<Segment>> segments) {
+    return new FingerprintCache(store, segments, keyOf, bytes);
+  }
+
+  /** Has uploads ask another lookup. */
+  public void lookUpThrough(FingerprintLookup other) {
+    lookup = other;
   }
 
   /**
@@ -57,13 +72,25 @@ public final class Markings {
    * Starts on an upload.
    *
    * @param head returns the number of the newest version as the upload began
-   * @param isBrief whether the batch will be accepted within moments, and so needs no lease
+   * @param isWholeBatch whether its batch is offered to the log as soon as the upload has been read
    */
-  public Marking begin(String batchId, Input<?> input, LongSupplier head, boolean isBrief) {
+  public Marking begin(String batchId, Input<?> input, LongSupplier head, boolean isWholeBatch) {
     keys.put(input.name(), input.keyShape());
-    LongConsumer lease = isBrief ? basis -> {} : basis -> lease(batchId, basis);
+    long leaseFromNanos = System.nanoTime() + (isWholeBatch ? FIRST_LEASE_AFTER.toNanos() : 0);
+    AtomicLong oldestBasis = new AtomicLong(Long.MAX_VALUE);
     Runnable renewal =
-        () -> Optional.ofNullable(leases.getIfPresent(batchId)).ifPresent(KeptBases.Holder::renew);
+        () -> {
+          if (oldestBasis.get() != Long.MAX_VALUE && System.nanoTime() - leaseFromNanos >= 0) {
+            leases.get(batchId, store.bases()::holderFor).keep(oldestBasis.get());
+          } else {
+            Optional.ofNullable(leases.getIfPresent(batchId)).ifPresent(KeptBases.Holder::renew);
+          }
+        };
+    LongConsumer lease =
+        basis -> {
+          oldestBasis.accumulateAndGet(basis, Math::min);
+          renewal.run();
+        };
     AtomicBoolean isFirst = new AtomicBoolean(true);
     LongSupplier newest =
         () ->
@@ -75,17 +102,11 @@ public final class Markings {
 
   /** Notes that other processes parse files of a batch for this one, and may take leases. */
   public void share(String batchId) {
-    leases.asMap().computeIfAbsent(batchId, store.bases()::holderFor);
+    leases.get(batchId, store.bases()::holderFor).share();
   }
 
   /** Ends a batch's leases, if this process has taken any or has shared the batch. */
   public void end(String batchId) {
-    if (leases.asMap().remove(batchId) != null) {
-      store.bases().release(List.of(batchId));
-    }
-  }
-
-  private void lease(String batchId, long basis) {
-    leases.get(batchId, store.bases()::holderFor).keep(basis);
+    Optional.ofNullable(leases.asMap().remove(batchId)).ifPresent(KeptBases.Holder::release);
   }
 }

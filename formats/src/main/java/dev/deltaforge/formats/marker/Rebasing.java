@@ -30,8 +30,7 @@ public final class Rebasing implements AutoCloseable {
   private final Store store;
   private final ErrorCode ifLost;
 
-  // These are null until a part must move.
-  private String leaseName;
+  /** Null until a part must move. */
   private KeptBases.Holder lease;
 
   /** {@code ifLost} must ask for a retry only if the request carries the lines themselves. */
@@ -63,8 +62,7 @@ public final class Rebasing implements AutoCloseable {
       return part;
     }
     if (lease == null) {
-      leaseName = UUID.randomUUID().toString();
-      lease = store.bases().holderFor(leaseName);
+      lease = store.bases().holderFor(UUID.randomUUID().toString());
     }
     try {
       return store.atHead(head -> moved(input, part, head.number())).orElseThrow(this::lost);
@@ -76,7 +74,7 @@ public final class Rebasing implements AutoCloseable {
   @Override
   public void close() {
     if (lease != null) {
-      store.bases().release(List.of(leaseName));
+      lease.release();
     }
   }
 

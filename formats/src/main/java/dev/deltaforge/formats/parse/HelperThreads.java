@@ -18,7 +18,7 @@ public final class HelperThreads implements AutoCloseable {
   private static final long LONGEST_WAIT_MILLIS = 1000;
 
   private final int threads;
-  private final Semaphore turns;
+  private final Turns turns;
   private final Semaphore free;
   private final ExecutorService pool =
       Executors.newCachedThreadPool(
@@ -31,7 +31,7 @@ public final class HelperThreads implements AutoCloseable {
   /** The caller counts as one of the threads. */
   public HelperThreads(int threads) {
     this.threads = threads;
-    this.turns = new Semaphore(threads, true);
+    this.turns = new Turns(threads);
     this.free = new Semaphore(threads - 1);
   }
 
@@ -65,6 +65,16 @@ public final class HelperThreads implements AutoCloseable {
     }
   }
 
+  /** Lets one more caller work while this one waits, and then goes on without queueing again. */
+  <T> T lendingTurn(Supplier<T> wait) {
+    turns.release();
+    try {
+      return wait.get();
+    } finally {
+      turns.takeAtOnce();
+    }
+  }
+
   /** Starts the work on a free thread, or runs it here if there is none. */
   <T> CompletableFuture<T> share(Supplier<T> work) {
     if (!free.tryAcquire()) {
@@ -95,5 +105,17 @@ public final class HelperThreads implements AutoCloseable {
   @Override
   public void close() {
     pool.shutdown();
+  }
+
+  private static final class Turns extends Semaphore {
+    private static final long serialVersionUID = 1;
+
+    Turns(int count) {
+      super(count, true);
+    }
+
+    void takeAtOnce() {
+      reducePermits(1);
+    }
   }
 }

@@ -232,7 +232,7 @@ public final class Parser {
       onlyPart =
           keeper
               .filter(kept -> source.compression() != StreamCompression.UNSTATED)
-              .map(kept -> new PartWriter(file, config, kept, marking));
+              .map(kept -> new PartWriter(file, config, kept, marking, threads));
       return reader.chunks(
           config.schema(), input, this::add, warnings::add, buffers, config.isRepeat());
     }
@@ -362,7 +362,7 @@ public final class Parser {
     /** A plain file that is kept needs no markers: a run reads only its changed lines. */
     private PartWriter newPart() {
       return new PartWriter(
-          file, config, keeper.orElse(null), keeper.isPresent() ? Marking.NONE : marking);
+          file, config, keeper.orElse(null), keeper.isPresent() ? Marking.NONE : marking, threads);
     }
 
     private ParsedFile join(List<ChunkResult> chunks, String checksum) {

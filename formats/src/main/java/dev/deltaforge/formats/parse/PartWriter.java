@@ -51,6 +51,7 @@ final class PartWriter {
   private final SegmentWriter index;
   private final Layout layout;
   private final Marking marking;
+  private final HelperThreads threads;
   private final Fingerprints fingerprints;
 
   private final InputSchema schema;
@@ -107,7 +108,12 @@ final class PartWriter {
    * It is not called if the first lines are mostly markers.
    */
   PartWriter(
-      SegmentFile file, ParseConfig config, Supplier<Part.Original> keeper, Marking marking) {
+      SegmentFile file,
+      ParseConfig config,
+      Supplier<Part.Original> keeper,
+      Marking marking,
+      HelperThreads threads) {
+    this.threads = threads;
     this.file = file;
     latest = config.isRepeat() ? Instant.MAX : Instant.now().plus(Stamp.MOST_AHEAD);
     this.keeper = keeper;
@@ -160,7 +166,7 @@ final class PartWriter {
     waitingBytes += bytes;
     boolean gains =
         (keeper != null && !marking.equals(Marking.NONE))
-            || (!probes.isEmpty() && marking.isRemote(basis));
+            || (!probes.isEmpty() && marking.isRemote());
     if (!gains || waitingBytes >= MOST_WAITING_BYTES || waiting == MOST_WAITING_LINES) {
       flush(chunk);
     }
@@ -180,7 +186,7 @@ final class PartWriter {
     if (waiting == 0) {
       return;
     }
-    BitSet found = probes.isEmpty() ? null : marking.find(basis, probes);
+    BitSet found = probes.isEmpty() ? null : findMarkers();
     if (bodies == null) {
       long markedBytes =
           found == null ? 0 : found.stream().mapToLong(i -> probes.get(i).bytes()).sum();
@@ -212,6 +218,12 @@ final class PartWriter {
             .toList();
     return new ParsedFile(
         parts, content, stamps, orderKinds, 0, SkippedRecords.NONE, offered, null, List.of());
+  }
+
+  private BitSet findMarkers() {
+    return marking.isRemote()
+        ? threads.lendingTurn(() -> marking.find(basis, probes))
+        : marking.find(basis, probes);
   }
 
   private boolean mayMark(int recordBytes) {

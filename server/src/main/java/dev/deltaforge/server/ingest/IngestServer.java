@@ -7,6 +7,9 @@ import static io.javalin.http.HandlerType.GET;
 
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.ingest.ParseCall;
+import dev.deltaforge.formats.marker.FingerprintCache;
+import dev.deltaforge.formats.marker.FingerprintLookup;
+import dev.deltaforge.formats.marker.FingerprintRange;
 import dev.deltaforge.formats.stream.UploadWait;
 import dev.deltaforge.server.http.DeferredBody;
 import dev.deltaforge.server.http.ListenAddress;
@@ -21,9 +24,12 @@ import dev.deltaforge.server.routes.BatchRoutes;
 import dev.deltaforge.server.routes.RequestLimiters;
 import dev.deltaforge.server.routes.Responses;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.zset.Segment;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
+import java.net.URI;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -39,6 +45,7 @@ public final class IngestServer implements AutoCloseable {
   private final Metrics metrics = new Metrics();
   private final LeaderTracker leader;
   private final Listener listener;
+  private final OwnerSocket socket;
   private final AtomicBoolean closed = new AtomicBoolean();
 
   /** Starts listening. The store and the ingest stay the caller's to close. */
@@ -46,7 +53,12 @@ public final class IngestServer implements AutoCloseable {
     var peers = new Peers(store, address.tokens());
     var calls = new Calls(peers);
     var roster = new Roster(System::nanoTime);
-    OwnerLookup.install(store, ingest, peers, roster, Runtime.getRuntime().maxMemory() / 4);
+    socket = new OwnerSocket(peers, address.host());
+    FingerprintLookup unlisted = (version, input, probes) -> new BitSet();
+    var lookup =
+        new OwnerLookup(
+            unlisted, store.partitions(), roster::urls, socket::ask, OwnerLookup.PATIENCE);
+    ingest.markings().lookUpThrough(lookup);
     leader = new LeaderTracker(servers, calls, roster);
     var acceptor =
         new RemoteAcceptor(peers, calls, leader::servers, Optional.empty(), roster::generation);
@@ -65,7 +77,11 @@ public final class IngestServer implements AutoCloseable {
             limiters.checks(),
             request -> Responses.metrics(request, metrics)));
     listener = new Listener(address, routes, metrics);
-    leader.start(listener.url());
+    String url = listener.url();
+    FingerprintCache cache =
+        ingest.markings().newCache(OwnerLookup.cacheBytes(4), range -> segmentsOf(range, calls));
+    socket.listen(URI.create(url).getPort(), question -> lookup.answer(url, cache, question));
+    leader.start(url);
   }
 
   public String url() {
@@ -90,7 +106,16 @@ public final class IngestServer implements AutoCloseable {
     if (!closed.getAndSet(true)) {
       leader.close();
       listener.close();
+      socket.close();
     }
+  }
+
+  /** A version's whole state may not fit this heap, and the servers have it anyway. */
+  private List<Segment> segmentsOf(FingerprintRange range, Calls calls) {
+    List<String> servers = leader.servers();
+    String server =
+        servers.stream().filter(url -> !calls.isSilent(url)).findFirst().orElse(servers.get(0));
+    return List.of(calls.ask(server, OwnerLookup.SEGMENTS, range, Segment[].class, () -> true));
   }
 
   private void health(Context request) {

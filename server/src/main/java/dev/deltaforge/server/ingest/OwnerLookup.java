@@ -5,16 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.deltaforge.api.graph.ContextLoader;
-import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.marker.FingerprintCache;
 import dev.deltaforge.formats.marker.FingerprintLookup;
-import dev.deltaforge.server.peer.Peers;
-import dev.deltaforge.server.peer.Roster;
-import dev.deltaforge.store.Store;
+import dev.deltaforge.formats.marker.FingerprintRange;
+import dev.deltaforge.server.peer.Datagrams;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,29 +21,41 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Spreads the fingerprints of a store that is too large for one cache over the ingest processes.
- * Each owns a range of the partitions, by its place in the roster. Any process gives the same
- * answer about a version, so rosters need not agree. Without an answer, a line keeps its body.
+ * Asks the owners of fingerprints. Each ingest process owns a range of the partitions, by its place
+ * in the roster, and reads only that range. Without ingest processes, a server asks its own cache.
  * Thread-safe.
+ *
+ * <p>An owner is asked if the records in question would cost more to write than a datagram does.
+ * Without a "yes" a line keeps its body, so rosters need not agree, and datagrams may be lost.
  */
 final class OwnerLookup implements FingerprintLookup {
-  private static final String TOPIC = "fingerprints";
-  private static final String CACHE_PROPERTY = "deltaforge.fingerprint-cache-bytes";
+  /** The topic on which a server lists the segments of a {@link FingerprintRange}. */
+  static final String SEGMENTS = "fingerprint-segments";
 
-  /** A call costs about as much as writing so many bytes of records. */
-  private static final int LEAST_BYTES_OF_A_CALL = 48 << 10;
+  static final Duration PATIENCE = Duration.ofMillis(500);
+
+  private static final Logger LOG = LoggerFactory.getLogger(OwnerLookup.class);
+
+  /** A question and its answer cost about as much as writing so many bytes of records. */
+  private static final int LEAST_BYTES_OF_A_CALL = 16 << 10;
+
+  /** With more owners, the small records of a chunk of 2 MiB no longer add up to that. */
+  private static final int MOST_OWNERS_OF_SMALL_RECORDS = (2 << 20) / LEAST_BYTES_OF_A_CALL;
 
   /** While few records are found, as in a crawl of noisy pages, one lookup in so many is made. */
   private static final int SAMPLING = 16;
 
   private static final double LEAST_FOUND_SHARE = 0.1;
-  private static final int PROBE_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
+  private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES + Character.BYTES;
+  private static final int PROBE_BYTES = Character.BYTES + 2 * Long.BYTES;
 
-  private final FingerprintCache cache;
+  private record Call(List<Integer> places, CompletableFuture<BitSet> answer) {}
+
+  private final FingerprintLookup withoutOwners;
   private final int partitions;
   private final Supplier<List<String>> owners;
   private final BiFunction<String, byte[], CompletableFuture<byte[]>> call;
@@ -52,107 +63,120 @@ final class OwnerLookup implements FingerprintLookup {
 
   /** The owners that have lately failed to answer in time, and are not asked. */
   private final Cache<String, Boolean> late =
-      Caffeine.newBuilder().expireAfterWrite(Duration.ofSeconds(5)).executor(Runnable::run).build();
+      Caffeine.newBuilder().expireAfterWrite(Duration.ofSeconds(2)).executor(Runnable::run).build();
 
   // These are guarded by this.
   private double foundShare = 1;
   private long lookups;
+  private long nextWarningNanos = System.nanoTime();
 
+  /** {@code owners} returns their URLs in order. */
   OwnerLookup(
-      FingerprintCache cache,
+      FingerprintLookup withoutOwners,
       int partitions,
       Supplier<List<String>> owners,
       BiFunction<String, byte[], CompletableFuture<byte[]>> call,
       Duration patience) {
-    this.cache = cache;
+    this.withoutOwners = withoutOwners;
     this.partitions = partitions;
     this.owners = owners;
     this.call = call;
     this.patience = patience;
   }
 
-  /** Has a process's uploads ask the owners, and has it answer as one. */
-  static void install(
-      Store store, Ingest ingest, Peers peers, Roster roster, long usualCacheBytes) {
-    long cacheBytes = Long.getLong(CACHE_PROPERTY, usualCacheBytes);
-    ingest
-        .markings()
-        .lookUpThrough(
-            cacheBytes,
-            cache -> {
-              var lookup =
-                  new OwnerLookup(
-                      cache,
-                      store.partitions(),
-                      roster::urls,
-                      (url, question) -> peers.call(url, TOPIC, question),
-                      Duration.ofMillis(500));
-              peers.serve(TOPIC, lookup::answer);
-              return lookup;
-            });
+  /** Returns the size of the cache, which is by default one such part of the heap. */
+  static long cacheBytes(int partsOfTheHeap) {
+    return Long.getLong(
+        "deltaforge.fingerprint-cache-bytes", Runtime.getRuntime().maxMemory() / partsOfTheHeap);
   }
 
   @Override
-  public boolean isRemote(long version, String input) {
-    return !cache.hasRoomFor(version, input) && !owners.get().isEmpty();
+  public boolean isRemote() {
+    return !owners.get().isEmpty();
+  }
+
+  @Override
+  public int leastBytes() {
+    return owners.get().size() > MOST_OWNERS_OF_SMALL_RECORDS ? LEAST_BYTES_OF_A_CALL : 0;
   }
 
   @Override
   public BitSet find(long version, String input, List<Probe> probes) {
-    List<String> urls = cache.hasRoomFor(version, input) ? List.of() : owners.get();
+    List<String> urls = owners.get();
     if (urls.isEmpty()) {
-      return cache.find(version, input, probes);
+      return withoutOwners.find(version, input, probes);
     }
     BitSet found = new BitSet();
     if (!isWorthAsking()) {
       return found;
     }
-    Map<String, List<Integer>> byOwner =
-        IntStream.range(0, probes.size())
-            .boxed()
-            .collect(Collectors.groupingBy(i -> ownerOf(probes.get(i), urls)));
-    Map<String, CompletableFuture<BitSet>> replies = new HashMap<>();
+
+    Map<String, List<Integer>> byOwner = new HashMap<>();
+    for (int i = 0; i < probes.size(); i++) {
+      byOwner.computeIfAbsent(ownerOf(probes.get(i), urls), any -> new ArrayList<>()).add(i);
+    }
+    byte[] name = input.getBytes(UTF_8);
+    int most = Math.max(1, (Datagrams.MOST_BYTES - HEADER_BYTES - name.length) / PROBE_BYTES);
+    List<Call> calls = new ArrayList<>();
     byOwner.forEach(
-        (url, places) -> {
-          List<Probe> own = places.stream().map(probes::get).toList();
-          if (own.stream().mapToLong(Probe::bytes).sum() >= LEAST_BYTES_OF_A_CALL
-              && late.getIfPresent(url) == null) {
-            replies.put(url, ask(url, encode(version, input, own)));
+        (url, all) -> {
+          if (bytesOf(all, probes) >= LEAST_BYTES_OF_A_CALL && late.getIfPresent(url) == null) {
+            for (int from = 0; from < all.size(); from += most) {
+              List<Integer> places = all.subList(from, Math.min(all.size(), from + most));
+              calls.add(new Call(places, ask(url, encode(version, name, places, probes))));
+            }
           }
         });
-    replies.forEach(
-        (url, reply) -> reply.join().stream().map(byOwner.get(url)::get).forEach(found::set));
-    note(
-        found.stream().mapToLong(i -> probes.get(i).bytes()).sum(),
-        probes.stream().mapToLong(Probe::bytes).sum());
+
+    long askedBytes = 0;
+    for (Call asked : calls) {
+      askedBytes += bytesOf(asked.places, probes);
+      asked.answer.join().stream().forEach(i -> found.set(asked.places.get(i)));
+    }
+    if (askedBytes > 0) {
+      note(found.stream().mapToLong(i -> probes.get(i).bytes()).sum(), askedBytes);
+    }
     return found;
   }
 
-  byte[] answer(byte[] question) {
+  /** Answers as the process with this URL, about its own range alone. */
+  byte[] answer(String ownUrl, FingerprintCache cache, byte[] question) {
     ByteBuffer in = ByteBuffer.wrap(question);
     long version = in.getLong();
+    // A cold owner finds nothing, and so gets only samples. Those must pay for its reads.
+    int worth = Math.min(in.getInt(), 1 << 24) * SAMPLING;
     List<Probe> probes = new ArrayList<>();
-    for (int left = in.getInt(); left > 0; left--) {
-      // A cold owner finds nothing, and so gets only samples. Those must pay for its reads.
-      probes.add(
-          new Probe(
-              in.getInt(), in.getLong(), in.getLong(), Math.min(in.getInt(), 1 << 24) * SAMPLING));
+    for (int left = in.getChar(); left > 0; left--) {
+      probes.add(new Probe(in.getChar(), in.getLong(), in.getLong(), worth));
     }
-    return cache.find(version, UTF_8.decode(in).toString(), probes).toByteArray();
+
+    List<String> urls = owners.get();
+    int place = Collections.binarySearch(urls, ownUrl);
+    int first = firstPartitionOf(place, urls);
+    int last = firstPartitionOf(place + 1, urls) - 1;
+    var range = new FingerprintRange(version, UTF_8.decode(in).toString(), first, last);
+    return place < 0 || last < first ? new byte[0] : cache.find(range, probes).toByteArray();
   }
 
-  private static byte[] encode(long version, String input, List<Probe> probes) {
-    byte[] name = input.getBytes(UTF_8);
-    ByteBuffer out =
-        ByteBuffer.allocate(Long.BYTES + Integer.BYTES + PROBE_BYTES * probes.size() + name.length);
-    out.putLong(version).putInt(probes.size());
-    probes.forEach(
-        it ->
-            out.putInt(it.partition())
-                .putLong(it.firstHalf())
-                .putLong(it.secondHalf())
-                .putInt(it.bytes()));
-    return out.put(name).array();
+  /** A question has the version, the records' mean size, their count, the probes and the input. */
+  private static byte[] encode(
+      long version, byte[] input, List<Integer> places, List<Probe> probes) {
+    ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + PROBE_BYTES * places.size() + input.length);
+    out.putLong(version).putInt((int) (bytesOf(places, probes) / places.size()));
+    out.putChar((char) places.size());
+    for (int place : places) {
+      Probe probe = probes.get(place);
+      out.putChar((char) probe.partition()).putLong(probe.firstHalf()).putLong(probe.secondHalf());
+    }
+    return out.put(input).array();
+  }
+
+  private static long bytesOf(List<Integer> places, List<Probe> probes) {
+    long bytes = 0;
+    for (int place : places) {
+      bytes += probes.get(place).bytes();
+    }
+    return bytes;
   }
 
   private CompletableFuture<BitSet> ask(String url, byte[] question) {
@@ -164,7 +188,7 @@ final class OwnerLookup implements FingerprintLookup {
           .exceptionally(
               failure -> {
                 sent.cancel(true);
-                late.put(url, true);
+                noteLate(url);
                 return new BitSet();
               });
     }
@@ -174,11 +198,25 @@ final class OwnerLookup implements FingerprintLookup {
     return urls.get((int) ((long) probe.partition() * urls.size() / partitions));
   }
 
+  private int firstPartitionOf(int place, List<String> urls) {
+    return (int) Math.ceil((double) place * partitions / urls.size());
+  }
+
+  private synchronized void noteLate(String url) {
+    late.put(url, true);
+    if (System.nanoTime() - nextWarningNanos >= 0) {
+      nextWarningNanos = System.nanoTime() + Duration.ofMinutes(10).toNanos();
+      LOG.info(
+          "{} has not answered in time, so some unchanged records are written. If this goes on, check that UDP reaches that port.",
+          url);
+    }
+  }
+
   private synchronized boolean isWorthAsking() {
     return foundShare >= LEAST_FOUND_SHARE || lookups++ % SAMPLING == 0;
   }
 
   private synchronized void note(long foundBytes, long askedBytes) {
-    foundShare += ((double) foundBytes / Math.max(1, askedBytes) - foundShare) / 4;
+    foundShare += ((double) foundBytes / askedBytes - foundShare) / 4;
   }
 }

@@ -9,6 +9,8 @@ import dev.deltaforge.formats.ingest.Acceptor;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.ingest.LocalAcceptor;
 import dev.deltaforge.formats.ingest.ParseCall;
+import dev.deltaforge.formats.marker.FingerprintCache;
+import dev.deltaforge.formats.marker.FingerprintRange;
 import dev.deltaforge.formats.stream.UploadWait;
 import dev.deltaforge.server.election.Candidate;
 import dev.deltaforge.server.election.Election;
@@ -22,6 +24,7 @@ import dev.deltaforge.server.routes.Responses;
 import dev.deltaforge.server.schedule.DaemonThreads;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.log.CoalescedCall;
+import dev.deltaforge.zset.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +44,7 @@ public final class ServerUploads implements AutoCloseable {
 
   private final Election election;
   private final Calls calls;
+  private final OwnerSocket socket;
   private final BatchRoutes batches;
   private final String storeName;
   private final Roster roster = new Roster(System::nanoTime);
@@ -47,11 +52,20 @@ public final class ServerUploads implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("roster"));
 
-  public ServerUploads(Store store, Ingest ingest, Election election, Peers peers) {
+  public ServerUploads(Store store, Ingest ingest, Election election, Peers peers, String host) {
     this.election = election;
     storeName = BatchRoutes.nameOf(store);
     calls = new Calls(peers);
-    OwnerLookup.install(store, ingest, peers, roster, Runtime.getRuntime().maxMemory() / 8);
+    socket = new OwnerSocket(peers, host);
+    Function<FingerprintRange, List<Segment>> segments = range -> range.segmentsIn(store);
+    peers.serve(OwnerLookup.SEGMENTS, FingerprintRange.class, segments);
+    FingerprintCache cache = ingest.markings().newCache(OwnerLookup.cacheBytes(8), segments);
+    ingest
+        .markings()
+        .lookUpThrough(
+            new OwnerLookup(
+                cache, store.partitions(), roster::urls, socket::ask, OwnerLookup.PATIENCE));
+
     Acceptor own = new LocalAcceptor(ingest, election::countUploads);
     var acceptor =
         new RemoteAcceptor(
@@ -118,6 +132,7 @@ public final class ServerUploads implements AutoCloseable {
   @Override
   public void close() {
     timer.shutdownNow();
+    socket.close();
   }
 
   private void requireGeneration(String ofReader) {

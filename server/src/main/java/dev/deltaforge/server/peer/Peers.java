@@ -18,6 +18,7 @@ import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.NotFoundResponse;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -107,6 +108,12 @@ public final class Peers {
   /** As the other {@code serve}, for calls and replies in JSON. */
   public <Q> void serve(String topic, Class<Q> type, Function<Q, ?> handler) {
     serve(topic, call -> WIRE.write(handler.apply(WIRE.read(call, type))));
+  }
+
+  /** Opens a UDP socket, on which {@code handler} answers one question after another. */
+  public Datagrams datagrams(InetSocketAddress address, UnaryOperator<byte[]> handler)
+      throws IOException {
+    return new Datagrams(signer, address, handler);
   }
 
   /** Returns the route by which calls arrive. */

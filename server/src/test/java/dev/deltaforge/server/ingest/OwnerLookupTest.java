@@ -15,6 +15,7 @@ import dev.deltaforge.formats.marker.FingerprintCache;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.server.peer.Datagrams;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.model.Part;
@@ -22,6 +23,7 @@ import dev.deltaforge.zset.Partitions;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,9 +43,10 @@ class OwnerLookupTest {
   private static final List<String> URLS = List.of("a", "b", "c", "d");
   private static final Input<Page> INPUT = Input.of("pages", Page.class, "id");
 
-  private final Map<String, OwnerLookup> owners = new HashMap<>();
+  private final Map<String, FingerprintCache> owners = new HashMap<>();
   private final List<String> calls = new CopyOnWriteArrayList<>();
   private final JobCode job = JobCode.of("copy", it -> it.output("copy", it.input(INPUT), "id"));
+  private List<String> rosterOfOwners = URLS;
   private Store store;
   private Ingest ingest;
 
@@ -53,17 +56,13 @@ class OwnerLookupTest {
   void publishACrawl(@TempDir Path folder) {
     store = Store.create(new LocalStorage(folder), URLS.size());
     ingest = new Ingest(store, job, 1);
-    // One run for each partition gives each a segment of its own, as a large store has.
-    for (int partition = 0; partition < URLS.size(); partition++) {
-      int own = partition;
-      submit(IntStream.range(0, PAGES).filter(id -> partitionOf(id) == own), "a");
-      run();
+    // One segment holds all partitions, so an owner has room only if it reads no more than its own.
+    submit(IntStream.range(0, PAGES), "a");
+    run();
+    for (String url : URLS) {
+      owners.put(url, ingest.markings().newCache(CACHE_BYTES, range -> range.segmentsIn(store)));
     }
-    URLS.forEach(
-        url ->
-            owners.put(
-                url, lookup(new FingerprintCache(store, any -> INPUT.keyShape(), CACHE_BYTES))));
-    ingest.markings().lookUpThrough(CACHE_BYTES, this::lookup);
+    ingest.markings().lookUpThrough(lookupAmong(URLS));
   }
 
   @AfterEach
@@ -73,13 +72,13 @@ class OwnerLookupTest {
   }
 
   @Test
-  void eachOwnerIsAskedOnceAboutItsOwnKeys() {
+  void eachOwnerIsAskedAboutItsHundredKeysInTwoDatagrams() {
     submit(IntStream.of(7), "b");
     run();
     calls.clear();
 
     assertThat(submit(IntStream.range(0, PAGES), "a").wholeLines()).isEqualTo(1);
-    assertThat(calls).containsExactlyInAnyOrderElementsOf(URLS);
+    assertThat(calls).containsExactlyInAnyOrder("a", "a", "b", "b", "c", "c", "d", "d");
     assertThat(run()).isEqualTo(1);
   }
 
@@ -99,7 +98,7 @@ class OwnerLookupTest {
     for (int upload = 0; upload < 32; upload++) {
       submit(IntStream.range(0, PAGES), "n");
     }
-    assertThat(calls).hasSizeLessThan(12 * URLS.size());
+    assertThat(calls).hasSizeLessThan(12 * 2 * URLS.size());
     for (int upload = 0; upload < 16; upload++) {
       submit(IntStream.range(0, PAGES), "a");
     }
@@ -107,14 +106,38 @@ class OwnerLookupTest {
     assertThat(submit(IntStream.range(0, PAGES), "a").wholeLines()).isZero();
   }
 
-  private OwnerLookup lookup(FingerprintCache cache) {
-    return new OwnerLookup(cache, URLS.size(), () -> URLS, this::call, Duration.ofMillis(10));
+  @Test
+  void anOwnerWithAnotherRosterFindsOnlyWhatItOwnsByThat() {
+    rosterOfOwners = List.of("a", "b", "d");
+
+    Part part = submit(IntStream.range(0, PAGES), "a");
+
+    // By their roster "a" owns 0 and 1, "b" owns 2, and "d" owns 3.
+    assertThat(part.wholeLines())
+        .isEqualTo(IntStream.range(0, PAGES).filter(id -> partitionOf(id) % 3 != 0).count());
+    assertThat(run()).isZero();
+  }
+
+  @Test
+  void amongAThousandOwnersOnlyLargeRecordsAreAskedAbout() {
+    ingest.markings().lookUpThrough(lookupAmong(Collections.nCopies(1000, "a")));
+
+    submit(IntStream.range(0, PAGES), "a");
+    assertThat(calls).isEmpty();
+    submit(IntStream.of(1), "a".repeat(20));
+    assertThat(calls).hasSize(1);
+  }
+
+  private OwnerLookup lookupAmong(List<String> urls) {
+    return new OwnerLookup(null, URLS.size(), () -> urls, this::call, Duration.ofMillis(10));
   }
 
   private CompletableFuture<byte[]> call(String url, byte[] question) {
+    assertThat(question.length).isLessThanOrEqualTo(Datagrams.MOST_BYTES);
     calls.add(url);
     return owners.containsKey(url)
-        ? CompletableFuture.completedFuture(owners.get(url).answer(question))
+        ? CompletableFuture.completedFuture(
+            lookupAmong(rosterOfOwners).answer(url, owners.get(url), question))
         : new CompletableFuture<>();
   }
 
