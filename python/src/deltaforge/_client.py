@@ -1,10 +1,12 @@
 import contextlib
 import dataclasses
+import functools
 import gzip
 import io
 import os
 import random
 import shutil
+import socket
 import ssl
 import tempfile
 import threading
@@ -23,6 +25,8 @@ Content = Union[str, "os.PathLike[str]", Iterable[Mapping[str, Any]]]
 MOST_BYTES_IN_MEMORY = 8 << 20
 LARGE_UPLOAD_BYTES = 64 << 10
 INGEST_LIST_SECONDS = 10
+# So many at once go to the ingest process on the client's own machine, if there is one.
+MOST_LOCAL_UPLOADS = 4
 ROWS_IN_A_SPLIT = 250_000
 
 
@@ -61,6 +65,7 @@ class Client:
         self._servers = Failover([Server(url, self._token, tls) for url in each], retry_seconds)
         self._ingest: Row = {"urls": []}
         self._ingest_due = 0.0
+        self._local_uploads = threading.Semaphore(MOST_LOCAL_UPLOADS)
         self._highest_seen = 0
         self._highest_seen_lock = threading.Lock()
 
@@ -197,7 +202,9 @@ class Client:
         if not listed["urls"]:
             return self._ask(request)
 
-        url = random.choice(listed["urls"])
+        local = [url for url in listed["urls"] if url.partition("//")[2].rpartition(":")[0] in _own_names()]
+        stays = bool(local) and self._local_uploads.acquire(blocking=False)
+        url = random.choice(local if stays else listed["urls"])
         body = io.BytesIO()
         try:
             with contextlib.closing(Server(url, self._token, self._tls)) as worker:
@@ -208,6 +215,9 @@ class Client:
         except DeltaForgeError as refusal:
             if refusal.code in ("BAD_USAGE", "BAD_INPUT", "ID_REUSED"):
                 raise
+        finally:
+            if stays:
+                self._local_uploads.release()
         self._ingest = {**listed, "urls": [other for other in listed["urls"] if other != url]}
         return self._ask(request, was_sent=True)
 
@@ -219,6 +229,14 @@ class Client:
                 listed["urls"] = [url for url in listed["urls"] if url.startswith("https:")]
             self._ingest, self._ingest_due = listed, time.monotonic() + INGEST_LIST_SECONDS
         return self._ingest
+
+
+@functools.cache
+def _own_names() -> set[str]:
+    names = {socket.gethostname(), socket.getfqdn()}
+    with contextlib.suppress(OSError):
+        names.add(socket.gethostbyname(socket.gethostname()))
+    return names
 
 
 def _checked(request: Request, answer: Row) -> Row:

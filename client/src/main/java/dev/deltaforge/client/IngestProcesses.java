@@ -3,7 +3,9 @@ package dev.deltaforge.client;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import dev.deltaforge.errors.DeltaForgeException;
+import java.net.InetAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,6 +35,9 @@ final class IngestProcesses {
 
   private static final int PROBED_AT_FIRST = 3;
 
+  /** The process on the client's own machine is chosen until it has this many more uploads. */
+  private static final int HEAD_START = 4;
+
   /** The answer to {@code GET /v1/ingest}. */
   record Listing(List<String> urls, String store) {}
 
@@ -43,7 +48,8 @@ final class IngestProcesses {
     private int underWay;
     private long usableFromNanos = System.nanoTime();
 
-    private Taker(Endpoint endpoint, String store) {
+    private Taker(Endpoint endpoint, String store, boolean isLocal) {
+      underWay = isLocal ? -HEAD_START : 0;
       this.endpoint = endpoint;
       this.store = store;
     }
@@ -124,8 +130,7 @@ final class IngestProcesses {
           next.put(
               key,
               Objects.requireNonNullElseGet(
-                  takers.get(key),
-                  () -> new Taker(endpoints.apply(Endpoint.parseUrl(url)), listed.store())));
+                  takers.get(key), () -> takerAt(Endpoint.parseUrl(url), listed.store())));
         }
       }
       takers = !takers.isEmpty() || reachesAny(next.values()) ? next : Map.of();
@@ -134,12 +139,33 @@ final class IngestProcesses {
     }
   }
 
+  private Taker takerAt(URI url, String store) {
+    return new Taker(endpoints.apply(url), store, ThisMachine.NAMES.contains(url.getHost()));
+  }
+
+  /** A class of its own, so that the name is resolved once, and only on a cluster. */
+  private static final class ThisMachine {
+    static final List<String> NAMES = names();
+
+    private static List<String> names() {
+      try {
+        InetAddress own = InetAddress.getLocalHost();
+        return List.of(own.getHostName(), own.getCanonicalHostName(), own.getHostAddress());
+      } catch (UnknownHostException nameless) {
+        return List.of();
+      }
+    }
+  }
+
   private static boolean reachesAny(Collection<Taker> listed) {
     if (listed.isEmpty()) {
       return false;
     }
     var answered = new CompletableFuture<Boolean>();
-    listed.stream()
+    // Thousands of clients must not all probe the same three.
+    List<Taker> shuffled = new ArrayList<>(listed);
+    Collections.shuffle(shuffled, ThreadLocalRandom.current());
+    shuffled.stream()
         .limit(PROBED_AT_FIRST)
         .forEach(it -> it.endpoint.whenAlive(() -> answered.complete(true)));
     return answered.completeOnTimeout(false, FIRST_PROBE.toMillis(), TimeUnit.MILLISECONDS).join();
