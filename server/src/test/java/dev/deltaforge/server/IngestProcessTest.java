@@ -93,7 +93,8 @@ class IngestProcessTest extends ServerCase {
     try (Store store = Store.open(new LocalStorage(folder.resolve("store")))) {
       await(
           () -> {
-            long number = direct.submit(NewBatch.of(BATCH.input()), document("1", LONG_WORD)).inputVersion();
+            long number =
+                direct.submit(NewBatch.of(BATCH.input()), document("1", LONG_WORD)).inputVersion();
             return store.batches(number - 1, number).get(0).parts().get(0).wholeLines() == 0;
           });
     }

@@ -74,7 +74,7 @@ public final class LocalAcceptor implements Acceptor {
           knownReaders.add(upload.reader());
         }
       }
-      return ingest.accept(upload);
+      return ingest.acceptance().accept(upload);
     } catch (SendAgainException e) {
       // The client has the lines, so its next try will do.
       throw new SendAgainException(ErrorCode.UNAVAILABLE, e.getMessage());
@@ -89,7 +89,7 @@ public final class LocalAcceptor implements Acceptor {
   public Submitted accept(JointBatch batch, List<List<StagedBatch>> files) {
     count.accept(1);
     try {
-      return ingest.accept(batch.submissions(), files);
+      return ingest.acceptance().accept(batch.submissions(), files);
     } finally {
       count.accept(-1);
     }

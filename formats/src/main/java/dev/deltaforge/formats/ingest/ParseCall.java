@@ -71,11 +71,13 @@ public record ParseCall(
         Set::of,
         refusal -> Optional.empty(),
         attempt ->
-            ingest.ingest(
-                share,
-                attempt,
-                List.of(new BatchKeys(share.get(0))),
-                all -> parse(ingest, all.shares().get(0))));
+            ingest
+                .ingestions()
+                .run(
+                    share,
+                    attempt,
+                    List.of(new BatchKeys(share.get(0))),
+                    all -> parse(ingest, all.shares().get(0))));
   }
 
   private Result parse(Ingest ingest, BatchIngestion ingestion) {
@@ -149,7 +151,7 @@ public record ParseCall(
           List<StagedBatch> theirs = done.getOrDefault(group, List.of());
           if (theirs.stream()
               .anyMatch(it -> !it.equals(ingestion.staged(it.lines(), null, null)))) {
-            throw new Ingest.Overtaken("A deployment", batch.id(), null);
+            throw new Overtaken("A deployment", batch.id(), null);
           }
           parsed.addAll(
               theirs.isEmpty()

@@ -123,11 +123,13 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) {
         acceptor::refuse,
         attempt -> {
           try {
-            return ingest.ingest(
-                List.of(submission),
-                attempt,
-                List.of(keys),
-                all -> work.apply(all.shares().get(0)));
+            return ingest
+                .ingestions()
+                .run(
+                    List.of(submission),
+                    attempt,
+                    List.of(keys),
+                    all -> work.apply(all.shares().get(0)));
           } catch (DeltaForgeException e) {
             boolean isNoVerdict =
                 Attempt.isRefusal(e)

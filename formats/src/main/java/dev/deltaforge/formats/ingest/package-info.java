@@ -4,9 +4,11 @@
  * <p>A batch is accepted whole or not at all, and a refusal names its first bad line. Neither that
  * line nor the batch's content depends on compression, on the cuts between files, or on threads.
  *
- * <p>{@link Ingest} is the entry point, and {@link BatchIngestion} follows one batch from parsing
- * to the log. {@link InboxClaim} takes over files that are already in the store's inbox, {@link
- * ParseTask} parses files on a cluster, and {@link SnapshotGuard} refuses a snapshot that would
- * delete most of its input.
+ * <p>{@link Ingest} is the entry point. {@link FileSubmission} takes files by their locations,
+ * {@link UploadReader} takes what clients send, and {@link StagedAcceptance} commits that. {@link
+ * Ingestions} picks the job and the schema, and {@link BatchIngestion} follows one batch from
+ * parsing to the log. {@link InboxClaim} takes over files that are already in the store's inbox,
+ * {@link ParseTask} parses files on a cluster, and {@link SnapshotGuard} refuses a snapshot that
+ * would delete most of its input.
  */
 package dev.deltaforge.formats.ingest;

@@ -14,7 +14,7 @@ import dev.deltaforge.engine.job.Region;
 import dev.deltaforge.engine.schema.InputFormat;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.formats.ingest.FormerInput;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Failure;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
 import dev.deltaforge.protocol.LocalPaths;
@@ -116,8 +116,8 @@ record Deployment(
   }
 
   /** An older release recorded no delete markers, so then only the usual one is known. */
-  Ingest.FormerInput recorded(String input) {
-    return new Ingest.FormerInput(
+  FormerInput recorded(String input) {
+    return new FormerInput(
         inputs.get(input),
         deleteMarkers.getOrDefault(input, "deleted"),
         Optional.ofNullable(orderFields.get(input)),

@@ -9,6 +9,7 @@ import dev.deltaforge.engine.job.LoadedJobs;
 import dev.deltaforge.engine.job.LocalCopy;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.ingest.FormerInput;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.guard.RefusedException;
 import dev.deltaforge.lifecycle.deploy.Deployment.JobOrigin;
@@ -158,7 +159,7 @@ public final class Jobs {
         store, job, known, () -> outgoing(store), name -> formerInput(store, name), threads);
   }
 
-  private static Optional<Ingest.FormerInput> formerInput(Store store, String name) {
+  private static Optional<FormerInput> formerInput(Store store, String name) {
     return Deployment.of(store)
         .filter(newest -> newest.inputs().containsKey(name))
         .map(newest -> newest.recorded(name));

@@ -1,0 +1,131 @@
+package dev.deltaforge.formats.ingest;
+
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.ingest.FileKeys.FileKey;
+import dev.deltaforge.formats.ingest.InboxClaim.Asker;
+import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
+import dev.deltaforge.formats.source.FileSource;
+import dev.deltaforge.protocol.JointBatch;
+import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.Upload;
+import dev.deltaforge.store.Upload.Accepted;
+import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.model.Batch;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Accepts the files at some locations as one batch, and tries again if something overtakes it. */
+record FileSubmission(
+    Ingest ingest, Store store, JointBatch batch, Optional<Runner> runner, Asker asker) {
+  private static final int MOST_TRIES = 5;
+
+  Submitted submit() {
+    List<BatchKeys> keys = batch.submissions().stream().map(BatchKeys::new).toList();
+    for (int i = 0; i < keys.size(); i++) {
+      List<String> locations = batch.shares().get(i).locations();
+      keys.get(i).noteFiles(() -> keysOfUnlisted(locations));
+    }
+    try {
+      return store.attempt(batch.id(), BatchKeys.joining(keys), attempt -> submit(attempt, keys));
+    } finally {
+      keys.forEach(BatchKeys::close);
+      ingest.markings().end(batch.id());
+    }
+  }
+
+  /**
+   * Lists the files of a batch that was refused before that, as for an input that the job lacks.
+   */
+  private Optional<List<FileKey>> keysOfUnlisted(List<String> locations) {
+    try (Upload upload = store.upload()) {
+      InboxClaim inbox = new InboxClaim(store, upload, batch.id(), locations, asker);
+      return FileKeys.of(new FileSources(store.storage(), inbox, false).at(locations)).get();
+    } catch (DeltaForgeException e) {
+      if (!Ingestions.blamesTheBatch(e)) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private Submitted submit(Attempt attempt, List<BatchKeys> keys) {
+    Set<String> places = new HashSet<>();
+    for (int tries = 1; ; tries++) {
+      try {
+        Optional<byte[]> deployment = store.knownDeployment();
+        return ingest
+            .ingestions()
+            .run(
+                batch.submissions(),
+                attempt,
+                keys,
+                ingestion -> submit(ingestion, keys, places, deployment));
+      } catch (Overtaken e) {
+        // A pipe cannot be read twice.
+        if (tries == MOST_TRIES || batch.locations().stream().anyMatch(FileSources::isPipe)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** {@code places} collects where other tries at the batch were seen to have put its files. */
+  private Submitted submit(
+      JointIngestion ingestion,
+      List<BatchKeys> keys,
+      Set<String> places,
+      Optional<byte[]> deployment) {
+    String id = batch.id();
+    List<BatchIngestion> shares = ingestion.shares();
+    boolean isRepeat = shares.stream().allMatch(BatchIngestion::isRepeat);
+    InboxClaim inbox = new InboxClaim(store, ingestion.upload(), id, batch.locations(), asker);
+    boolean isRead = false;
+    try {
+      FileSources sources =
+          new FileSources(store.storage(), inbox, !batch.ignoresTableLog() && !isRepeat);
+      // Files that cannot be listed make no request yet, so that failure is not final.
+      keys.forEach(it -> it.noteFiles(Optional::empty));
+      List<List<FileSource>> files =
+          batch.shares().stream().map(share -> sources.at(share.locations())).toList();
+      IntStream.range(0, shares.size()).forEach(i -> keys.get(i).noteSources(files.get(i)));
+      List<List<StagedBatch>> staged = new ArrayList<>();
+      for (int i = 0; i < shares.size(); i++) {
+        BatchIngestion share = shares.get(i);
+        staged.add(
+            ingest.parse(share, files.get(i), runner).stream()
+                .map(it -> share.staged(it, null, null))
+                .toList());
+      }
+      sources.checkUnchanged();
+      LateChecks checks = ingest.ingestions().checksSince(deployment);
+      if (!isRepeat && staged.stream().flatMap(List::stream).anyMatch(checks::applyTo)) {
+        // The parts may name files by paths that those do not have yet, so all is read again.
+        throw new Overtaken("A deployment", id, null);
+      }
+      StagedAcceptance.noteLines(keys, staged);
+      Batch read = ingestion.batch(staged, ingest.orderKinds(), any -> {});
+      isRead = true;
+      return ingestion.submitted(ingestion.accept(read, inbox::takeOver), staged);
+    } catch (DeltaForgeException e) {
+      // A file that has just been moved away may also look like a failure of the storage.
+      boolean mayBeMoot =
+          Ingestions.blamesTheBatch(e) || (!isRead && e.code() == ErrorCode.UNAVAILABLE);
+      // In this order, since files that are taken and then accepted leave the first for the second.
+      if (mayBeMoot && places.addAll(inbox.takenByOthers())) {
+        throw new Overtaken("Another try", id, e);
+      } else if (isRead) {
+        throw e;
+      }
+      Receipt first = inbox.settled().filter(ingestion::mayRepeat).orElseThrow(() -> e);
+      return ingestion.submitted(new Accepted(first.number(), true), List.of());
+    }
+  }
+}

@@ -1,0 +1,260 @@
+package dev.deltaforge.formats.ingest;
+
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.JobName;
+import dev.deltaforge.engine.schema.Schemas;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.metadata.Attempt;
+import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.metadata.Outlook;
+import java.lang.ref.WeakReference;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Begins each batch with the right job and schema, as a new batch or as a repeat. Thread-safe. */
+final class Ingestions {
+  private final Store store;
+  private final Supplier<JobCode> job;
+  private final Supplier<JobCode> knownJob;
+  private final Supplier<Optional<JobCode>> outgoingJob;
+  private final Function<String, Optional<FormerInput>> formerInputs;
+  private volatile boolean hasBatches;
+
+  /** The last job that was found to have no outgoing job. It can never get one later. */
+  private volatile WeakReference<JobCode> soleJob = new WeakReference<>(null);
+
+  /** The arguments are those of {@link Ingest}. */
+  Ingestions(
+      Store store,
+      Supplier<JobCode> job,
+      Supplier<JobCode> knownJob,
+      Supplier<Optional<JobCode>> outgoingJob,
+      Function<String, Optional<FormerInput>> formerInputs) {
+    this.store = store;
+    this.job = job;
+    this.knownJob = knownJob;
+    this.outgoingJob = outgoingJob;
+    this.formerInputs = formerInputs;
+  }
+
+  /** Notes that the store has accepted a batch. */
+  void noteBatch() {
+    hasBatches = true;
+  }
+
+  /** Works on a batch. No refusal leaves here without a word of the batch that has its id. */
+  <T> T run(
+      List<Submission> shares,
+      Attempt attempt,
+      List<BatchKeys> keys,
+      Function<JointIngestion, T> work) {
+    Submission submission = shares.get(0);
+    // With an outlook, a refusal learns of a newer receipt as it is entered in the log.
+    boolean looksItself = attempt.outlook().isEmpty();
+    Optional<Receipt> earlier =
+        looksItself ? store.peekReceiptOf(submission.id()) : attempt.earlier();
+    try (JointIngestion ingestion = new JointIngestion()) {
+      for (int i = 0; i < shares.size(); i++) {
+        ingestion.add(beginShare(shares.get(i), earlier, attempt));
+        keys.get(i).noteInput(ingestion.shares().get(i).input().name());
+      }
+      return work.apply(ingestion);
+    } catch (DeltaForgeException e) {
+      Optional<Receipt> first =
+          !blamesTheBatch(e)
+              ? Optional.empty()
+              : looksItself || e.code() == ErrorCode.ID_REUSED
+                  ? store.receiptOf(submission.id())
+                  : earlier;
+      if (first.isPresent() && earlier.isEmpty()) {
+        throw new Overtaken("Another try", submission.id(), e);
+      } else if (first.isEmpty() || e.code() == ErrorCode.ID_REUSED) {
+        throw e;
+      }
+      throw withWordOf(first.get(), e);
+    }
+  }
+
+  /** Begins on one input of a batch, whose id may have an {@code earlier} receipt. */
+  private BatchIngestion beginShare(Submission share, Optional<Receipt> earlier, Attempt attempt) {
+    // Its producer could leave the input out then, whichever inputs the job has now.
+    Submission named =
+        earlier
+            .filter(first -> share.input().isEmpty() && new Repeat(first).hasLines())
+            .map(first -> share.withInput(first.input()))
+            .orElse(share);
+    Optional<Receipt> ofInput =
+        earlier.stream()
+            .flatMap(first -> first.byInput().stream())
+            .filter(first -> named.input().equals(Optional.of(first.input())))
+            .findAny();
+    return begin(named, ofInput.or(() -> earlier), attempt);
+  }
+
+  /** Adds to the refusal of a request that could not be read, if a batch has its id. */
+  DeltaForgeException withWordOf(String id, DeltaForgeException e) {
+    return blamesTheBatch(e) ? store.receiptOf(id).map(first -> withWordOf(first, e)).orElse(e) : e;
+  }
+
+  private static DeltaForgeException withWordOf(Receipt first, DeltaForgeException e) {
+    return new DeltaForgeException(
+        e.code(),
+        """
+        %s
+        The id '%s' was accepted before, as input version %d. That batch stands: do not send its \
+        records under another id."""
+            .formatted(e.getMessage(), first.id(), first.number()),
+        e);
+  }
+
+  static boolean blamesTheBatch(DeltaForgeException e) {
+    return e.code().blame() == ErrorCode.Blame.CALLER || e.code() == ErrorCode.DAMAGED_FILE;
+  }
+
+  private BatchIngestion begin(Submission submission, Optional<Receipt> earlier, Attempt attempt) {
+    if (!hasBatches
+        && attempt.outlook().map(Outlook::accepted).orElseGet(store::peekAccepted) > 0) {
+      hasBatches = true;
+    }
+    Optional<Supplier<JobCode>> later = hasBatches ? Optional.empty() : Optional.of(job);
+    JobCode newest = (attempt.outlook().isPresent() ? knownJob : job).get();
+    if (submission.input().isEmpty() && hasBatches) {
+      checkOnlyInputIsLive(newest);
+    }
+    // The live job's input takes batches for as long as it is live, whatever is being built.
+    JobCode now =
+        submission
+            .input()
+            .filter(name -> hasBatches && !newest.hasInput(name))
+            .flatMap(name -> outgoingJob.get().filter(live -> live.hasInput(name)))
+            .orElse(newest);
+    return earlier
+        .flatMap(first -> beginRepeat(now, submission, first, input -> input))
+        .orElseGet(
+            () ->
+                BatchIngestion.begin(
+                    store,
+                    now,
+                    now.identity().equals(newest.identity())
+                        ? outgoingBeside(now).map(JobName::of)
+                        : Optional.empty(),
+                    later,
+                    submission,
+                    earlier,
+                    attempt));
+  }
+
+  /** A producer that names no input may mean the live job's, or that of the one being built. */
+  private void checkOnlyInputIsLive(JobCode newest) {
+    String only = newest.input(Optional.empty()).name();
+    if (outgoingBeside(newest).filter(live -> !live.hasInput(only)).isPresent()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          The job that is being built has the input '%s', but the live one does not. None of the \
+          batch was accepted. Say with --input which one is meant."""
+              .formatted(only));
+    }
+  }
+
+  /** Begins to read one input's lines as the batch with this receipt did. */
+  BatchIngestion beginReplay(Submission submission, Receipt original) {
+    return beginRepeat(job.get(), submission, original, new Repeat(original)::orderedAsThen)
+        .orElseThrow();
+  }
+
+  /** Returns nothing if the id was spent on another input. */
+  private Optional<BatchIngestion> beginRepeat(
+      JobCode now, Submission submission, Receipt first, UnaryOperator<Input<?>> reading) {
+    String name = submission.input().orElseGet(() -> now.input(Optional.empty()).name());
+    if (!name.equals(first.input())) {
+      return Optional.empty();
+    }
+    Schemas schemas = Schemas.in(store);
+    if (now.hasInput(name)) {
+      Input<?> input = now.input(Optional.of(name));
+      return Optional.of(
+          BatchIngestion.repeat(
+              store, now, submission, reading.apply(input), schemas.of(input), first));
+    }
+    return formerInputs
+        .apply(name)
+        .map(
+            former ->
+                BatchIngestion.repeat(
+                    store,
+                    now,
+                    submission,
+                    reading.apply(former.standIn(name)),
+                    schemas.of(name, former.format()),
+                    first));
+  }
+
+  private Optional<JobCode> outgoingBeside(JobCode now) {
+    // The same code may be deployed again after other code, so equal is not enough.
+    boolean isSole = soleJob.refersTo(now);
+    Optional<JobCode> outgoing =
+        isSole
+            ? Optional.empty()
+            : outgoingJob
+                .get()
+                .filter(
+                    it ->
+                        !it.identity().equals(now.identity())
+                            && !store.head().job().equals(now.identity()));
+    if (outgoing.isEmpty() && !isSole) {
+      soleJob = new WeakReference<>(now);
+    }
+    outgoing.ifPresent(old -> checkDeleteMarkers(old, now));
+    return outgoing;
+  }
+
+  /** {@code deploy} refuses such a job, but an older release may have left one to be built. */
+  private void checkDeleteMarkers(JobCode old, JobCode now) {
+    for (Input<?> input : old.graph().inputs()) {
+      if (now.hasInput(input.name())
+          && !now.input(Optional.of(input.name())).deleteMarker().equals(input.deleteMarker())
+          && store.head().inputVersion() > 0) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            """
+            The job that is being built has another delete marker for the input '%s' than the live \
+            one. None of the batch was accepted. Let that job go live, or cancel its deployment."""
+                .formatted(input.name()));
+      }
+    }
+  }
+
+  /**
+   * Returns the checks that batches must pass now, or none if that deployment is still the last.
+   */
+  LateChecks checksSince(Optional<byte[]> deployment) {
+    return Arrays.equals(deployment.orElse(null), store.peekDeployment().orElse(null))
+        ? new LateChecks(store, List.of())
+        : checksOf(job.get());
+  }
+
+  /** Returns the checks that batches must pass now. */
+  LateChecks checks() {
+    return checksOf(job.get());
+  }
+
+  /** As {@link #checks}, by the newest deployment that this process has read. */
+  LateChecks knownChecks() {
+    return checksOf(knownJob.get());
+  }
+
+  private LateChecks checksOf(JobCode now) {
+    return new LateChecks(
+        store, Stream.concat(Stream.of(now), outgoingBeside(now).stream()).toList());
+  }
+}
