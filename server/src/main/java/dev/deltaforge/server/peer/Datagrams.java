@@ -44,7 +44,8 @@ public final class Datagrams implements AutoCloseable {
   private static final int LARGEST_DATAGRAM = 64 << 10;
   private static final int MOST_QUEUED = 4096;
 
-  private final Signer signer;
+  private final Signer.Sealer sending;
+  private final Signer.Sealer receiving;
   private final DatagramSocket socket;
   private final UnaryOperator<byte[]> handler;
   private final AtomicLong lastId = new AtomicLong(new SecureRandom().nextLong());
@@ -70,7 +71,8 @@ public final class Datagrams implements AutoCloseable {
 
   Datagrams(Signer signer, InetSocketAddress address, UnaryOperator<byte[]> handler)
       throws IOException {
-    this.signer = signer;
+    sending = signer.new Sealer(PURPOSE);
+    receiving = signer.new Sealer(PURPOSE);
     this.handler = handler;
     socket = new DatagramSocket(address);
     socket.setReceiveBufferSize(MOST_QUEUED * MOST_BYTES);
@@ -108,8 +110,7 @@ public final class Datagrams implements AutoCloseable {
       try {
         var packet = new DatagramPacket(buffer, buffer.length);
         socket.receive(packet);
-        signer
-            .decrypt(PURPOSE, Arrays.copyOf(buffer, packet.getLength()))
+        receiving.decrypt(Arrays.copyOf(buffer, packet.getLength()))
             .ifPresent(message -> take(message, packet.getSocketAddress()));
       } catch (IOException | OutOfMemoryError e) {
         LOG.debug("A datagram is lost.", e);
@@ -136,7 +137,7 @@ public final class Datagrams implements AutoCloseable {
 
   private void send(SocketAddress to, byte kind, long id, byte[] content) throws IOException {
     ByteBuffer message = ByteBuffer.allocate(HEADER_BYTES + content.length);
-    byte[] sealed = signer.encrypt(PURPOSE, message.put(kind).putLong(id).put(content).array());
+    byte[] sealed = sending.encrypt(message.put(kind).putLong(id).put(content).array());
     socket.send(new DatagramPacket(sealed, sealed.length, to));
   }
 }

@@ -39,34 +39,59 @@ final class Signer {
 
   /** Returns a nonce, and the message so that only a holder of the secret can read or change it. */
   byte[] encrypt(String purpose, byte[] message) {
-    byte[] nonce = new byte[NONCE_BYTES];
-    RANDOM.nextBytes(nonce);
-    try {
-      byte[] hidden = cipher(Cipher.ENCRYPT_MODE, purpose, nonce).doFinal(message);
-      return ByteBuffer.allocate(NONCE_BYTES + hidden.length).put(nonce).put(hidden).array();
-    } catch (GeneralSecurityException e) {
-      throw new AssertionError("Every Java has AES-GCM.", e);
-    }
+    return new Sealer(purpose).encrypt(message);
   }
 
   /** Returns the message, if it was encrypted for this purpose by a holder of the secret. */
   Optional<byte[]> decrypt(String purpose, byte[] both) {
-    if (both == null || both.length < NONCE_BYTES + TAG_BYTES) {
-      return Optional.empty();
-    }
-    try {
-      return Optional.of(
-          cipher(Cipher.DECRYPT_MODE, purpose, Arrays.copyOf(both, NONCE_BYTES))
-              .doFinal(both, NONCE_BYTES, both.length - NONCE_BYTES));
-    } catch (GeneralSecurityException forged) {
-      return Optional.empty();
-    }
+    return new Sealer(purpose).decrypt(both);
   }
 
-  private Cipher cipher(int mode, String purpose, byte[] nonce) throws GeneralSecurityException {
-    Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
-    var own = new SecretKeySpec(sign("key of " + purpose, new byte[0]), "AES");
-    cipher.init(mode, own, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
-    return cipher;
+  /** Does the same for one purpose. Making it costs more than a short message does. Thread-safe. */
+  final class Sealer {
+    private final SecretKeySpec own;
+    private final Cipher cipher;
+
+    /** Starts at random, and counts in its last eight bytes. */
+    private final ByteBuffer nonce = ByteBuffer.allocate(NONCE_BYTES);
+
+    Sealer(String purpose) {
+      own = new SecretKeySpec(sign("key of " + purpose, new byte[0]), "AES");
+      RANDOM.nextBytes(nonce.array());
+      try {
+        cipher = Cipher.getInstance("AES/GCM/NoPadding");
+      } catch (GeneralSecurityException e) {
+        throw new AssertionError("Every Java has AES-GCM.", e);
+      }
+    }
+
+    synchronized byte[] encrypt(byte[] message) {
+      int counter = NONCE_BYTES - Long.BYTES;
+      nonce.putLong(counter, nonce.getLong(counter) + 1);
+      byte[] both = Arrays.copyOf(nonce.array(), NONCE_BYTES + message.length + TAG_BYTES);
+      try {
+        start(Cipher.ENCRYPT_MODE, both).doFinal(message, 0, message.length, both, NONCE_BYTES);
+        return both;
+      } catch (GeneralSecurityException e) {
+        throw new AssertionError("Every Java has AES-GCM.", e);
+      }
+    }
+
+    synchronized Optional<byte[]> decrypt(byte[] both) {
+      if (both == null || both.length < NONCE_BYTES + TAG_BYTES) {
+        return Optional.empty();
+      }
+      try {
+        return Optional.of(
+            start(Cipher.DECRYPT_MODE, both).doFinal(both, NONCE_BYTES, both.length - NONCE_BYTES));
+      } catch (GeneralSecurityException forged) {
+        return Optional.empty();
+      }
+    }
+
+    private Cipher start(int mode, byte[] both) throws GeneralSecurityException {
+      cipher.init(mode, own, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, both, 0, NONCE_BYTES));
+      return cipher;
+    }
   }
 }
