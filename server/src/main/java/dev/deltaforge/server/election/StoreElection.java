@@ -163,7 +163,13 @@ public final class StoreElection implements Election {
   @Override
   public void countUploads(int change) {
     uploads.addAndGet(change);
-    tellOthers();
+    if (leads()) {
+      // Only the leader waits for uploads, so the others can learn of these with the next status.
+      news.incrementAndGet();
+      listener.run();
+    } else {
+      tellOthers();
+    }
   }
 
   @Override
