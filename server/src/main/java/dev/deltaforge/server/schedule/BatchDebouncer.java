@@ -28,8 +28,8 @@ final class BatchDebouncer {
 
   private static final int MANY_BATCHES = 64;
 
-  /** Long enough to hear of an upload that has begun on another server. */
-  private static final Duration SHORT_PAUSE = Duration.ofMillis(100);
+  /** Long enough to hear of an upload that has begun in another process. */
+  private static final Duration SHORT_PAUSE = Duration.ofMillis(25);
 
   private Duration run = Duration.ZERO;
   private Duration uploadTimeout = FIRST_UPLOAD_TIMEOUT;
