@@ -306,9 +306,7 @@ public final class Ingest implements AutoCloseable {
       files.forEach(file -> BatchFiles.checkNoPartialExport(file.name()));
     }
     ParseConfig config = ingestion.config(files);
-    if (runner.isEmpty()
-        || files.isEmpty()
-        || FormerInput.isStandIn(ingestion.input())) {
+    if (runner.isEmpty() || files.isEmpty() || FormerInput.isStandIn(ingestion.input())) {
       return parse(ingestion, config, files);
     }
     List<ParseCall.Target> processes = ingestProcesses.get();

@@ -35,6 +35,11 @@ public final class HelperThreads implements AutoCloseable {
     this.free = new Semaphore(threads - 1);
   }
 
+  /** Returns whether all work is done by its caller. */
+  boolean areNone() {
+    return threads == 1;
+  }
+
   /** Runs the work here and on free threads, {@code most} in all, and does not wait for those. */
   void runOnUpTo(int most, Runnable work) {
     for (int i = 1; i < Math.min(threads, most); i++) {

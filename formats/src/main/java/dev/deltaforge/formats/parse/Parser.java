@@ -193,7 +193,8 @@ public final class Parser {
   /**
    * Parses one source. Its thread decompresses it, and hands the chunks to free threads. Each chunk
    * becomes a part, except that an archive which is kept as it is makes only one: a run must
-   * decompress it from its start, and should do that once.
+   * decompress it from its start, and should do that once. Without other threads, chunks that are
+   * mostly markers share a part.
    */
   private final class SourceParser {
     private static final String TWO_JOBS =
@@ -206,6 +207,10 @@ public final class Parser {
     private SourceFormat format;
     private Optional<Supplier<Part.Original>> keeper;
     private Optional<PartWriter> onlyPart;
+
+    /** A part that the next chunk is to continue, or null. */
+    private PartWriter unfinished;
+
     private SkippedRecords skippedRecords = SkippedRecords.NONE;
 
     /**
@@ -312,7 +317,7 @@ public final class Parser {
               giveUp.accept(ChunkResult.bad(lines.line(), problem));
             });
         lines.chargeTo(memory);
-        PartWriter part = onlyPart.orElseGet(this::newPart);
+        PartWriter part = onlyPart.orElseGet(() -> unfinished != null ? unfinished : newPart());
         part.begin(lines);
         while (lines.next()) {
           Optional<String> problem = problemWith(lines, checks);
@@ -334,8 +339,10 @@ public final class Parser {
           }
         }
         part.end(chunk);
+        boolean goesOn = onlyPart.isEmpty() && threads.areNone() && part.hasRoom();
+        unfinished = goesOn ? part : null;
         Optional<ParsedFile> parsed =
-            onlyPart.isEmpty() ? Optional.of(part.finish()) : Optional.empty();
+            onlyPart.isPresent() || goesOn ? Optional.empty() : Optional.of(part.finish());
         good = true;
         return new ChunkResult(parsed, lines.line(), Optional.empty());
       } catch (BadLineException e) {
@@ -387,7 +394,9 @@ public final class Parser {
         }
         chunk.part().ifPresent(parts::add);
       }
-      onlyPart.ifPresent(part -> parts.add(part.finish()));
+      onlyPart
+          .or(() -> Optional.ofNullable(unfinished))
+          .ifPresent(part -> parts.add(part.finish()));
       ParsedFile parsed = ParsedFile.join(parts);
       long skipped = format == SourceFormat.WARC ? line - parsed.content().lines() : 0;
       return new ParsedFile(

@@ -43,6 +43,9 @@ final class PartWriter {
   private static final int MOST_WAITING_BYTES = 4 << 20;
   private static final int MOST_WAITING_LINES = 2048;
 
+  private static final int SMALL_BYTES = 1 << 20;
+  private static final int SMALL_LINES = 4096;
+
   private final SegmentFile file;
 
   /** A later time would keep every true line of its key out until it came. */
@@ -206,6 +209,14 @@ final class PartWriter {
     probes.clear();
     waiting = 0;
     waitingBytes = 0;
+  }
+
+  /** Returns whether markers have kept the part so small that it should take another chunk. */
+  boolean hasRoom() {
+    return markers > 0
+        && rawBytes < SMALL_BYTES
+        && lines < SMALL_LINES
+        && basis == marking.chooseBasis();
   }
 
   ParsedFile finish() {

@@ -43,7 +43,7 @@ final class IngestProcess extends Program {
     DiskFiles.write(conf.resolve(STARTED), toStart());
     JavaCommand ingest =
         JavaCommand.onSpark(cluster, daemon)
-            .tuned("-XX:+UseSerialGC -Xms96m -Xmn48m -Xmx512m")
+            .tuned("-XX:+UseSerialGC -Xms256m -Xmn48m -Xmx512m")
             .tuned(FEW_COMPILATIONS)
             .environment("HADOOP_CONF_DIR", conf)
             .environment("DELTAFORGE_FILES_DIR", cluster.scratch(daemon))

@@ -110,7 +110,8 @@ public final class Datagrams implements AutoCloseable {
       try {
         var packet = new DatagramPacket(buffer, buffer.length);
         socket.receive(packet);
-        receiving.decrypt(Arrays.copyOf(buffer, packet.getLength()))
+        receiving
+            .decrypt(Arrays.copyOf(buffer, packet.getLength()))
             .ifPresent(message -> take(message, packet.getSocketAddress()));
       } catch (IOException | OutOfMemoryError e) {
         LOG.debug("A datagram is lost.", e);

@@ -128,6 +128,21 @@ class OwnerLookupTest {
     assertThat(calls).hasSize(1);
   }
 
+  @Test
+  void theChunksOfAnUploadOfMarkersShareOnePart() {
+    String large = "a".repeat(20);
+    submit(IntStream.range(0, PAGES), large);
+    run();
+    ingest
+        .markings()
+        .lookUpThrough(ingest.markings().newCache(1 << 20, it -> it.segmentsIn(store)));
+    submit(IntStream.of(0, PAGES - 1), "b");
+    Part part = submit(IntStream.range(0, PAGES), large);
+
+    assertThat(part.markers().count()).isEqualTo(PAGES);
+    assertThat(run()).isZero();
+  }
+
   private OwnerLookup lookupAmong(List<String> urls) {
     return new OwnerLookup(null, URLS.size(), () -> urls, this::call, Duration.ofMillis(10));
   }
