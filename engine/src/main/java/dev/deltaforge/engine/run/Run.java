@@ -18,6 +18,7 @@ import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.StateEdit.Addition;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import java.util.ArrayList;
@@ -97,7 +98,7 @@ public record Run(
     RunResult.Prelude givenUp;
     Plan plan = Plan.of(job.graph());
     try (StageScheduler stages =
-        open(plan, parallelism.shards(), base, pending, destination, requested.isFull())) {
+        open(plan, parallelism, base, pending, destination, requested.isFull())) {
       Optional<Parallelism> wider =
           parallelism.widenedFor(choice, likelyBytes(stages.findChangedKeys(), pending));
       long allBytes = 0;
@@ -137,11 +138,12 @@ public record Run(
   /** Starts the plan's coordinators, and opens a workflow for its stages. */
   StageScheduler open(
       Plan plan,
-      Shards shards,
+      Parallelism parallelism,
       State base,
       PendingInput pending,
       Destination destination,
       boolean full) {
+    Shards shards = parallelism.shards();
     var context = new Coordinator.Context(store, runner, shards, base, destination, irreplaceable);
     SourceCoordinator<?, ?> source = Plan.startSource(job.graph(), context, pending);
     TaskBuilder tasks =
@@ -153,8 +155,11 @@ public record Run(
             destination,
             base,
             full);
-    return new StageScheduler(
-        tasks, source, runner.slots(), runner.open(job, shards.count()), tracker, job);
+    Workflow workflow =
+        full
+            ? runner.open(job, shards.count())
+            : runner.openIncremental(job, shards.count(), parallelism.expectedBytes());
+    return new StageScheduler(tasks, source, runner.slots(), workflow, tracker, job);
   }
 
   /**

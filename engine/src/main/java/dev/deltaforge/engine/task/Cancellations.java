@@ -148,7 +148,15 @@ public final class Cancellations {
 
     @Override
     public Workflow open(JobCode job, int shards) {
-      Workflow workflow = runner.open(job, shards);
+      return watched(runner.open(job, shards));
+    }
+
+    @Override
+    public Workflow openIncremental(JobCode job, int shards, long inputBytes) {
+      return watched(runner.openIncremental(job, shards, inputBytes));
+    }
+
+    private Workflow watched(Workflow workflow) {
       Operation operation = underWay.get(Thread.currentThread());
       if (operation != null) {
         operation.add(workflow);

@@ -80,6 +80,14 @@ public interface Runner extends AutoCloseable {
   /** Starts a sequence of stages, whose tasks run {@code job}'s code. */
   Workflow open(JobCode job, int shards);
 
+  /**
+   * As {@link #open}, for an incremental run that is expected to map about {@code inputBytes}. It
+   * may turn out to map far more.
+   */
+  default Workflow openIncremental(JobCode job, int shards, long inputBytes) {
+    return open(job, shards);
+  }
+
   /** Returns the names of the other processes that are ready to run its tasks, if any. */
   default List<String> workers() {
     return List.of();

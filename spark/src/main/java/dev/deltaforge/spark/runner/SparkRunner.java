@@ -1,22 +1,26 @@
 package dev.deltaforge.spark.runner;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.spark.placement.Capacity;
 import dev.deltaforge.spark.placement.FileToCache;
 import dev.deltaforge.spark.placement.PreferredWorkerCount;
 import dev.deltaforge.spark.placement.ReadLocality;
 import dev.deltaforge.spark.spi.ClusterManager;
 import dev.deltaforge.spark.worker.Reads;
+import dev.deltaforge.spark.worker.Residents;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.State;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.SparkConf;
@@ -97,6 +101,19 @@ final class SparkRunner implements Runner {
   }
 
   @Override
+  public Workflow openIncremental(JobCode job, int shards, long inputBytes) {
+    StageWorks works = works(job, shards, Reads.CACHED);
+    Application current = works.application();
+    boolean isSmall =
+        !current.registry().isLarge(shards)
+            && inputBytes <= Capacity.BIG_RUN_BYTES * shards
+            && Residents.areAllowed(conf)
+            && Trial.get("resident").map(Boolean::parseBoolean).orElse(true);
+    return (isSmall ? ResidentWorkflow.open(current, works) : Optional.<Workflow>empty())
+        .orElseGet(() -> new SparkWorkflow(current, works, /* isBackground= */ false));
+  }
+
+  @Override
   public Runner uncached() {
     return new View(Reads.ORIGINALS, /* isBackground= */ false);
   }
@@ -108,7 +125,8 @@ final class SparkRunner implements Runner {
 
   @Override
   public void expect(State state) {
-    preferredWorkers = preferredCount.workersFor(state);
+    preferredWorkers =
+        Trial.get("width").map(Integer::parseInt).orElse(preferredCount.workersFor(state));
     application.registry().limitPreferredWorkers(preferredWorkers, Settings.smallRunBytes(conf));
     application.registry().cacheAssignment().want(FileToCache.of(state));
   }
@@ -139,13 +157,18 @@ final class SparkRunner implements Runner {
   }
 
   private Workflow workflow(JobCode job, int shards, Reads reads, boolean isBackground) {
+    StageWorks works = works(job, shards, reads);
+    return new SparkWorkflow(works.application(), works, isBackground);
+  }
+
+  private StageWorks works(JobCode job, int shards, Reads reads) {
     Application current = application();
     // Every executor reads them at the start of its first task.
     List<String> jars = List.copyOf(job.jars());
     if (announcedJars.addAll(jars)) {
       storage.expectReaders(jars, current.registry().present().size());
     }
-    return new SparkWorkflow(current, storage::route, job, shards, reads, isBackground);
+    return new StageWorks(current, storage::route, JobName.of(job), shards, reads);
   }
 
   private synchronized Application application() {

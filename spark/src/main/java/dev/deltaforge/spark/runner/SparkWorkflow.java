@@ -1,7 +1,5 @@
 package dev.deltaforge.spark.runner;
 
-import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Workflow;
@@ -18,7 +16,6 @@ import dev.deltaforge.spark.shuffle.ShufflePlanner;
 import dev.deltaforge.spark.shuffle.ShuffleStage;
 import dev.deltaforge.spark.spi.RunnerState;
 import dev.deltaforge.spark.worker.Outcome;
-import dev.deltaforge.spark.worker.Reads;
 import dev.deltaforge.spark.worker.StageFunction;
 import java.io.Serializable;
 import java.time.Duration;
@@ -31,7 +28,6 @@ import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.util.CollectionAccumulator;
 
@@ -47,10 +43,7 @@ final class SparkWorkflow implements Workflow {
 
   private final Application application;
   private final SparkContext spark;
-  private final Supplier<String> route;
-  private final JobName job;
-  private final int shards;
-  private final Reads reads;
+  private final StageWorks works;
   private final boolean isBackground;
   private final boolean isLarge;
   private final Routing routing;
@@ -72,19 +65,11 @@ final class SparkWorkflow implements Workflow {
   private volatile LongSupplier tasksDone = () -> 0;
   private volatile WorkflowStatus statusAtClose;
 
-  SparkWorkflow(
-      Application application,
-      Supplier<String> route,
-      JobCode job,
-      int shards,
-      Reads reads,
-      boolean isBackground) {
+  SparkWorkflow(Application application, StageWorks works, boolean isBackground) {
     this.isBackground = isBackground;
-    this.route = route;
     this.application = application;
-    this.job = JobName.of(job);
-    this.shards = shards;
-    this.reads = reads;
+    this.works = works;
+    int shards = works.shards();
     sent = new BlockCounts(shards);
     spark = application.spark();
     ExecutorRegistry registry = application.registry();
@@ -258,16 +243,7 @@ final class SparkWorkflow implements Workflow {
   private <R extends Serializable> StageFunction<R> work(
       Stage<R> stage, CollectionAccumulator<Checksummed<Outcome<R>>> outcomes) {
     return new StageFunction<>(
-        job,
-        shards,
-        List.copyOf(stage.sendsTo()),
-        stage.tasks().size(),
-        routing,
-        application.registry().tasksPerHeap(),
-        reads,
-        route.get(),
-        Settings.faults(application.conf()),
-        outcomes);
+        works.of(stage, outcomes.id()), stage.tasks().size(), routing, outcomes);
   }
 
   private static <R extends Serializable> Map<Integer, Outcome.Done<R>> firstsOf(

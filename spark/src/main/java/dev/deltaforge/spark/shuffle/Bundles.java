@@ -74,7 +74,8 @@ public final class Bundles {
     return bundles.stream().map(bundle -> new Tuple2<>(bundle._1(), bytes(bundle._2()))).iterator();
   }
 
-  private static byte[] bytes(ShuffleBlock block) {
+  /** Returns a copy of a spooled bundle. */
+  public static byte[] bytes(ShuffleBlock block) {
     byte[] bytes = new byte[block.size()];
     block.read(0, bytes, 0, bytes.length);
     return bytes;

@@ -19,7 +19,7 @@ record AttemptContext(
     int tasksPerHeap,
     List<ShuffleBlock> inbox,
     BundleWriter writer,
-    org.apache.spark.TaskContext spark)
+    Attempt attempt)
     implements TaskContext {
 
   @Override
@@ -49,12 +49,12 @@ record AttemptContext(
 
   @Override
   public boolean isRetry() {
-    return spark.attemptNumber() > 0;
+    return attempt.number() > 0;
   }
 
   @Override
   public void checkWanted() {
-    SparkCalls.endIfKilled(spark);
+    attempt.endIfKilled();
   }
 
   @Override

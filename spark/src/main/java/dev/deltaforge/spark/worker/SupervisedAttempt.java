@@ -16,9 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.apache.spark.TaskContext;
 import org.apache.spark.api.plugin.PluginContext;
-import org.apache.spark.util.TaskCompletionListener;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -34,19 +32,19 @@ final class SupervisedAttempt implements CrashReporter {
   private static final int MOST_PAUSES = 100;
 
   private final PluginContext driver;
-  private final TaskContext spark;
+  private final Attempt own;
   private final Task<?> task;
   private final MapAttempts.Id id;
   private Range suspects = Range.NONE;
   private boolean heapHadRoom;
 
   /** All attempts of a task must be given the same {@code stage}. */
-  SupervisedAttempt(PluginContext driver, TaskContext spark, long stage, Task<?> task) {
+  SupervisedAttempt(PluginContext driver, Attempt own, long stage, Task<?> task) {
     this.driver = driver;
-    this.spark = spark;
+    this.own = own;
     this.task = task;
     var taskId = new MapAttempts.TaskId(stage, task.shard());
-    id = new MapAttempts.Id(taskId, spark.taskAttemptId(), driver.executorID());
+    id = new MapAttempts.Id(taskId, own.id(), driver.executorID());
   }
 
   <R> R run(Supplier<R> attempt) {
@@ -107,15 +105,11 @@ final class SupervisedAttempt implements CrashReporter {
             .getTimeAsMs(
                 WorkerPlugin.RECORD_BUDGET, TaskSupervisor.DEFAULT_RECORD_BUDGET.toMillis() + "ms");
     return new TaskSupervisor(
-        Duration.ofMillis(budgetMillis),
-        () -> SparkCalls.endIfKilled(spark),
-        crashReporter,
-        giveUp);
+        Duration.ofMillis(budgetMillis), own::endIfKilled, crashReporter, giveUp);
   }
 
   private void awaitLease() {
-    spark.addTaskCompletionListener(
-        (TaskCompletionListener) ended -> tell(new CallLease.Release(id, !ended.isFailed())));
+    own.atEnd().accept(succeeded -> tell(new CallLease.Release(id, succeeded)));
     while (!SparkCalls.ask(driver, new CallLease.Request(id), Boolean.class)) {
       pause();
     }
@@ -123,7 +117,7 @@ final class SupervisedAttempt implements CrashReporter {
 
   private void pause() {
     LockSupport.parkNanos(PAUSE.toNanos());
-    SparkCalls.endIfKilled(spark);
+    own.endIfKilled();
   }
 
   private Instructions awaitInstructions() {

@@ -12,17 +12,25 @@ public final class Daemons {
 
   private Daemons() {}
 
+  /** Returns a maker of threads with this name. */
+  public static ThreadFactory named(String name) {
+    return work -> {
+      Thread thread = new Thread(work, name);
+      thread.setDaemon(true);
+      return thread;
+    };
+  }
+
   /** Returns a pool of at most so many threads, which end when they have long been idle. */
   public static ExecutorService pool(String name, int threads) {
-    ThreadFactory daemons =
-        work -> {
-          Thread thread = new Thread(work, name);
-          thread.setDaemon(true);
-          return thread;
-        };
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
-            threads, threads, IDLE_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), daemons);
+            threads,
+            threads,
+            IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            named(name));
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }

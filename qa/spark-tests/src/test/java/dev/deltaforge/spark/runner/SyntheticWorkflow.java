@@ -44,7 +44,11 @@ final class SyntheticWorkflow implements AutoCloseable {
   private final Map<Integer, long[]> due = new HashMap<>();
 
   SyntheticWorkflow(Runner runner, int shards, Load load) {
-    this.workflow = runner.open(NO_JOB, shards);
+    this(runner.open(NO_JOB, shards), shards, load);
+  }
+
+  SyntheticWorkflow(Workflow workflow, int shards, Load load) {
+    this.workflow = workflow;
     this.shards = shards;
     this.load = load;
   }
@@ -110,10 +114,11 @@ final class SyntheticWorkflow implements AutoCloseable {
           }
         }
       }
+      var spark = org.apache.spark.TaskContext.get();
       return new Receipt(
           received,
           sent,
-          org.apache.spark.TaskContext.get().taskMetrics().shuffleReadMetrics().totalBytesRead(),
+          spark == null ? 0 : spark.taskMetrics().shuffleReadMetrics().totalBytesRead(),
           SparkEnv.get().executorId(),
           ProcessHandle.current().pid());
     }
