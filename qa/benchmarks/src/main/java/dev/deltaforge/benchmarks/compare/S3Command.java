@@ -47,6 +47,9 @@ public final class S3Command implements Callable<Integer> {
   @Option(names = "--uploads", description = "The batches of each tick, which are sent at once.")
   int uploads = 8;
 
+  @Option(names = "--partitions", description = "Of the store.")
+  int partitions = 64;
+
   @Option(names = "--read-ms", description = "Added to each GET, HEAD and listing.")
   int readMillis = 20;
 
@@ -74,7 +77,7 @@ public final class S3Command implements Callable<Integer> {
           setup.workload("tickx" + (ticks + 1), scratch, uploads, Compression.GZ).writeSteps(0);
       s3.relay().rule(request -> delay(request, trace));
       String store = s3.newLocation();
-      machine.init(store, List.of());
+      machine.init(store, List.of("--partitions", "" + partitions));
       System.out.println(
           "| load | accepted s | seen s | requests to accept | to publish | afterwards | all |");
       System.out.println("| --- | --- | --- | --- | --- | --- | --- |");
