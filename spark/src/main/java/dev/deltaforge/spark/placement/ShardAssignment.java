@@ -217,13 +217,9 @@ final class ShardAssignment {
   private long[] pairsByScore(int partitions) {
     int shards = this.shards.count();
     long[] pairs = new long[shards * workers.size()];
-    Map<String, Long> onHost =
-        workers.stream().collect(Collectors.groupingBy(Worker::host, Collectors.counting()));
+    List<String> seats = Seats.of(workers);
     for (int worker = 0; worker < workers.size(); worker++) {
-      // Until a worker's executor has come, only its host is known.
-      String host = workers.get(worker).host();
-      String identity = onHost.get(host) == 1 ? host : workers.get(worker).name();
-      long seed = HASH.hashBytesToLong(identity.getBytes(UTF_8));
+      long seed = HASH.hashBytesToLong(seats.get(worker).getBytes(UTF_8));
       int[] ranks = new int[shards];
       Arrays.fill(ranks, Integer.MAX_VALUE);
       for (int partition = 0; partition < partitions; partition++) {

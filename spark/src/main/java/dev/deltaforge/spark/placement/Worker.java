@@ -8,8 +8,13 @@ import java.util.stream.Stream;
  *
  * @param name outlasts restarts and applications
  * @param executors their ids; none while the worker is away or excluded
+ * @param seat what its shards are chosen by, or null if that is its host. See {@link Seats}
  */
-record Worker(String name, String host, int cores, List<String> executors) {
+record Worker(String name, String host, int cores, List<String> executors, String seat) {
+  Worker(String name, String host, int cores, List<String> executors) {
+    this(name, host, cores, executors, null);
+  }
+
   boolean isHere() {
     return !executors.isEmpty();
   }

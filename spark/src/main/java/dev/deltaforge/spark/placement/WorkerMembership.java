@@ -48,6 +48,7 @@ final class WorkerMembership {
   private final List<String> kept = new ArrayList<>();
 
   private final Set<String> borrowed = new LinkedHashSet<>();
+  private final Seats seats = new Seats();
   private int mostKept = Integer.MAX_VALUE;
   private Instant expectedSince = Instant.MIN;
   private boolean changed;
@@ -150,11 +151,16 @@ final class WorkerMembership {
                 asWorker(id, "", excluded),
                 Worker::plus));
     absent.keySet().removeAll(byName.keySet());
+    while (kept.size() + absent.size() > mostKept) {
+      // A worker that left has been replaced, and no room is left for it.
+      absent.remove(absent.keySet().iterator().next());
+    }
     absent.forEach((name, gone) -> byName.put(name, gone.asWorker(name)));
     byName.values().forEach(worker -> expected.remove(worker.host()));
     expected.forEach((host, coming) -> byName.put(host, coming.asWorker(host)));
     changed = false;
-    return List.copyOf(byName.values());
+    List<Worker> workers = List.copyOf(byName.values());
+    return mostKept == Integer.MAX_VALUE ? workers : seats.handOver(workers);
   }
 
   /**
@@ -177,10 +183,6 @@ final class WorkerMembership {
     }
     for (var next = borrowed.iterator(); next.hasNext() && kept.size() < mostKept; next.remove()) {
       kept.add(next.next());
-    }
-    if (kept.size() == mostKept) {
-      // The workers that left have been replaced, and no room is left for them.
-      absent.clear();
     }
   }
 

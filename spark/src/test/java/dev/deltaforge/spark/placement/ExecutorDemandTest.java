@@ -178,6 +178,25 @@ class ExecutorDemandTest implements ExecutorDemand.Cluster {
     assertThat(preferredWorkers()).hasSize(4).doesNotHaveDuplicates();
   }
 
+  @Test
+  void replacementsTakeOverTheLostShardsAndNoOtherShardMoves() {
+    for (int round = 0; round < 20; round++) {
+      List<String> before = preferredWorkers();
+      List<String> lost = List.copyOf(running.subList(0, 1 + round % 2));
+      lost.forEach(this::end);
+
+      for (room = running.size() + 1; room <= 4; room++) {
+        pass(Duration.ZERO);
+        for (int shard = 0; shard < 4; shard++) {
+          if (!lost.contains(before.get(shard).replaceAll(".*_", ""))) {
+            assertThat(preferredWorkers().get(shard)).isEqualTo(before.get(shard));
+          }
+        }
+      }
+      assertThat(preferredWorkers()).doesNotHaveDuplicates();
+    }
+  }
+
   @Override
   public boolean request(int executors) {
     target = isReachable ? executors : target;
