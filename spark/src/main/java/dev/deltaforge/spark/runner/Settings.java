@@ -108,7 +108,8 @@ final class Settings {
       return conf.setMaster("local[%s,%s]".formatted(threads, conf.get("spark.task.maxFailures")));
     }
     if (conf.getBoolean("spark.deltaforge.ship", true)) {
-      conf.set("spark.jars", ownJars(plugin) + "," + conf.get("spark.jars", ""));
+      String own = ownJars(plugin, System.getProperty("java.class.path"));
+      conf.set("spark.jars", own + "," + conf.get("spark.jars", ""));
     }
     return conf.setMaster(masterUrl);
   }
@@ -186,7 +187,7 @@ final class Settings {
   }
 
   /** Returns the jars that tasks need, and that a plain installation of Spark lacks. */
-  private static String ownJars(Optional<ShufflePlugin> plugin) {
+  static String ownJars(Optional<ShufflePlugin> plugin, String classPath) {
     Stream<Class<?>> always =
         Stream.of(
             Job.class,
@@ -211,10 +212,12 @@ final class Settings {
         Stream.of(always, services, plugin.map(Object::getClass).stream())
             .flatMap(types -> types)
             .map(type -> type.getProtectionDomain().getCodeSource().getLocation().toString());
-    // Tasks write to sinks, whose modules and libraries lie in the optional folders.
+    // Of a distribution whole folders go, so that no library of a parser or a sink is forgotten.
     Stream<String> optional =
-        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-            .filter(entry -> entry.matches(".*/(opt-[^/]+/[^/]+|deltaforge-connect-[^/]+)\\.jar"))
+        Stream.of(classPath.split(File.pathSeparator))
+            .filter(
+                entry ->
+                    entry.matches(".*/((lib/core|opt-[^/]+)/[^/]+|deltaforge-connect-[^/]+)\\.jar"))
             .map(entry -> new File(entry).toURI().toString());
     return Stream.concat(jars, optional).distinct().collect(Collectors.joining(","));
   }

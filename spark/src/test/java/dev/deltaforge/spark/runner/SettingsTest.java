@@ -2,12 +2,23 @@ package dev.deltaforge.spark.runner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
 import org.apache.spark.SparkConf;
 import org.junit.jupiter.api.Test;
 
 class SettingsTest {
 
   /** Spark counts only a whole block as a sign of life, and begins it anew on each try. */
+  @Test
+  void executorsGetEveryLibraryOfADistributionButSparks() {
+    String classPath =
+        "/d/lib/core/juniversalchardet.jar:/d/lib/spark/scala.jar:/d/lib/opt-s3/s3.jar";
+
+    assertThat(Settings.ownJars(Optional.empty(), classPath))
+        .contains("/juniversalchardet.jar", "/s3.jar")
+        .doesNotContain("/scala.jar");
+  }
+
   @Test
   void aBlockMayTakeAsLongAsOnStockSparkButAFrozenSourceCostsLess() {
     SparkConf conf = Settings.withDefaults(new SparkConf(false));
