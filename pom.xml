@@ -30,6 +30,7 @@
     <module>spark</module>
     <module>spark-standalone</module>
     <module>spark-yarn</module>
+    <module>spark-kubernetes</module>
     <module>spark-shuffle</module>
     <module>testkit</module>
     <module>corpus</module>

@@ -26,6 +26,14 @@
     <publish folder="spark"/>
   </target>
 
+  <target name="kubernetes" depends="stage">
+    <delete>
+      <fileset dir="${staged}"><present targetdir="${lib}/core"/></fileset>
+      <fileset dir="${staged}"><present targetdir="${lib}/spark"/></fileset>
+    </delete>
+    <publish folder="kubernetes"/>
+  </target>
+
   <!-- The module dist/opt-NAME becomes lib/opt-NAME. The start script says which URLs need it. -->
   <target name="optional" depends="stage">
     <basename property="name" file="${project.build.directory}/.."/>
@@ -84,6 +92,7 @@
     <tar destfile="${dist}/target/deltaforge-${project.version}.tar" longfile="posix">
       <tarfileset dir="${home}" prefix="deltaforge" includes="LICENSE,lib/*/*.jar,lib/*/*.options,maven/**"/>
       <tarfileset dir="${dist}/.." prefix="deltaforge" includes="README.md,CHANGELOG.md,docs/**,python/*.toml,python/src/*/*.py,python/src/*/py.typed"/>
+      <tarfileset dir="${dist}" prefix="deltaforge" includes="chart/**"/>
       <tarfileset dir="${home}" prefix="deltaforge" includes="deltaforge" filemode="755"/>
     </tar>
   </target>

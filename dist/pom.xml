@@ -21,6 +21,7 @@
     <module>opt-postgres</module>
     <module>opt-opensearch</module>
     <module>spark</module>
+    <module>kubernetes</module>
     <module>shaded</module>
     <module>hdfs</module>
     <module>maven</module>

@@ -27,7 +27,7 @@ So the YARN adapter ends applications of the same name before it submits. In `Ya
 
 Ending an application only frees room. A leader that wakes up cannot harm the store in either case, because it is the version log that decides who publishes.
 
-Kubernetes has no adapter. We have no real API server or kubelet to test one against, and would rather say so than ship one that has met only a mock.
+Kubernetes got [its adapter](kubernetes.md) later, once we had a real API server to test against.
 
 An application's name at first came from the store's id alone. An independent review found that a backup has the same id,
 so that `verify COPY --spark yarn` ended the application of the original's server. The name now depends on the store's location too.

@@ -30,6 +30,12 @@
       <artifactId>asm-tree</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-s3-server</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
     <!-- Only to be laid out first. -->
     <dependency>
       <groupId>dev.deltaforge</groupId>
@@ -112,6 +118,19 @@
     <dependency>
       <groupId>dev.deltaforge</groupId>
       <artifactId>deltaforge-dist-hdfs</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-dist-kubernetes</artifactId>
       <version>${project.version}</version>
       <type>pom</type>
       <scope>test</scope>

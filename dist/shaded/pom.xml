@@ -49,6 +49,17 @@
     </dependency>
     <dependency>
       <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-spark-kubernetes</artifactId>
+      <version>${project.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>org.apache.spark</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
       <artifactId>deltaforge-spark-shuffle</artifactId>
       <version>${project.version}</version>
       <exclusions>

@@ -55,6 +55,7 @@ class ArchitectureTest {
                   "lifecycle")),
           entry("spark-standalone", List.of("spark")),
           entry("spark-yarn", List.of("spark")),
+          entry("spark-kubernetes", List.of("spark")),
           entry("spark-shuffle", List.of("errors", "zset", "store", "spark")),
           entry(
               "testkit",
@@ -142,6 +143,7 @@ class ArchitectureTest {
             packageOf("spark"),
             packageOf("spark-standalone"),
             packageOf("spark-yarn"),
+            packageOf("spark-kubernetes"),
             packageOf("spark-shuffle"))
         .should()
         .dependOnClassesThat()
@@ -150,6 +152,7 @@ class ArchitectureTest {
             packageOf("spark"),
             packageOf("spark-standalone"),
             packageOf("spark-yarn"),
+            packageOf("spark-kubernetes"),
             packageOf("spark-shuffle"))
         .check(PRODUCT);
   }

@@ -21,7 +21,7 @@ class LayoutIT {
     File lib = new Product(folder).lib("").toFile();
 
     assertThat(
-            Stream.of(lib.listFiles((parent, name) -> name.matches("core|spark|opt-.*")))
+            Stream.of(lib.listFiles((parent, name) -> name.matches("core|spark|kubernetes|opt-.*")))
                 .flatMap(part -> Stream.of(part.list()))
                 .distinct()
                 .map(LayoutIT::libraryOf)

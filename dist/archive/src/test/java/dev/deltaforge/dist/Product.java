@@ -1,6 +1,7 @@
 package dev.deltaforge.dist;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -23,8 +24,13 @@ final class Product {
   /** What a command did. */
   record Outcome(int exitCode, String out, String err) {
     JsonNode json() throws IOException {
+      return JSON.readTree(text());
+    }
+
+    /** Requires that it succeeded. */
+    String text() {
       assertThat(exitCode).as(err).isZero();
-      return JSON.readTree(out);
+      return out;
     }
   }
 
@@ -36,10 +42,26 @@ final class Product {
 
   /** Runs a command with {@code --json}. */
   Outcome run(Object... arguments) throws IOException, InterruptedException {
-    Path out = Files.createTempFile(folder, "out", "");
-    Path err = Files.createTempFile(folder, "err", "");
     ProcessBuilder builder = command(arguments);
     builder.command().add("--json");
+    return outcomeOf(builder, folder);
+  }
+
+  /** Skips the test unless all these programs are on the path. */
+  static void assumeInstalled(String... programs) {
+    for (String program : programs) {
+      assumeTrue(
+          Stream.of(System.getenv("PATH").split(":"))
+              .anyMatch(it -> Files.isExecutable(Path.of(it, program))),
+          "This needs " + program + ". See .ci/install-tools.");
+    }
+  }
+
+  /** Runs any program, and keeps its output in the folder. */
+  static Outcome outcomeOf(ProcessBuilder builder, Path folder)
+      throws IOException, InterruptedException {
+    Path out = Files.createTempFile(folder, "out", "");
+    Path err = Files.createTempFile(folder, "err", "");
     int exitCode =
         builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start().waitFor();
     return new Outcome(exitCode, Files.readString(out), Files.readString(err));

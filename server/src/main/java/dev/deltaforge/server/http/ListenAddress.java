@@ -12,8 +12,10 @@ import java.util.Optional;
  * Where a server listens, and for whom. One that is open to the network cannot be made.
  *
  * @param port 0 for any free one
+ * @param advertised the host at which other processes call it, if that is another
  */
-public record ListenAddress(String host, int port, Tokens tokens, Optional<Tls> tls) {
+public record ListenAddress(
+    String host, int port, Tokens tokens, Optional<Tls> tls, Optional<String> advertised) {
   /** A PKCS #12 file with the server's key and certificates. */
   public record Tls(Path keystore, String password) {
     @Override
@@ -38,8 +40,13 @@ public record ListenAddress(String host, int port, Tokens tokens, Optional<Tls> 
     }
   }
 
+  public ListenAddress(String host, int port, Tokens tokens, Optional<Tls> tls) {
+    this(host, port, tokens, tls, Optional.empty());
+  }
+
   String url(int boundPort) {
-    String name = resolve(host).isAnyLocalAddress() ? machineName() : host;
+    String name =
+        advertised.orElseGet(() -> resolve(host).isAnyLocalAddress() ? machineName() : host);
     return "%s://%s:%s"
         .formatted(
             tls.isPresent() ? "https" : "http",

@@ -27,7 +27,7 @@ record SharedCluster(int mostExecutors, Duration idle) {
   /** Completes the settings of an application on that master. */
   static void configure(SparkConf conf, String masterUrl) {
     boolean hasContainers = masterUrl.equals("yarn") || masterUrl.startsWith("k8s://");
-    if (hasContainers && System.getenv().getOrDefault("SPARK_HOME", "").isEmpty()) {
+    if (masterUrl.equals("yarn") && System.getenv().getOrDefault("SPARK_HOME", "").isEmpty()) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           "--spark %s needs that cluster's own Spark. Set SPARK_HOME to it.".formatted(masterUrl));

@@ -71,7 +71,9 @@ public final class IngestCommand extends Subcommand {
               Map.of("url", server.url()),
               () -> "Taking uploads for %s at %s".formatted(location, server.url()));
           int port = Integer.parseInt(server.url().replaceAll(".*:", ""));
-          address = new ListenAddress(address.host(), port, address.tokens(), address.tls());
+          address =
+              new ListenAddress(
+                  address.host(), port, address.tokens(), address.tls(), address.advertised());
         }
         next = awaitNextStore(store, server, stop);
       }

@@ -16,6 +16,12 @@ final class ListenOptions {
   String host = "127.0.0.1";
 
   @Option(
+      names = "--advertise",
+      paramLabel = "H",
+      description = "Where others call it. Default: --host, or for 0.0.0.0 the machine's name.")
+  Optional<String> advertised;
+
+  @Option(
       names = "--tls-keystore",
       paramLabel = "FILE",
       description = "Speak HTTPS, with the key in this PKCS #12 file.")
@@ -29,6 +35,7 @@ final class ListenOptions {
         host,
         port,
         new Tokens(environment),
-        keystore.map(file -> new ListenAddress.Tls(file, password)));
+        keystore.map(file -> new ListenAddress.Tls(file, password)),
+        advertised);
   }
 }

@@ -1,0 +1,53 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.deltaforge</groupId>
+    <artifactId>deltaforge-dist</artifactId>
+    <version>0.2.0</version>
+  </parent>
+
+  <artifactId>deltaforge-dist-kubernetes</artifactId>
+  <packaging>pom</packaging>
+  <description>lib/kubernetes: what joins lib/spark to start executors as pods.</description>
+
+  <properties>
+    <layout.target>kubernetes</layout.target>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-spark-kubernetes</artifactId>
+      <version>${project.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>dev.deltaforge</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <!-- Only to be laid out first. -->
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-dist-spark</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
+</project>

@@ -1,0 +1,54 @@
+package dev.deltaforge.kubernetes;
+
+import dev.deltaforge.spark.spi.ClusterManager;
+import io.fabric8.kubernetes.client.KubernetesClient;
+import java.util.List;
+import org.apache.spark.SparkConf;
+import org.apache.spark.deploy.k8s.SparkKubernetesClientFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import scala.Option;
+
+/** The executors of a store's other applications. A frozen leader's may fill the whole cluster. */
+final class RivalPods {
+  private static final Logger LOG = LoggerFactory.getLogger(RivalPods.class);
+  private static final String ROLE = "spark-role";
+  private static final String APPLICATION_ID = "spark-app-selector";
+  private static final String APPLICATION_NAME = "spark-app-name";
+
+  private RivalPods() {}
+
+  /** Deletes those that the application with these settings displaces. */
+  static void delete(SparkConf conf) {
+    String own = conf.get("spark.app.name");
+    try (KubernetesClient client = connect(conf)) {
+      List<String> rivals =
+          client.pods().withLabel(ROLE, "executor").list().getItems().stream()
+              .map(pod -> pod.getMetadata().getLabels())
+              .filter(it -> ClusterManager.displaces(own, it.getOrDefault(APPLICATION_NAME, "")))
+              .map(labels -> labels.get(APPLICATION_ID))
+              .distinct()
+              .toList();
+      for (String rival : rivals) {
+        LOG.info("Deleting the pods of {}, another application of this store", rival);
+        client
+            .pods()
+            .withLabel(ROLE, "executor")
+            .withLabel(APPLICATION_ID, rival)
+            .withGracePeriod(1)
+            .delete();
+      }
+    }
+  }
+
+  /** Uses the same credentials as Spark's driver will. */
+  private static KubernetesClient connect(SparkConf conf) {
+    return SparkKubernetesClientFactory.createKubernetesClient(
+        conf.get("spark.master").substring("k8s://".length()),
+        Option.apply(conf.get("spark.kubernetes.namespace", "default")),
+        "spark.kubernetes.authenticate",
+        SparkKubernetesClientFactory.ClientType$.MODULE$.Driver(),
+        conf,
+        Option.empty());
+  }
+}
