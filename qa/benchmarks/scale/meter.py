@@ -16,7 +16,8 @@ ROLES = {
     "CoarseGrainedExecutorBackend": "executor", "deploy.worker.Worker": "worker", "deploy.master.Master": "master",
     "datanode.DataNode": "datanode", "namenode.NameNode": "namenode", "JournalNode": "journal",
     "DFSZKFailoverController": "failover", "QuorumPeerMain": "zookeeper", "Main\0serve": "server",
-    "Main\0node": "launcher", "Main\0submit": "submit", "FsShell": "submit", "benchmarks.Main": "baseline",
+    "Main\0ingest": "ingest", "Main\0node": "launcher",
+    "Main\0submit": "submit", "FsShell": "submit", "benchmarks.Main": "baseline",
 }
 
 

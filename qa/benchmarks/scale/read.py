@@ -15,10 +15,12 @@ from servers import Servers
 def read(args, number, keys, answers):
     servers = Servers(args.servers, number, timeout_s=2)
     due = time.time() + random.random() * args.threads / args.rate
+    version = 1
     while True:
         time.sleep(max(0, due - time.time()))
         begun = time.time()
-        servers.ask("GET", f"/v1/tables/{args.table}/rows?key={quote(random.choice(keys), safe='')}")
+        path = f"/v1/tables/{args.table}/rows?key={quote(random.choice(keys), safe='')}"
+        version = servers.ask("GET", path if args.latest else f"{path}&at_least={version}")["version"]
         answers.append((time.time(), time.time() - begun))
         due = max(due + args.threads / args.rate, begun - 1)
 
@@ -29,7 +31,8 @@ def main():
     parser.add_argument("--table", default="domains")
     parser.add_argument("--field", default="domain", help="the table's first key field")
     parser.add_argument("--keys", type=argparse.FileType(), required=True, help="JSON Lines with that field")
-    parser.add_argument("--rate", type=float, default=1000, help="reads a second")
+    parser.add_argument("--latest", action="store_true", help="ask for the latest version, and not with at_least")
+    parser.add_argument("--rate", type=float, default=500, help="reads a second")
     parser.add_argument("--threads", type=int, default=32)
     parser.add_argument("--seconds", type=int, default=60)
     args = parser.parse_args()

@@ -45,8 +45,7 @@ def describe(records, meters, after):
     starts = [first] if len(batches) == 1 else [batch["begun"] for batch in batches]
     acks = [batch["acknowledged"] - start for batch, start in zip(batches, starts)]
     waits = [batch["seen"] - start for batch, start in zip(batches, starts)]
-    return [len(batches), sum(batch["retries"] for batch in batches),
-            " + ".join(f"{run['mode']} {run['wall_s']:.1f}" for run in runs),
+    return [len(batches), " + ".join(f"{run['mode']} {run['wall_s']:.1f}" for run in runs),
             sum(run["changed_records"] for run in runs), f"{percentile(acks, 0.99):.1f}",
             f"{percentile(waits, 0.5):.1f}", f"{percentile(waits, 0.99):.1f}",
             *cost(meters, first, max(batch["seen"] for batch in batches) + after)]
@@ -59,8 +58,8 @@ def reading(seconds, start, end):
     return [f"{len(waits) / max(1, round(end) - round(start)):.0f}", f"{percentile(waits, 0.99):.0f}"]
 
 
-def print_reads(loads, seconds):
-    print_heads("load", "reads a second during uploads", "p99, ms", "from then until published", "p99, ms",
+def print_reads(kind, loads, seconds):
+    print_heads(kind, "reads a second during uploads", "p99, ms", "from then until published", "p99, ms",
                 "longest silence, s")
     for name, records in loads.items():
         batches = [record for record in records if "seen" in record]
@@ -107,22 +106,23 @@ def main():
     runs = [record["published"]["run"] for name in args.stages for record in loads[name] if "published" in record]
     struck = [record for records in loads.values() for record in records if "struck" in record]
     loads = {name: records for name, records in sorted(loads.items()) if any("seen" in record for record in records)}
-    print_heads("load", "batches", "retries", "runs, s", "changed", "ack p99, s", "fresh p50, s", "fresh p99, s",
+    print_heads("load", "batches", "runs, s", "changed", "ack p99, s", "fresh p50, s", "fresh p99, s",
                 "core-s", "of which", "core-s of whole machines", "least free disk, GiB")
     for name, records in loads.items():
         print_row(name, *describe(records, meters, args.after))
     for record in verifications:
         start, end = record["begun"], record["verified"]
-        print_row(record["load"], "equal" if record["result"]["ok"] else "DIFFERENT", record["retries"], f"{end - start:.1f}",
+        print_row(record["load"], "equal" if record["result"]["ok"] else "DIFFERENT", f"{end - start:.1f}",
                   *[""] * 4, *cost(meters, start, end))
     for start, end in args.span:
         print_row(f"{end - start:.0f} s", *[""] * 7, *cost(meters, start, end))
     for run in runs:
         print_stages(run)
-    print_reads(loads, [second for file in args.folder.glob("*/read*.jsonl*") for second in lines(file)])
+    for kind in ("read", "read-latest"):
+        print_reads(kind, loads, [second for file in args.folder.glob(f"*/{kind}.jsonl*") for second in lines(file)])
     print()
     for record in struck:
-        print(f"In {record['load']}, during '{record['running']['name']}', a machine lost its {', '.join(record['roles'])}.")
+        print(f"The fault in {record['load']}: {record['fault']}.")
     peaks = Counter()
     for sample in (sample for samples in meters for sample in samples):
         peaks |= Counter(sample["memory"])

@@ -10,7 +10,7 @@ in the store's inbox, and the control machine submits them.
 The steps, in order:
   generate  on the workers: write all loads, so that nothing is measured beside the generator
   play      on all: play the loads, and then have the last version verified
-  strike    on all, meanwhile: kill this machine's daemons in the middle of a run, if --lose-workers or --lose-leader chooses it
+  strike    on all, meanwhile: kill or freeze this machine's daemons, if --faults chooses it
   verify    on the control machine: only have the last version verified
   full      on the control machine: ask for a full run, and compare its tables with those of the version before
   keys      anywhere: print the domains of some pages, for read.py, once the build is published
@@ -33,17 +33,17 @@ from datetime import datetime
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from deltaforge import Client
 from hdfs import Hdfs
 from meter import processes
 from servers import Servers
 
 UPLOADED = ("tick", "noisy", "day")
-UPLOAD_TIMEOUT_S = 40
-MIDDLE_STAGES = range(2, 6)
+TIMEOUT_S = 12
 VERIFY_TIMEOUT_S = 3600
-LOST_WORKERS = 2
 SAMPLED_PAGES = 5000
-WORKER_ROLES = ("launcher", "worker", "executor", "datanode")
+VICTIMS = {"worker": ("launcher", "worker", "executor", "ingest", "datanode"), "leader": ("server",)}
+SIGNALS = {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP}
 SERVERS = os.environ.get("DELTAFORGE_SERVERS")
 STORE = os.environ.get("DELTAFORGE_STORE")
 
@@ -79,7 +79,7 @@ def emit(**record):
 
 
 def connect():
-    return Servers(SERVERS, random.randrange(1000), UPLOAD_TIMEOUT_S)
+    return Servers(SERVERS, random.randrange(1000), TIMEOUT_S)
 
 
 def await_published(servers, input_version):
@@ -104,16 +104,12 @@ def generate(args, _):
         write_files(args, "zst", "--final")
 
 
-def upload(args, load, file):
-    servers = connect()
-    body = file.read_bytes()
+def upload(args, load, client, file):
     begun = time.time()
-    path = f"/v1/inputs/crawl/batches/{load.name}-{args.shard}-{file.name}"
-    accepted = servers.ask("PUT", path, body, {"Content-Encoding": "zstd"})["input_version"]
-    acknowledged, retries = time.time(), servers.retries
-    version = await_published(servers, accepted)
-    emit(load=load.name, begun=begun, acknowledged=acknowledged, seen=time.time(), input_version=accepted,
-         version=version, retries=retries)
+    accepted = client.submit(file, id=f"{load.name}-{args.shard}-{file.name}")["input_version"]
+    acknowledged = time.time()
+    version = client.wait_for(accepted)
+    emit(load=load.name, begun=begun, acknowledged=acknowledged, seen=time.time(), input_version=accepted, version=version)
 
 
 def put(args, name, folder):
@@ -123,20 +119,17 @@ def put(args, name, folder):
     shutil.rmtree(args.work / name)
 
 
-def await_turn(args, load):
-    servers = connect()
-    head = servers.ask("GET", f"/v1/versions/{await_published(servers, load.first_input - 1)}")
-    published = datetime.fromisoformat(head["published"][:19] + "+00:00").timestamp()
-    time.sleep(max(0, max(args.start, published + args.pause) - time.time()))
-
-
 def crawl(args, loads):
     """A worker's part."""
+    servers = connect()
+    client = Client(sorted(SERVERS.split(","), key=lambda _: random.random()), retry_seconds=VERIFY_TIMEOUT_S)
     for load in loads[args.first:]:
-        await_turn(args, load)
+        head = servers.ask("GET", f"/v1/versions/{await_published(servers, load.first_input - 1)}")
+        published = datetime.fromisoformat(head["published"][:19] + "+00:00").timestamp()
+        time.sleep(max(0, max(args.start, published + args.pause) - time.time()))
         if load.is_uploaded:
             with ThreadPoolExecutor(args.files) as pool:
-                list(pool.map(lambda file: upload(args, load, file), (args.work / load.name).iterdir()))
+                list(pool.map(lambda file: upload(args, load, client, file), (args.work / load.name).iterdir()))
             shutil.rmtree(args.work / load.name)
         else:
             put(args, load.name, f"{STORE}/inbox/{load.name}")
@@ -156,7 +149,7 @@ def conduct(args, loads):
             acknowledged = time.time()
             version = await_published(servers, load.last_input)
             emit(load=load.name, begun=begun, acknowledged=acknowledged, seen=time.time(),
-                 input_version=load.last_input, version=version, retries=0)
+                 input_version=load.last_input, version=version)
         published = 0
         while published < load.last_input:
             await_published(servers, max(published + 1, load.first_input))
@@ -210,35 +203,45 @@ def keys(args, loads):
         emit(domain=domain)
 
 
-def kill_mid_run(servers, load, roles):
-    """Kills this machine's daemons of those roles once the whole load is accepted, and a run is in its middle stages."""
-    victims = [int(pid) for role, pid, _, _ in processes() if role in roles]
-    while (status := servers.ask("GET", "/v1/status"))["input_version"] < load.last_input:
-        if status["accepted"] >= load.last_input:
-            running = servers.ask("GET", "/v1/activity").get("running")
-            if running and running["stage"] in MIDDLE_STAGES:
-                for pid in victims:
-                    os.kill(pid, signal.SIGKILL)
-                return emit(load=load.name, struck=time.time(), roles=roles, running=running)
-        time.sleep(0.1)
-    raise SystemExit(f"{load.name} was published before it could be struck")
+def strike_when_accepted(servers, load, action, victim):
+    """Signals this machine's daemons once the whole load is accepted, and wakes frozen ones once it is published."""
+    pids = [int(pid) for role, pid, _, _ in processes() if role in VICTIMS[victim]]
+    while (status := servers.ask("GET", "/v1/status"))["accepted"] < load.last_input:
+        time.sleep(0.05)
+    if status["input_version"] >= load.last_input:
+        raise SystemExit(f"{load.name} was published before it could be struck")
+    for pid in pids:
+        os.kill(pid, SIGNALS[action])
+    emit(load=load.name, struck=time.time(), fault=f"{action} {victim}")
+    if action == "freeze":
+        others = [url for url in SERVERS.split(",") if urlsplit(url).hostname != socket.gethostname()]
+        await_published(Servers(",".join(others), 0, TIMEOUT_S), load.last_input)
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
 
 
 def strike(args, loads):
-    """The lost workers are preferred workers, since a tick would not notice the loss of any others."""
+    """A worker that is struck is a preferred worker, since a tick would not notice the loss of any other."""
     servers, here = connect(), socket.gethostbyname(args.host)
-    faults = [(args.lose_workers, WORKER_ROLES), (args.lose_leader, ("server",))]
-    for number, roles in sorted(fault for fault in faults if fault[0] is not None):
+    for number, action, victim in sorted(args.faults):
         await_published(servers, loads[number].first_input - 1)
         # Every machine asks, so they spread their questions over the pause.
         time.sleep(random.random() * args.pause / 2)
-        if roles == WORKER_ROLES:
-            hosts = [worker.partition("/")[0] for worker in servers.ask("GET", "/v1/workers")["preferred_workers"][:LOST_WORKERS]]
+        if victim == "worker":
+            workers = servers.ask("GET", "/v1/workers")["preferred_workers"]
+            hosts = [workers[number % len(workers)].partition("/")[0]]
         else:
             hosts = [urlsplit(server["url"]).hostname for server in servers.ask("GET", "/v1/activity")["servers"]
                      if server["leader"]]
         if here in map(socket.gethostbyname, hosts):
-            kill_mid_run(servers, loads[number], roles)
+            strike_when_accepted(servers, loads[number], action, victim)
+
+
+def fault(text):
+    number, action, victim = text.split(":")
+    if action not in SIGNALS or victim not in VICTIMS:
+        raise ValueError(text)
+    return int(number), action, victim
 
 
 def final(args, _):
@@ -262,8 +265,8 @@ def main():
     parser.add_argument("--files", type=int, default=5, help="of each load, on each worker")
     parser.add_argument("--start", type=float, default=0, help="Unix time before which no load begins")
     parser.add_argument("--pause", type=float, default=12, help="seconds of quiet between loads")
-    parser.add_argument("--lose-workers", type=int, metavar="LOAD", help="two workers die for good in this load's run")
-    parser.add_argument("--lose-leader", type=int, metavar="LOAD", help="the leading server dies in this load's run")
+    parser.add_argument("--faults", type=fault, nargs="+", default=[], metavar="LOAD:kill|freeze:worker|leader",
+                        help="what strikes once that load is acknowledged. A killed worker stays dead")
     parser.add_argument("--verify", type=int, default=1, metavar="TIMES", help="how often to verify at the end")
     parser.add_argument("--verify-within", type=float, metavar="SECONDS",
                         help="verify this long after the build at the latest, even if loads are left")

@@ -17,19 +17,15 @@ class Servers:
         self.connection = None
         self.retries = 0
 
-    def ask(self, method, path, body=None, headers=None, retry_for_s=3600):
+    def ask(self, method, path, retry_for_s=3600):
         """Returns the JSON of the first good answer. The request must be safe to repeat."""
-        headers = {"Authorization": "Bearer " + os.environ.get("DELTAFORGE_TOKEN", ""), **(headers or {})}
+        headers = {"Authorization": "Bearer " + os.environ.get("DELTAFORGE_TOKEN", "")}
         deadline = time.time() + retry_for_s
-        untried = len(self.hosts)
         while time.time() < deadline:
-            untried -= 1
-            # While other servers are left to try, one with a longer queue than theirs may turn an upload away.
-            offer = {"DeltaForge-Failover": "true"} if body and untried > 0 else {}
             try:
                 host = self.hosts[self.current % len(self.hosts)]
                 self.connection = self.connection or http.client.HTTPConnection(host, timeout=self.timeout_s)
-                self.connection.request(method, path, body, {**headers, **offer})
+                self.connection.request(method, path, headers=headers)
                 response = self.connection.getresponse()
                 text = response.read()
                 if response.status == 200:
@@ -42,5 +38,5 @@ class Servers:
             self.connection = None
             self.current += 1
             self.retries += 1
-            time.sleep(0 if offer else 0.2)
+            time.sleep(0.2)
         raise SystemExit(f"{method} {path}: no answer in {retry_for_s} s")
