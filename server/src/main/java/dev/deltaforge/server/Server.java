@@ -25,6 +25,7 @@ import dev.deltaforge.server.routes.QuarantineRoutes;
 import dev.deltaforge.server.routes.RecoveryRoutes;
 import dev.deltaforge.server.routes.RequestLimiters;
 import dev.deltaforge.server.routes.StatusRoutes;
+import dev.deltaforge.server.routes.TableOwners;
 import dev.deltaforge.server.routes.TableRoutes;
 import dev.deltaforge.server.routes.VersionRoutes;
 import dev.deltaforge.server.schedule.EngineWork;
@@ -84,9 +85,10 @@ public final class Server implements AutoCloseable {
     RequestLimiters limiters = RequestLimiters.forCores(Runtime.getRuntime().availableProcessors());
     head = new HeadReader(store, wakeUp, election.pollInterval());
     repairs = new RepairRequester(store, election);
-    tables = new TableRoutes(store, backend.files(), head, limiters, repairs::onDamage);
-    LocalService service = LocalService.withoutRunner(store, backend.job());
     var peers = new Peers(store, settings.address().tokens());
+    var owners = new TableOwners(election, peers);
+    tables = new TableRoutes(store, backend.files(), owners, head, limiters, repairs::onDamage);
+    LocalService service = LocalService.withoutRunner(store, backend.job());
     uploads =
         new ServerUploads(store, backend.ingest(), election, peers, settings.address().host());
     routes =
@@ -114,6 +116,7 @@ public final class Server implements AutoCloseable {
     // Only now, since a server that fails to start must change nothing.
     remember(store, settings.retention());
     uploads.start();
+    owners.join(listener.url());
     var watchdog = new ExecutorWatchdog(() -> election.members().size() > 1, System::nanoTime);
     election.join(
         listener.url(),

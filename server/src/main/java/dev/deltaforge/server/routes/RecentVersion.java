@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The version from which a server answers reads that say {@code at_least}. While there are such
- * reads, a thread follows the head, so that none of them waits for the storage. Thread-safe.
+ * The version from which a server answers reads that say {@code at_least}. While there are any
+ * reads, a thread follows the head, so that none of those waits for the storage. Thread-safe.
  *
  * <p>Invariant: a version is given out only if it was still the latest {@link #MOST_STALE} ago.
  */
@@ -50,13 +50,18 @@ final class RecentVersion implements AutoCloseable {
     this.clock = clock;
   }
 
-  /** Returns a version from {@code least} on, if that takes no look at the storage. */
-  Optional<Version> known(long least) {
-    long now = clock.getAsLong();
-    lastWantedNanos = now;
+  /** Has each new version prepared for a while. Never blocks. */
+  void keepFollowing() {
+    lastWantedNanos = clock.getAsLong();
     if (!following.get() && !following.getAndSet(true)) {
       DaemonThreads.named("head-follower").newThread(this::follow).start();
     }
+  }
+
+  /** Returns a version from {@code least} on, if that takes no look at the storage. */
+  Optional<Version> known(long least) {
+    keepFollowing();
+    long now = clock.getAsLong();
     return Optional.ofNullable(recent.get())
         .filter(it -> now - it.askedNanos < MOST_STALE.toNanos() && it.version.number() >= least)
         .map(Confirmed::version);

@@ -31,6 +31,7 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
   private static final String CHOSEN = "deltaforge.version";
 
   private final TableReader tables;
+  private final TableOwners owners;
   private final HeadReader head;
   private final RecentVersion recent;
 
@@ -53,10 +54,18 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
     }
   }
 
-  RowReads(TableReader tables, HeadReader head) {
+  RowReads(TableReader tables, TableOwners owners, HeadReader head) {
+    this.owners = owners;
     this.tables = tables;
     this.head = head;
-    recent = new RecentVersion(head, next -> tables.prepare(next, LONGEST_FETCH), System::nanoTime);
+    recent =
+        new RecentVersion(
+            head, next -> tables.prepare(next, owners.ownShare(), LONGEST_FETCH), System::nanoTime);
+    owners.serve(
+        query -> {
+          recent.keepFollowing();
+          return tables.rows(query).json();
+        });
   }
 
   @Override
@@ -71,6 +80,7 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
               .known(asked.atLeast.getAsLong())
               .flatMap(version -> fromMemory(asked.query.at(version.number()))));
     }
+    recent.keepFollowing();
     CompletableFuture<Version> latest = head.versionSoon();
     notes.setAttribute(CHOSEN, latest);
     return latest.thenApplyAsync(version -> fromMemory(asked.query.at(version.number())), thread);
@@ -79,9 +89,9 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
   @Override
   public void handle(Context request) throws InterruptedException, IOException {
     Asked asked = Asked.of(request.pathParam("table"), new RequestParameters(request));
-    Page page =
-        asked.namesVersion() ? tables.rows(asked.query) : newRows(asked, request.attribute(CHOSEN));
-    Responses.bytes(request, ContentType.JSON, page.json());
+    byte[] page =
+        asked.namesVersion() ? read(asked.query) : newRows(asked, request.attribute(CHOSEN));
+    Responses.bytes(request, ContentType.JSON, page);
   }
 
   @Override
@@ -90,10 +100,20 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
   }
 
   private Optional<byte[]> fromMemory(RowQuery query) {
-    return tables.rowsInMemory(query).map(Page::json);
+    return owners
+        .remembered(query)
+        .filter(page -> tables.isOfNewest(query))
+        .or(() -> tables.rowsInMemory(query).map(Page::json));
   }
 
-  private Page newRows(Asked asked, CompletableFuture<Version> chosen) throws InterruptedException {
+  private byte[] read(RowQuery query) throws InterruptedException {
+    return owners
+        .ask(query, shares -> tables.shareOf(query, shares))
+        .orElseGet(() -> tables.rows(query).json());
+  }
+
+  private byte[] newRows(Asked asked, CompletableFuture<Version> chosen)
+      throws InterruptedException {
     long least = asked.atLeast.orElse(0);
     Version version =
         asked.atLeast.isPresent()
@@ -102,7 +122,7 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
     while (true) {
       try {
         // If there is no such version yet, the read says so.
-        return tables.rows(asked.query.at(Math.max(least, version.number())));
+        return read(asked.query.at(Math.max(least, version.number())));
       } catch (DeltaForgeException e) {
         // A version expires only once there is a later one.
         if (e.code() != ErrorCode.EXPIRED) {

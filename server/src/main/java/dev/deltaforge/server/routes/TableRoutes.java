@@ -39,6 +39,7 @@ public final class TableRoutes implements AutoCloseable {
   public TableRoutes(
       Store store,
       FileIO files,
+      TableOwners owners,
       HeadReader head,
       RequestLimiters limiters,
       Consumer<DamagedFileException> onDamage) {
@@ -47,7 +48,7 @@ public final class TableRoutes implements AutoCloseable {
     this.onDamage = onDamage;
     streams = new StreamedResponses(limiters);
     tables = new TableReader(store, files);
-    rows = new RowReads(tables, head);
+    rows = new RowReads(tables, owners, head);
   }
 
   public List<Route> routes(RequestLimiters limiters) {

@@ -68,6 +68,10 @@ public final class CacheFolder {
     bytesSinceTrim = new AtomicLong(slackBytes);
   }
 
+  long capacityBytes() {
+    return capacityBytes;
+  }
+
   /** Returns the copy of that name, which may be empty. */
   synchronized CachedCopy copy(String name) throws IOException {
     String file = name + SUFFIX;

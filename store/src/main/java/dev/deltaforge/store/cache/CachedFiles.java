@@ -61,6 +61,11 @@ public final class CachedFiles implements FileIO {
     return Optional.of(misses.get()::get);
   }
 
+  @Override
+  public long cacheBytes() {
+    return folder.capacityBytes();
+  }
+
   /** Returns whether about the first so many bytes of a file are in the cache. */
   public boolean holds(String path, long length) {
     return folder.heldBytes(name(path)) >= length;

@@ -55,6 +55,10 @@ final class Pager {
     return keys.inOnePartition() && !keys.filtered;
   }
 
+  int firstPartition() {
+    return Partitions.of(from.bytes());
+  }
+
   Page read(SegmentReader reader, Optional<PageToken> after) {
     Optional<String> next;
     try (JsonGenerator out = RowJson.generator(bytes)) {
@@ -76,7 +80,7 @@ final class Pager {
   private Optional<PageToken> copyRows(
       SegmentReader reader, Optional<PageToken> after, JsonGenerator out) throws IOException {
     boolean whole = !keys.inOnePartition();
-    int first = Partitions.of(from.bytes());
+    int first = firstPartition();
     int last = whole ? files.partitions() - 1 : first;
     Difference set = new Difference(reader, whole ? files.segments() : files.segments(first));
     long skip = 0;

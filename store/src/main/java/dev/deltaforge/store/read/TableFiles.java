@@ -15,11 +15,13 @@ import java.util.function.Function;
 public final class TableFiles {
   private final Table table;
   private final SignedSegments segments;
+  private final long bytes;
   private final List<SignedSegments> byPartition = new ArrayList<>();
 
   TableFiles(Table table, SignedSegments segments, int partitions) {
     this.table = table;
     this.segments = segments;
+    bytes = segments.all().stream().mapToLong(Segment::bytes).sum();
     for (int partition = 0; partition < partitions; partition++) {
       byPartition.add(new SignedSegments(new ArrayList<>(), new ArrayList<>()));
     }
@@ -50,6 +52,10 @@ public final class TableFiles {
 
   Table table() {
     return table;
+  }
+
+  long bytes() {
+    return bytes;
   }
 
   int partitions() {

@@ -10,22 +10,18 @@ import dev.deltaforge.store.cache.SharedFiles;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.read.TableReader.Page;
 import dev.deltaforge.zset.BlockCache;
-import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.SignedSegments;
 import dev.deltaforge.zset.io.Descriptors;
 import dev.deltaforge.zset.io.FileIO;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Reads the tables of a store's kept versions. Thread-safe, and meant to be kept and shared. */
 public final class TableReader implements AutoCloseable {
@@ -38,11 +34,19 @@ public final class TableReader implements AutoCloseable {
 
   private final Store store;
   private final SharedFiles files;
-  private final Optional<SegmentFetcher> fetcher;
+  private final SegmentFetcher fetcher;
+
+  /** How much of the cache on disk the newest version's tables may fill, or 0 without a cache. */
+  private final long roomBytes;
+
   private final BlockCache blockCache =
       new BlockCache(Runtime.getRuntime().maxMemory() / HEAP_SHARE);
   private final Cache<Long, VersionTables> versions =
       Caffeine.newBuilder().maximumSize(CACHED_VERSIONS).executor(Runnable::run).build();
+
+  private record Prepared(long version, Set<String> tables, Share share) {}
+
+  private volatile Prepared prepared;
 
   public TableReader(Store store) {
     this(store, store.storage());
@@ -56,7 +60,8 @@ public final class TableReader implements AutoCloseable {
   TableReader(Store store, FileIO files, long maxOpenFiles) {
     this.store = store;
     this.files = new SharedFiles(files, maxOpenFiles);
-    fetcher = files.cacheMisses().map(isCached -> new SegmentFetcher(files));
+    roomBytes = files.cacheBytes() * 3 / 4;
+    fetcher = new SegmentFetcher(files, roomBytes);
   }
 
   /** Returns a page of rows. A row that occurs n times is shown n times. */
@@ -89,10 +94,7 @@ public final class TableReader implements AutoCloseable {
   public Optional<Page> rowsInMemory(RowQuery query) {
     VersionTables tables = versions.getIfPresent(query.version().orElse(-1));
     TableFiles table = tables == null ? null : tables.indexed.get(query.table());
-    if (table == null
-        || query.key().isEmpty()
-        || query.after().isPresent()
-        || store.kept().isSuperseded(tables.version().number())) {
+    if (table == null || query.key().isEmpty() || query.after().isPresent() || !isOfNewest(query)) {
       return Optional.empty();
     }
 
@@ -111,29 +113,47 @@ public final class TableReader implements AutoCloseable {
   }
 
   /**
-   * Gets ready for reads of a new version: indexes the tables that were read in the version before,
-   * and fetches their new segments into the cache on disk, waiting {@code most} for that.
+   * Gets ready for reads of a version: indexes the tables that were read of late, and fetches their
+   * segments into the cache on disk, waiting {@code most} for the new ones. If they outgrow the
+   * cache, it fetches only those of the share.
    */
-  public void prepare(Version version, Duration most) {
-    Optional<VersionTables> before =
-        versions.asMap().values().stream()
-            .filter(tables -> tables.version().number() < version.number())
-            .max(Comparator.comparingLong(tables -> tables.version().number()));
+  public void prepare(Version version, Share share, Duration most) {
     VersionTables next = at(version);
-    if (before.isEmpty() || next.isPrepared.getAndSet(true)) {
-      return;
+    versions.asMap().values().forEach(other -> other.indexed.keySet().forEach(next::find));
+    var now =
+        new Prepared(
+            version.number(),
+            Set.copyOf(next.indexed.keySet()),
+            outgrowCache(next) ? share : Share.ALL);
+    if (roomBytes > 0 && !now.equals(prepared)) {
+      prepared = now;
+      fetcher.fetch(
+          next.indexed.values().stream()
+              .flatMap(table -> table.segments().all().stream())
+              .filter(segment -> now.share.overlaps(segment, store.partitions()))
+              .toList(),
+          most);
     }
+  }
 
-    Set<Segment> fresh = new HashSet<>();
-    before
-        .get()
-        .indexed
-        .forEach(
-            (name, old) -> {
-              next.find(name).ifPresent(table -> fresh.addAll(table.segments().all()));
-              old.segments().all().forEach(fresh::remove);
-            });
-    fetcher.ifPresent(it -> it.fetch(fresh, most));
+  /**
+   * Returns which of so many shares has the rows of a query that names its version. There is none
+   * unless it is the first page of a lookup, and the tables that are read outgrow the cache.
+   */
+  public Optional<Share> shareOf(RowQuery query, int shares) {
+    if (query.after().isPresent()) {
+      return Optional.empty();
+    }
+    VersionTables tables = at(versionOf(query, Optional.empty()));
+    var pager = new Pager(tables.version(), tables.table(query.table()), query);
+    return outgrowCache(tables) && pager.isLookup()
+        ? Optional.of(Share.holding(pager.firstPartition(), store.partitions(), shares))
+        : Optional.empty();
+  }
+
+  /** Returns whether the query names the newest version that this process knows. Never blocks. */
+  public boolean isOfNewest(RowQuery query) {
+    return query.version().isPresent() && !store.kept().isSuperseded(query.version().getAsLong());
   }
 
   /** Returns a table's changes, unread. Fails at once if the table or a version is not there. */
@@ -169,8 +189,13 @@ public final class TableReader implements AutoCloseable {
 
   @Override
   public void close() {
-    fetcher.ifPresent(SegmentFetcher::close);
+    fetcher.close();
     files.close();
+  }
+
+  private boolean outgrowCache(VersionTables tables) {
+    return roomBytes > 0
+        && tables.indexed.values().stream().mapToLong(TableFiles::bytes).sum() > roomBytes;
   }
 
   private Version versionOf(RowQuery query, Optional<PageToken> after) {
@@ -210,7 +235,6 @@ public final class TableReader implements AutoCloseable {
     private final Store store;
     private final Version version;
     private final Map<String, TableFiles> indexed = new ConcurrentHashMap<>();
-    private final AtomicBoolean isPrepared = new AtomicBoolean();
 
     VersionTables(Store store, Version version) {
       this.store = store;

@@ -30,7 +30,6 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -293,8 +292,8 @@ class RowsTest {
           }
 
           @Override
-          public Optional<LongSupplier> cacheMisses() {
-            return Optional.of(() -> 0);
+          public long cacheBytes() {
+            return 1 << 30;
           }
         };
 
@@ -302,10 +301,12 @@ class RowsTest {
       publishChanges(1);
       cached.rows(query(Optional.empty(), 1, "site3"));
       List<String> before = filesOfHead();
+      cached.prepare(publisher.store.head(), Share.ALL, Duration.ofHours(1));
+      assertThat(opened).containsAll(before);
       publishChanges(1);
 
       opened.clear();
-      cached.prepare(publisher.store.head(), Duration.ofHours(1));
+      cached.prepare(publisher.store.head(), Share.ALL, Duration.ofHours(1));
       assertThat(opened)
           .isNotEmpty()
           .hasSameElementsAs(filesOfHead().stream().filter(it -> !before.contains(it)).toList());

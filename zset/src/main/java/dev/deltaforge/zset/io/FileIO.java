@@ -27,4 +27,9 @@ public interface FileIO {
   default Optional<LongSupplier> cacheMisses() {
     return Optional.empty();
   }
+
+  /** Returns the size of the cache through which reads go, or 0. */
+  default long cacheBytes() {
+    return 0;
+  }
 }
