@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
@@ -35,6 +36,8 @@ import org.slf4j.LoggerFactory;
  */
 final class HedgedReads {
   private static final Logger LOG = LoggerFactory.getLogger(HedgedReads.class);
+  private static final int SLOW_FACTOR = 10;
+  private static final int MOST_LEAST_DELAYS = 4;
   private static final Duration SUSPICION = Duration.ofSeconds(30);
 
   /** No replica could be read. */
@@ -64,7 +67,8 @@ final class HedgedReads {
 
   private final ReplicaReader replicas;
   private final Executor threads;
-  private final Duration hedgeDelay;
+  private final Duration leastDelay;
+  private final AtomicLong usualNanos = new AtomicLong();
 
   /** When each suspect was last overtaken, by its address. */
   private final Map<String, Long> overtakenNanos = new ConcurrentHashMap<>();
@@ -72,12 +76,17 @@ final class HedgedReads {
   HedgedReads(Hdfs hdfs, Executor threads) {
     this.replicas = new ReplicaReader(hdfs);
     this.threads = threads;
-    hedgeDelay = hdfs.duration("hedge-read-after");
+    leastDelay = hdfs.duration("hedge-read-after");
   }
 
-  /** Returns how long a read waits before it asks one more replica. */
+  /**
+   * Returns how long a read waits before it asks one more replica. That is longer while all reads
+   * are slow, since a second one would then only add to the load.
+   */
   Duration hedgeDelay() {
-    return hedgeDelay;
+    long least = leastDelay.toNanos();
+    return Duration.ofNanos(
+        Math.max(least, Math.min(MOST_LEAST_DELAYS * least, SLOW_FACTOR * usualNanos.get())));
   }
 
   /** Returns so many bytes, from a position within the block. */
@@ -90,19 +99,22 @@ final class HedgedReads {
     List<Throwable> failures = new ArrayList<>();
     try {
       while (!waiting.isEmpty() || !running.isEmpty()) {
+        long start = System.nanoTime();
         DatanodeInfo next = waiting.poll();
         if (next != null) {
           asked.add(next);
           running.put(
               attempts.submit(() -> replicas.read(path, block, next, position, length)), next);
         }
-        Future<byte[]> ended = attempts.poll(hedgeDelay.toNanos(), TimeUnit.NANOSECONDS);
+        Future<byte[]> ended = attempts.poll(hedgeDelay().toNanos(), TimeUnit.NANOSECONDS);
         if (ended == null) {
           continue;
         }
         DatanodeInfo holder = running.remove(ended);
         try {
           byte[] bytes = ended.get();
+          usualNanos.accumulateAndGet(
+              System.nanoTime() - start, (usual, last) -> (7 * usual + last) / 8);
           noteWinner(holder, asked);
           replicas.reportCorrupt(block, corrupt);
           return bytes;

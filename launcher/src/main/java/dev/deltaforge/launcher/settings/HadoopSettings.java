@@ -35,7 +35,7 @@ public final class HadoopSettings {
 
   /** For a client that shares one busy core with its own tasks. */
   public static void writeForExecutor(ClusterFolder cluster, Path conf) throws IOException {
-    write(cluster, shared(cluster).setAll(SettingsFile.defaults("hdfs-executor")), conf);
+    write(cluster, shared(cluster), conf);
   }
 
   public static void writeForDaemon(ClusterFolder cluster, Daemon daemon) throws IOException {
