@@ -3,7 +3,6 @@ package dev.deltaforge.shuffle;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.shuffle.fetch.Fetching;
-import dev.deltaforge.shuffle.fetch.Peer;
 import dev.deltaforge.shuffle.fetch.ReplicaLocations;
 import dev.deltaforge.shuffle.fetch.Replicas;
 import dev.deltaforge.shuffle.fetch.ShuffleRecords;
@@ -18,6 +17,7 @@ import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.scheduler.MapStatus$;
 import org.apache.spark.shuffle.IndexShuffleBlockResolver;
 import org.apache.spark.shuffle.ShuffleWriter;
+import org.apache.spark.storage.BlockManagerId;
 import scala.Option;
 import scala.Product2;
 import scala.collection.Iterator;
@@ -54,7 +54,7 @@ final class MapOutputWriter<K, V> extends ShuffleWriter<K, V> {
   public void write(Iterator<Product2<K, V>> records) throws IOException {
     writeFile(records);
     Replicas.noteForCleanUp(files, shuffle, attempt);
-    status = MapStatus$.MODULE$.apply(ReplicaLocations.encode(holders()), sizes, attempt, 0);
+    status = MapStatus$.MODULE$.apply(replicate(), sizes, attempt, 0);
   }
 
   @Override
@@ -68,14 +68,20 @@ final class MapOutputWriter<K, V> extends ShuffleWriter<K, V> {
   }
 
   /** An empty output has no holders, so no death makes its task run again. */
-  private List<Peer> holders() {
+  private BlockManagerId replicate() {
     long bytes = LongStream.of(sizes).sum();
+    Fetching fetching = Fetching.current();
     if (bytes == 0) {
-      return List.of();
+      return ReplicaLocations.encode(List.of());
+    } else if (replication.gridShards() > 0) {
+      File output = files.getDataFile(shuffle, attempt);
+      return fetching.scatter(
+          shuffle, attempt, output, sizes, replication.gridShards(), ShuffleExecutor.keepers());
     }
-    return replication.appliesTo(ShuffleExecutor.taskTime(), bytes)
-        ? Fetching.current().replicate(shuffle, attempt, sizes)
-        : List.of(Fetching.current().self());
+    return ReplicaLocations.encode(
+        replication.appliesTo(ShuffleExecutor.taskTime(), bytes)
+            ? fetching.replicate(shuffle, attempt, sizes)
+            : List.of(fetching.self()));
   }
 
   private void append(Product2<K, V> record, DataOutputStream out) throws IOException {

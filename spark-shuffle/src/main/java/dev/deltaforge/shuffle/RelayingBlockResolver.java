@@ -1,7 +1,9 @@
 package dev.deltaforge.shuffle;
 
 import dev.deltaforge.shuffle.fetch.Fetching;
+import dev.deltaforge.shuffle.fetch.KeptStripes;
 import dev.deltaforge.shuffle.fetch.RelayService;
+import dev.deltaforge.shuffle.fetch.UploadBuffer;
 import java.util.concurrent.ConcurrentMap;
 import org.apache.spark.SparkConf;
 import org.apache.spark.network.buffer.ManagedBuffer;
@@ -14,7 +16,7 @@ import scala.Option;
 
 /**
  * Serves an executor's shuffle files, and passes other executors' requests on to {@link
- * RelayService}. Thread-safe.
+ * RelayService} and {@link KeptStripes}. Thread-safe.
  */
 final class RelayingBlockResolver extends IndexShuffleBlockResolver {
   RelayingBlockResolver(
@@ -26,11 +28,14 @@ final class RelayingBlockResolver extends IndexShuffleBlockResolver {
   public ManagedBuffer getBlockData(BlockId id, Option<String[]> folders) {
     return RelayService.handles(id)
         ? Fetching.current().relayService().serve(id)
-        : super.getBlockData(id, folders);
+        : Fetching.current().stripes().serve(id).orElseGet(() -> super.getBlockData(id, folders));
   }
 
   @Override
   public StreamCallbackWithID putShuffleBlockAsStream(BlockId id, SerializerManager serializers) {
+    if (id.equals(KeptStripes.CHUNK)) {
+      return new UploadBuffer(id, Fetching.current().stripes()::keep);
+    }
     return RelayService.handles(id)
         ? Fetching.current().relayService().receive(id)
         : super.putShuffleBlockAsStream(id, serializers);

@@ -70,6 +70,15 @@ public final class ReplicatedShuffleManager extends SortShuffleManager {
   }
 
   @Override
+  public boolean unregisterShuffle(int shuffle) {
+    // The driver of a cluster fetches nothing.
+    if (Fetching.current() != null) {
+      Fetching.current().deleteStripes(shuffle);
+    }
+    return super.unregisterShuffle(shuffle);
+  }
+
+  @Override
   public IndexShuffleBlockResolver shuffleBlockResolver() {
     return files;
   }

@@ -13,8 +13,9 @@ import org.apache.spark.TaskContext;
  *     than the time between two deaths never ends.
  * @param aboveBytes the most that readers should have to draw through one slow link. A worker that
  *     is slow to send its replica loses its task to a speculative attempt.
+ * @param gridShards if not 0, every output gets a replica, in stripes for so many shards
  */
-record Replication(Duration after, long aboveBytes) {
+record Replication(Duration after, long aboveBytes, int gridShards) {
   static final String AFTER = "spark.deltaforge.shuffle.replicateAfter";
   static final String ABOVE = "spark.deltaforge.shuffle.replicateAbove";
 
@@ -30,7 +31,8 @@ record Replication(Duration after, long aboveBytes) {
     boolean isLarge = Boolean.parseBoolean(task.getLocalProperty(RunnerState.WORKFLOW_IS_LARGE));
     return new Replication(
         Duration.ofMillis(conf.getTimeAsMs(AFTER) - runMillis),
-        conf.getSizeAsBytes(ABOVE) / (isLarge ? LARGE_RUN_DIVISOR : 1));
+        conf.getSizeAsBytes(ABOVE) / (isLarge ? LARGE_RUN_DIVISOR : 1),
+        Integer.parseInt(task.getLocalProperty(RunnerState.GRID_SHARDS)));
   }
 
   boolean appliesTo(Duration taskTime, long bytes) {

@@ -6,6 +6,7 @@ import dev.deltaforge.shuffle.health.FailureDetector;
 import dev.deltaforge.shuffle.health.Supervisor;
 import dev.deltaforge.spark.spi.RunnerState;
 import dev.deltaforge.spark.worker.DriverSide;
+import java.io.Serializable;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -17,6 +18,9 @@ import org.apache.spark.util.Utils;
 
 /** The other end of every executor's {@link Heartbeat}. */
 final class ShuffleDriver implements DriverPlugin {
+  /** Is answered with the candidates in each row of the grid. */
+  record WhoKeepsStripes(String executor) implements Serializable {}
+
   private SparkContext spark;
   private RunnerState runner;
   private ExecutorHealth health;
@@ -48,6 +52,8 @@ final class ShuffleDriver implements DriverPlugin {
     if (message instanceof Peer peer) {
       health.introduce(peer);
       return null;
+    } else if (message instanceof WhoKeepsStripes question) {
+      return Utils.serialize(health.ring().keepersOf(question.executor(), runner.excluded()));
     }
     Heartbeat.Beat beat = (Heartbeat.Beat) message;
     Duration backoff = health.heard(beat.executor(), beat.isBusy());

@@ -17,6 +17,10 @@ import scala.jdk.javaapi.CollectionConverters;
  */
 public record BlockRequest(
     BlockManagerId location, ShuffleBlockBatchId block, int mapIndex, long bytes) {
+  int partition() {
+    return block.startReduceId();
+  }
+
   /** Asks Spark where that partition of those senders is, and leaves out the empty blocks. */
   public static List<BlockRequest> locate(
       int shuffle, int firstSender, int endSender, int partition) {

@@ -5,8 +5,8 @@ import dev.deltaforge.errors.ErrorCode;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -23,6 +23,7 @@ import java.util.concurrent.Future;
 import org.apache.spark.TaskContext;
 import org.apache.spark.TaskKilledException;
 import org.apache.spark.executor.TempShuffleReadMetrics;
+import org.apache.spark.network.buffer.NioManagedBuffer;
 import org.apache.spark.shuffle.FetchFailedException;
 import org.apache.spark.unsafe.Platform;
 
@@ -39,9 +40,10 @@ final class Fetcher implements Iterator<byte[]>, AutoCloseable {
   private final Transfers transfers;
   private final TaskContext task;
   private final TempShuffleReadMetrics metrics;
-  private final CompletionService<Download> arrivals;
-  private final Queue<BlockRequest> waiting;
-  private final Map<Future<Download>, BlockRequest> inFlight = new HashMap<>();
+  private final CompletionService<Order.Delivery> arrivals;
+  private final Queue<Order> waiting;
+  private final Queue<Order.Block> arrived = new ArrayDeque<>();
+  private final Map<Future<Order.Delivery>, Order> inFlight = new HashMap<>();
   private long bytesInFlight;
   private BlockRequest currentRequest;
   private Download current;
@@ -54,7 +56,7 @@ final class Fetcher implements Iterator<byte[]>, AutoCloseable {
     metrics = task.taskMetrics().createTempShuffleReadMetrics();
     arrivals = new ExecutorCompletionService<>(threads);
     // Each task takes another order, or all would ask the same holder at the same time.
-    List<BlockRequest> order = new ArrayList<>(blocks);
+    List<Order> order = Order.allFor(blocks);
     Collections.shuffle(order, new Random(task.taskAttemptId()));
     waiting = new ArrayDeque<>(order);
   }
@@ -64,11 +66,14 @@ final class Fetcher implements Iterator<byte[]>, AutoCloseable {
     while (bytesLeft == 0) {
       closeCurrent();
       startMore();
-      if (inFlight.isEmpty()) {
+      if (inFlight.isEmpty() && arrived.isEmpty()) {
         task.taskMetrics().mergeShuffleReadMetrics();
         return false;
+      } else if (arrived.isEmpty()) {
+        awaitDelivery();
+      } else {
+        open(arrived.remove());
       }
-      openNext();
     }
     return true;
   }
@@ -94,39 +99,38 @@ final class Fetcher implements Iterator<byte[]>, AutoCloseable {
   @Override
   public void close() {
     closeCurrent();
-    for (Future<Download> fetch : inFlight.keySet()) {
+    for (Future<Order.Delivery> fetch : inFlight.keySet()) {
       try {
         if (!fetch.cancel(true)) {
-          fetch.get().discard();
+          arrived.addAll(fetch.get().arrived());
         }
       } catch (ExecutionException | InterruptedException e) {
         // A fetch that failed has left no file.
       }
     }
     inFlight.clear();
+    arrived.forEach(block -> block.download().discard());
+    arrived.clear();
   }
 
   private void startMore() {
     while (!waiting.isEmpty()
         && inFlight.size() < MOST_BLOCKS_IN_FLIGHT
         && (inFlight.isEmpty() || bytesInFlight + waiting.peek().bytes() <= MOST_BYTES_IN_FLIGHT)) {
-      BlockRequest wanted = waiting.remove();
+      Order wanted = waiting.remove();
       bytesInFlight += wanted.bytes();
-      inFlight.put(arrivals.submit(() -> transfers.fetch(wanted)), wanted);
+      inFlight.put(arrivals.submit(() -> wanted.fetch(transfers)), wanted);
     }
   }
 
-  private void openNext() {
-    BlockRequest wanted = null;
+  private void awaitDelivery() {
+    Order wanted = null;
     try {
-      Future<Download> arrived = arrivals.take();
-      wanted = inFlight.remove(arrived);
+      Future<Order.Delivery> done = arrivals.take();
+      wanted = inFlight.remove(done);
       bytesInFlight -= wanted.bytes();
-      currentRequest = wanted;
-      current = arrived.get();
-      bytesLeft = current.data().size();
-      metrics.incRemoteBytesRead(bytesLeft);
-      records = new DataInputStream(new BufferedInputStream(current.data().createInputStream()));
+      arrived.addAll(done.get().arrived());
+      waiting.addAll(done.get().next());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       task.killTaskIfInterrupted();
@@ -134,7 +138,21 @@ final class Fetcher implements Iterator<byte[]>, AutoCloseable {
     } catch (ExecutionException e) {
       // Spark makes the output again when it sees this exception, which Java would have us declare.
       Platform.throwException(
-          e.getCause() instanceof Transfers.Lost lost ? fetchFailed(wanted, lost) : e.getCause());
+          e.getCause() instanceof Transfers.Lost lost
+              ? fetchFailed(wanted.blocks().get(0), lost)
+              : e.getCause());
+    }
+  }
+
+  private void open(Order.Block block) {
+    currentRequest = block.request();
+    current = block.download();
+    bytesLeft = current.data().size();
+    metrics.incRemoteBytesRead(bytesLeft);
+    try {
+      InputStream in = current.data().createInputStream();
+      boolean isInMemory = current.data() instanceof NioManagedBuffer;
+      records = new DataInputStream(isInMemory ? in : new BufferedInputStream(in));
     } catch (IOException e) {
       throw unreadable(e);
     }

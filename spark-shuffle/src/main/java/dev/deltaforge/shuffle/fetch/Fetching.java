@@ -1,14 +1,17 @@
 package dev.deltaforge.shuffle.fetch;
 
+import java.io.File;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.TaskKilledException;
 import org.apache.spark.storage.BlockManager;
+import org.apache.spark.storage.BlockManagerId;
 import org.apache.spark.util.TaskCompletionListener;
 import org.apache.spark.util.ThreadUtils;
 
@@ -23,7 +26,9 @@ public final class Fetching implements AutoCloseable {
   private final Links links = new Links();
   private final Peers peers = new Peers();
   private final Transport transport = new SparkTransport(blocks, links);
-  private final RelayService requests = new RelayService(transport, threads, new Replicas());
+  private final Replicas replicas = new Replicas();
+  private final KeptStripes stripes = new KeptStripes(replicas::reserveStripe);
+  private final RelayService requests = new RelayService(transport, threads, replicas);
   private final Transfers transfers = new Transfers(this::self, transport, peers, threads);
 
   private Fetching() {}
@@ -55,6 +60,17 @@ public final class Fetching implements AutoCloseable {
     return requests;
   }
 
+  public KeptStripes stripes() {
+    return stripes;
+  }
+
+  /** Deletes the stripes that this executor keeps of a shuffle. */
+  public void deleteStripes(int shuffle) {
+    if (stripes.forget(shuffle)) {
+      Replicas.stripesFile(shuffle).delete();
+    }
+  }
+
   /** Returns the records of those blocks. What is left unread is dropped when the task ends. */
   public Iterator<byte[]> read(List<BlockRequest> wanted, TaskContext task) {
     Fetcher fetcher = new Fetcher(wanted, transfers, threads, task);
@@ -68,11 +84,38 @@ public final class Fetching implements AutoCloseable {
     try {
       transfers.replicate(shuffle, attempt, partitionBytes).ifPresent(holders::add);
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      TaskContext.get().killTaskIfInterrupted();
-      throw new TaskKilledException("interrupted");
+      throw killed();
     }
     return holders;
+  }
+
+  /**
+   * Has a stripe of a map output kept in each row of the grid, and returns the output's location.
+   *
+   * @param rows the candidates in each row, the best first
+   */
+  public BlockManagerId scatter(
+      int shuffle,
+      long attempt,
+      File output,
+      long[] partitionBytes,
+      int shards,
+      List<List<Peer>> rows) {
+    List<Stripe> cut = Stripe.cut(shuffle, attempt, partitionBytes, shards, rows.size());
+    try {
+      return ReplicaLocations.encode(
+          self(), shuffle, shards, transfers.scatter(cut, rows, output, partitionBytes));
+    } catch (InterruptedException e) {
+      throw killed();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("Cannot replicate shuffle output.", e.getCause());
+    }
+  }
+
+  private static TaskKilledException killed() {
+    Thread.currentThread().interrupt();
+    TaskContext.get().killTaskIfInterrupted();
+    return new TaskKilledException("interrupted");
   }
 
   /** Returns whether a peer owes this executor an answer, for a task or for a relayed fetch. */

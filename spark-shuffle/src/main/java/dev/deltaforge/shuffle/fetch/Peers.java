@@ -35,7 +35,12 @@ public final class Peers {
 
   /** Returns the executors that fetch and keep replicas for this one, the best first. */
   public List<Peer> relays() {
-    return present(relays).stream().sorted(Comparator.comparing(this::isSuspect)).toList();
+    return bestFirst(relays);
+  }
+
+  /** Leaves out the departed, and puts the suspects last. */
+  List<Peer> bestFirst(List<Peer> peers) {
+    return present(peers).stream().sorted(Comparator.comparing(this::isSuspect)).toList();
   }
 
   List<Peer> present(List<Peer> peers) {

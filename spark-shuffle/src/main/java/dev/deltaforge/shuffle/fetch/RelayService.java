@@ -2,10 +2,7 @@ package dev.deltaforge.shuffle.fetch;
 
 import dev.deltaforge.shuffle.fetch.RelayRequest.Status;
 import dev.deltaforge.shuffle.fetch.RelayRequest.Step;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -55,30 +52,12 @@ public final class RelayService {
 
   /** Takes the upload of a request, and starts the request when it is complete. */
   public StreamCallbackWithID receive(BlockId block) {
-    ByteArrayOutputStream order = new ByteArrayOutputStream();
-    return new StreamCallbackWithID() {
-      @Override
-      public String getID() {
-        return block.name();
-      }
-
-      @Override
-      public void onData(String stream, ByteBuffer bytes) throws IOException {
-        Channels.newChannel(order).write(bytes);
-      }
-
-      @Override
-      public void onComplete(String stream) {
-        RelayRequest request =
-            Utils.deserialize(order.toByteArray(), RelayRequest.class.getClassLoader());
-        start(((ShuffleBlockId) block).mapId(), request);
-      }
-
-      @Override
-      public void onFailure(String stream, Throwable cause) {
-        // The asker hears of it too, and nothing has been started.
-      }
-    };
+    return new UploadBuffer(
+        block,
+        order ->
+            start(
+                ((ShuffleBlockId) block).mapId(),
+                Utils.deserialize(order, RelayRequest.class.getClassLoader())));
   }
 
   /** Returns a request's status or its result. */

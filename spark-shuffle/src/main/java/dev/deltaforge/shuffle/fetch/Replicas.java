@@ -23,10 +23,7 @@ public final class Replicas {
 
   /** Has an attempt's output deleted when its shuffle is. */
   public static void noteForCleanUp(IndexShuffleBlockResolver files, int shuffle, long attempt) {
-    OpenHashSet<Object> attempts =
-        files
-            .taskIdMapsForShuffle()
-            .computeIfAbsent(shuffle, id -> new OpenHashSet<>(ClassTag.Object()));
+    OpenHashSet<Object> attempts = attemptsOf(files, shuffle);
     synchronized (attempts) {
       attempts.add(attempt);
     }
@@ -34,8 +31,7 @@ public final class Replicas {
 
   /** Fetches a whole map output and commits it. Nothing is left for the caller to discard. */
   Download keep(RelayRequest request, Transport transport) throws IOException {
-    IndexShuffleBlockResolver files =
-        (IndexShuffleBlockResolver) SparkEnv.get().shuffleBlockResolver().get();
+    IndexShuffleBlockResolver files = files();
     int shuffle = request.block().shuffleId();
     long attempt = request.block().mapId();
     long[] sizes = request.partitionBytes().stream().mapToLong(Long::longValue).toArray();
@@ -53,6 +49,29 @@ public final class Replicas {
     } finally {
       draft.delete();
     }
+  }
+
+  /** As {@link KeptStripes.Disk#reserve}. The shuffle then counts as one that has files here. */
+  File reserveStripe(int shuffle, long bytes) throws IOException {
+    attemptsOf(files(), shuffle);
+    File file = stripesFile(shuffle);
+    reserve(files(), shuffle, bytes, file.getParentFile().getUsableSpace());
+    return file;
+  }
+
+  /** It is named as the output of a map that no task has. */
+  static File stripesFile(int shuffle) {
+    return files().getDataFile(shuffle, Long.MAX_VALUE);
+  }
+
+  private static IndexShuffleBlockResolver files() {
+    return (IndexShuffleBlockResolver) SparkEnv.get().shuffleBlockResolver().get();
+  }
+
+  private static OpenHashSet<Object> attemptsOf(IndexShuffleBlockResolver files, int shuffle) {
+    return files
+        .taskIdMapsForShuffle()
+        .computeIfAbsent(shuffle, id -> new OpenHashSet<>(ClassTag.Object()));
   }
 
   private synchronized void reserve(

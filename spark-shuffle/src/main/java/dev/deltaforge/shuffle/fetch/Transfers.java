@@ -6,17 +6,24 @@ import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.spark.storage.BlockId;
 import org.apache.spark.storage.ShuffleBlockBatchId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +52,8 @@ final class Transfers {
   private static final long SLOW_BYTES_A_SECOND = 8 << 20;
   private static final long MOST_BYTES_IN_MEMORY = 24 << 20;
 
+  private static final int STRIPES_AT_ONCE = 8;
+
   /** Long enough for the driver to say that peers which refuse connections have died. */
   private static final Duration TIME_FOR_NEWS = Duration.ofSeconds(2);
 
@@ -72,7 +81,7 @@ final class Transfers {
   }
 
   Download fetch(BlockRequest wanted) throws Lost, InterruptedException {
-    List<Peer> holders = ReplicaLocations.decode(wanted.location());
+    List<Peer> holders = ReplicaLocations.holdersOf(wanted.location(), wanted.partition());
     BooleanSupplier isHeld = () -> !peers.present(holders).isEmpty();
     Hedged hedged = newHedged(wanted.bytes());
     peers.await(hedged, holders);
@@ -95,6 +104,74 @@ final class Transfers {
       throw verdict(wanted, holders, hedged.failures());
     } finally {
       peers.ended(hedged);
+    }
+  }
+
+  /**
+   * Returns a page, or an empty one if the keeper fails or is slow. To give up costs a request for
+   * each block, so a page may take as long as all that a task fetches at once.
+   */
+  KeptStripes.Page fetchPage(Peer keeper, BlockId name) throws InterruptedException {
+    if (peers.present(List.of(keeper)).isEmpty() || peers.isSuspect(keeper)) {
+      return KeptStripes.Page.EMPTY;
+    }
+    var page =
+        new FutureTask<>(
+            () -> KeptStripes.Page.read(fetchFrom(keeper, name, null).data().nioByteBuffer()));
+    threads.execute(page);
+    try {
+      return page.get(slowAfter(MOST_BYTES_IN_MEMORY).toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      if (peers.suspect(keeper)) {
+        LOG.warn(
+            "The link to {} is missing or slow. Fetching its blocks from their makers.", keeper);
+      }
+      return KeptStripes.Page.EMPTY;
+    }
+  }
+
+  /**
+   * Sends each stripe of an output to the first of its candidates that takes it, and returns those.
+   */
+  List<Optional<Peer>> scatter(
+      List<Stripe> stripes, List<List<Peer>> candidates, File output, long[] partitionBytes)
+      throws InterruptedException, ExecutionException {
+    long[] offsets = new long[partitionBytes.length];
+    Arrays.setAll(offsets, i -> i == 0 ? 0 : offsets[i - 1] + partitionBytes[i - 1]);
+    Semaphore room = new Semaphore(STRIPES_AT_ONCE);
+    List<FutureTask<Optional<Peer>>> uploads = new ArrayList<>();
+    for (Stripe stripe : stripes) {
+      List<Attempt> attempts =
+          peers.bestFirst(candidates.get(uploads.size())).stream()
+              .filter(keeper -> stripe.bytes() > 0)
+              .<Attempt>map(
+                  keeper -> new StripeUpload(transport, keeper, stripe, output, i -> offsets[i]))
+              .toList();
+      uploads.add(
+          new FutureTask<>(
+              () -> {
+                try {
+                  return race(attempts, STRIPES_AT_ONCE * stripe.bytes())
+                      .map(end -> end.attempt().peer());
+                } finally {
+                  room.release();
+                }
+              }));
+    }
+    try {
+      // Tasks end in waves, and must not all start with the same row of the grid.
+      int first = ThreadLocalRandom.current().nextInt(uploads.size());
+      for (int i = 0; i < uploads.size(); i++) {
+        room.acquire();
+        threads.execute(uploads.get((first + i) % uploads.size()));
+      }
+      List<Optional<Peer>> keepers = new ArrayList<>();
+      for (FutureTask<Optional<Peer>> upload : uploads) {
+        keepers.add(upload.get());
+      }
+      return keepers;
+    } finally {
+      uploads.forEach(upload -> upload.cancel(true));
     }
   }
 
@@ -135,6 +212,10 @@ final class Transfers {
     peers
         .relays()
         .forEach(relay -> attempts.add(new RelayedAttempt(transport, relay, request, null)));
+    return race(attempts, bytes);
+  }
+
+  private Optional<End> race(List<Attempt> attempts, long bytes) throws InterruptedException {
     Optional<End> winner = newHedged(bytes).run(attempts, () -> true);
     winner.ifPresent(end -> suspectOvertaken(attempts, end.attempt(), overtaken -> false));
     return winner;
@@ -169,12 +250,22 @@ final class Transfers {
     return wanted.bytes() > MOST_BYTES_IN_MEMORY ? transport.newFile() : null;
   }
 
-  /** A needless hedge costs as much as the block is big, so a big one waits longer. */
   private Hedged newHedged(long bytes) {
+    return new Hedged(threads, new Delays(slowAfter(bytes), MOST_SILENT_DELAY), earlyHedges);
+  }
+
+  private Download fetchFrom(Peer holder, BlockId block, File into) throws IOException {
+    long start = System.nanoTime();
+    Download download = transport.fetch(holder, block, into);
+    peers.fetched(holder, Duration.ofNanos(System.nanoTime() - start));
+    return download;
+  }
+
+  /** A needless hedge costs as much as the block is big, so a big one waits longer. */
+  private Duration slowAfter(long bytes) {
     Duration usual =
         Collections.max(List.of(LEAST_HEDGE_DELAY, peers.usualFetch().multipliedBy(SLOW_FACTOR)));
-    Duration slow = usual.plusMillis(1000 * bytes / SLOW_BYTES_A_SECOND);
-    return new Hedged(threads, new Delays(slow, MOST_SILENT_DELAY), earlyHedges);
+    return usual.plusMillis(1000 * bytes / SLOW_BYTES_A_SECOND);
   }
 
   /** Later transfers then skip the wait. */
@@ -232,10 +323,7 @@ final class Transfers {
 
     @Override
     public Download take(BooleanSupplier wanted) throws IOException {
-      long start = System.nanoTime();
-      Download download = transport.fetch(holder, block.block(), fileFor(block));
-      peers.fetched(holder, Duration.ofNanos(System.nanoTime() - start));
-      return download;
+      return fetchFrom(holder, block.block(), fileFor(block));
     }
 
     @Override

@@ -56,7 +56,7 @@ final class ExcludedExecutors {
     String executor = attempt.executorId();
     if (end instanceof FetchFailed failure && failure.bmAddress() != null) {
       String reason = "neither " + attempt.host() + " nor its relays could fetch from it";
-      ReplicaLocations.decode(failure.bmAddress())
+      ReplicaLocations.holdersOf(failure.bmAddress(), failure.reduceId())
           .forEach(holder -> exclude(holder.executor(), reason, executors));
     } else if (end instanceof ExceptionFailure failure
         && ExecutorIsolatedException.explains(failure)) {

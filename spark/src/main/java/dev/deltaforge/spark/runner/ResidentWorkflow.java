@@ -56,7 +56,7 @@ final class ResidentWorkflow implements Workflow {
     this.application = application;
     this.works = works;
     SparkConf conf = application.conf();
-    routing = Settings.routing(conf);
+    routing = Settings.routing(conf, /* isOnGrid= */ false);
     speculation = Speculation.of(conf);
     id = application.residents().begin(reports::add);
     hosts = new ResidentHosts(application.registry(), application.residents(), id, works.shards());

@@ -125,10 +125,19 @@ final class Settings {
             Charset.defaultCharset().name());
   }
 
-  static Routing routing(SparkConf conf) {
+  /** Returns whether a large run on so many workers shuffles over the plug-in's grid. */
+  static boolean usesGrid(SparkConf conf, int workers) {
+    return conf.getBoolean(SHUFFLE_PLUGIN, false)
+        && workers > Integer.parseInt(conf.get("spark.deltaforge.shuffle.gridAbove"));
+  }
+
+  /** On the grid, a task fetches from few peers without a hop of the runner's. */
+  static Routing routing(SparkConf conf, boolean isOnGrid) {
     return new Routing(
         conf.getSizeAsBytes("spark.deltaforge.shuffle.driverBytes"),
-        Integer.parseInt(conf.get("spark.deltaforge.shuffle.directPeers")));
+        isOnGrid
+            ? Integer.MAX_VALUE
+            : Integer.parseInt(conf.get("spark.deltaforge.shuffle.directPeers")));
   }
 
   static PreferredWorkerCount preferredCount(SparkConf conf) {

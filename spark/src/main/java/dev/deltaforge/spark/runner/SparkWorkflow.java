@@ -46,6 +46,7 @@ final class SparkWorkflow implements Workflow {
   private final StageWorks works;
   private final boolean isBackground;
   private final boolean isLarge;
+  private final int gridShards;
   private final Routing routing;
   private final ShufflePlanner planner;
   private final BlockCounts sent;
@@ -74,7 +75,11 @@ final class SparkWorkflow implements Workflow {
     spark = application.spark();
     ExecutorRegistry registry = application.registry();
     isLarge = registry.isLarge(shards);
-    routing = Settings.routing(application.conf());
+    boolean isOnGrid =
+        isLarge
+            && Settings.usesGrid(application.conf(), Math.min(shards, registry.present().size()));
+    gridShards = isOnGrid ? shards : 0;
+    routing = Settings.routing(application.conf(), isOnGrid);
     int shardsPerWorker = isBackground ? 1 : registry.shardsPerWorker(shards);
     planner =
         new ShufflePlanner(
@@ -238,6 +243,7 @@ final class SparkWorkflow implements Workflow {
     spark.setLocalProperty(
         RunnerState.WORKFLOW_MILLIS, "" + Duration.between(opened, Instant.now()).toMillis());
     spark.setLocalProperty(RunnerState.WORKFLOW_IS_LARGE, "" + isLarge);
+    spark.setLocalProperty(RunnerState.GRID_SHARDS, "" + gridShards);
   }
 
   private <R extends Serializable> StageFunction<R> work(

@@ -15,6 +15,12 @@ public interface RunnerState {
    */
   String WORKFLOW_IS_LARGE = "deltaforge.workflow.large";
 
+  /**
+   * A local property of each job: its workflow's number of shards if its output is to travel over
+   * the plug-in's grid, and otherwise 0.
+   */
+  String GRID_SHARDS = "deltaforge.workflow.gridShards";
+
   /** Returns how long the oldest open workflow has taken so far, or zero if there is none. */
   Duration oldestWorkflow();
 

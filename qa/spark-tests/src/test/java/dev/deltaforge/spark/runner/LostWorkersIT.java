@@ -103,6 +103,24 @@ class LostWorkersIT {
     }
   }
 
+  /** Small blocks come in pages, and those of over 1 MiB singly. */
+  @ParameterizedTest(name = "{0} blocks")
+  @CsvSource({"1", "30"})
+  void onTheGridOutputOutlivesItsExecutorAndNoTaskOnlyRelays(int blocks) throws Exception {
+    connect("shuffle.gridAbove=2", "shuffle.directPeers=1");
+    try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, 9, new Load(blocks, 50_000))) {
+      var victim = synthetic.run(0, 1, 2).get(0);
+      synthetic.run(1, 2);
+      Standalone.signal("KILL", victim.process());
+      await(() -> !DriverSide.current().registry().isAlive(victim.executor()));
+
+      synthetic.run(2);
+
+      assertThat(synthetic.counts().retried()).isZero();
+      assertThat(synthetic.counts().total()).isEqualTo(3 * 9);
+    }
+  }
+
   @Test
   void tasksThatHaveTheirInputRunOnWhileALostOneIsMadeAgain() throws Exception {
     connect("shuffle.replicateAfter=1h");
@@ -158,14 +176,15 @@ class LostWorkersIT {
     }
   }
 
-  private void connect(String replicas) {
+  private void connect(String... settings) {
+    var all = Stream.concat(Stream.of("shuffle.driverBytes=0"), Stream.of(settings));
     store = Store.create(new LocalStorage(folder.resolve("store")), WORKERS);
     runner =
         new SparkRunner(
             cluster.url(),
             store,
             cluster
-                .applicationSettings("shuffle.driverBytes=0", replicas)
+                .applicationSettings(all.toArray(String[]::new))
                 .set("spark.speculation", "false"));
     await(() -> runner.workers().size() == WORKERS);
   }
