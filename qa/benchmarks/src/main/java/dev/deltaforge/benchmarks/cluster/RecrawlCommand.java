@@ -50,14 +50,8 @@ public final class RecrawlCommand implements Callable<Integer> {
       description = "A folder of saved pages to copy, in place of generated ones.")
   Path saved;
 
-  @Option(names = "--load", description = "As for `generate`. `cosmetic` makes every page noisy.")
-  String load = "recrawl";
-
-  @Option(names = "--from", description = "The first crawl to send. Crawl 0 is the build.")
-  int from = 0;
-
-  @Option(names = "--to", description = "The last crawl to send.")
-  int to = 4;
+  @Option(names = "--loads", description = "As for `generate`. `cosmetic` makes every page noisy.")
+  String loads = "recrawlx4,cosmeticx2";
 
   @Option(names = "--pages-an-upload")
   int pagesAnUpload = 250;
@@ -65,33 +59,24 @@ public final class RecrawlCommand implements Callable<Integer> {
   @Option(names = "--senders", description = "How many uploads are under way at once.")
   int senders = 32;
 
-  @Option(
-      names = "--machines",
-      description = "How many machines share the sending. With several, run `verify` afterwards.")
-  int machines = 1;
-
-  @Option(names = "--machine", description = "Which of them this is, from 0.")
-  int machine = 0;
-
   private record Upload(byte[] bytes, Batch.Size size) {}
 
   @Override
   public Integer call() throws IOException {
     Profile profile = saved == null ? Profile.WEB : Profile.copiesOf(saved);
-    var corpus = new Corpus(pages, seed, Collections.nCopies(to, Load.parse(load).get(0)), profile);
+    List<Load> crawls = Load.parse(loads);
+    var corpus = new Corpus(pages, seed, crawls, profile);
     try (Target cluster = target) {
       Client client = Client.connect(String.join(",", cluster.start()));
       long before = client.status().version();
       long changed = 0;
-      for (int crawl = from; crawl <= to; crawl++) {
+      for (int crawl = 0; crawl <= crawls.size(); crawl++) {
         System.out.printf("%n| crawl %d | |%n| --- | --- |%n", crawl);
         List<Upload> uploads = write(corpus.after(crawl).lastBatch());
         measure(client, uploads);
         changed += uploads.stream().mapToLong(upload -> upload.size().changed()).sum();
       }
-      if (machines == 1) {
-        Target.check(client, before, client.status().version(), changed);
-      }
+      Target.check(client, before, client.status().version(), changed);
     }
     return 0;
   }
@@ -123,9 +108,8 @@ public final class RecrawlCommand implements Callable<Integer> {
   }
 
   private List<Upload> write(Batch batch) {
-    int count = (int) Math.max(machines, pages / pagesAnUpload);
+    int count = (int) Math.max(1, pages / pagesAnUpload);
     return IntStream.range(0, count)
-        .filter(i -> i % machines == machine)
         .parallel()
         .mapToObj(i -> write(batch, new Shard(i, count)))
         .toList();
