@@ -4,7 +4,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.server.peer.Calls;
 import dev.deltaforge.server.peer.Peers;
 import dev.deltaforge.server.peer.Roster;
-import dev.deltaforge.server.schedule.DaemonThreads;
+import dev.deltaforge.store.io.Daemons;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +19,7 @@ final class LeaderTracker implements AutoCloseable {
 
   private final Calls calls;
   private final Roster roster;
-  private final Thread thread = DaemonThreads.named("roster").newThread(this::keepReporting);
+  private final Thread thread = Daemons.named("roster").newThread(this::keepReporting);
   private volatile List<String> servers;
   private volatile boolean isListed;
   private volatile boolean isRejected;

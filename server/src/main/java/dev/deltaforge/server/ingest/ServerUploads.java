@@ -21,8 +21,8 @@ import dev.deltaforge.server.peer.Roster;
 import dev.deltaforge.server.routes.BatchRoutes;
 import dev.deltaforge.server.routes.RequestLimiters;
 import dev.deltaforge.server.routes.Responses;
-import dev.deltaforge.server.schedule.DaemonThreads;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.log.CoalescedCall;
 import dev.deltaforge.zset.Segment;
 import java.util.ArrayList;
@@ -50,7 +50,7 @@ public final class ServerUploads implements AutoCloseable {
   private final Roster roster = new Roster(System::nanoTime);
   private final CoalescedCall<Void, List<String>> listings = new CoalescedCall<>(any -> list());
   private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("roster"));
+      Executors.newSingleThreadScheduledExecutor(Daemons.named("roster"));
 
   public ServerUploads(Store store, Ingest ingest, Election election, Peers peers, String host) {
     this.election = election;

@@ -2,7 +2,7 @@ package dev.deltaforge.server.peer;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import dev.deltaforge.server.schedule.DaemonThreads;
+import dev.deltaforge.store.io.Daemons;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -66,7 +66,7 @@ public final class Datagrams implements AutoCloseable {
           0,
           TimeUnit.SECONDS,
           new ArrayBlockingQueue<>(MOST_QUEUED),
-          DaemonThreads.named("answers"),
+          Daemons.named("answers"),
           new ThreadPoolExecutor.DiscardOldestPolicy());
 
   Datagrams(Signer signer, InetSocketAddress address, UnaryOperator<byte[]> handler)
@@ -76,7 +76,7 @@ public final class Datagrams implements AutoCloseable {
     this.handler = handler;
     socket = new DatagramSocket(address);
     socket.setReceiveBufferSize(MOST_QUEUED * MOST_BYTES);
-    DaemonThreads.named("datagrams").newThread(this::keepReceiving).start();
+    Daemons.named("datagrams").newThread(this::keepReceiving).start();
   }
 
   private static InetSocketAddress addressOf(String url) {
