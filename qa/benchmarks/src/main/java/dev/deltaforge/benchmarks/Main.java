@@ -5,6 +5,7 @@ import dev.deltaforge.benchmarks.baseline.BaselineCommand;
 import dev.deltaforge.benchmarks.baseline.DuckDbCommand;
 import dev.deltaforge.benchmarks.cluster.BatchRateCommand;
 import dev.deltaforge.benchmarks.cluster.RecrawlCommand;
+import dev.deltaforge.benchmarks.cluster.SustainedCommand;
 import dev.deltaforge.benchmarks.cluster.TicksCommand;
 import dev.deltaforge.benchmarks.commit.CommitCommand;
 import dev.deltaforge.benchmarks.compare.ChurnCommand;
@@ -34,6 +35,7 @@ public final class Main {
             .addSubcommand(new RecrawlCommand())
             .addSubcommand(new S3Command())
             .addSubcommand(new TicksCommand())
+            .addSubcommand(new SustainedCommand())
             .addSubcommand(new CommitCommand())
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setUsageHelpWidth(100)

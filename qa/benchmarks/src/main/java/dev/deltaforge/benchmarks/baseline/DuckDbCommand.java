@@ -3,12 +3,14 @@ package dev.deltaforge.benchmarks.baseline;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.deltaforge.benchmarks.meter.Cost;
 import dev.deltaforge.benchmarks.meter.Meter;
+import dev.deltaforge.zset.Digest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.apache.spark.sql.SparkSession;
 import picocli.CommandLine.Command;
@@ -44,8 +46,24 @@ public final class DuckDbCommand implements Callable<Integer> {
   @Option(names = "--repeats", description = "Timed runs.")
   int repeats = 1;
 
+  /** Returns the digests of a crawl's tables, by name. */
+  public static Map<String, Digest> digestsOf(Path crawl, Path work)
+      throws IOException, SQLException {
+    DuckDbCommand once = new DuckDbCommand();
+    once.crawl = crawl;
+    once.work = work;
+    once.direct = true;
+    once.warmups = 0;
+    return once.rerun().digests();
+  }
+
   @Override
   public Integer call() throws IOException, SQLException {
+    System.out.println(new ObjectMapper().writeValueAsString(rerun()));
+    return 0;
+  }
+
+  private Rerun rerun() throws IOException, SQLException {
     Path tables = Files.createDirectories(work.resolve("tables"));
     List<Cost> costs = new ArrayList<>();
     try (DuckDbWebIndex job = new DuckDbWebIndex(work.resolve("spill"))) {
@@ -62,13 +80,8 @@ public final class DuckDbCommand implements Callable<Integer> {
       }
     }
     try (SparkSession reader = BaselineCommand.connect("local[*]")) {
-      Rerun rerun =
-          new Rerun(
-              costs.subList(warmups, costs.size()),
-              List.of(),
-              Digests.of(reader, tables.toString()));
-      System.out.println(new ObjectMapper().writeValueAsString(rerun));
+      return new Rerun(
+          costs.subList(warmups, costs.size()), List.of(), Digests.of(reader, tables.toString()));
     }
-    return 0;
   }
 }

@@ -1,5 +1,6 @@
 package dev.deltaforge.benchmarks.cluster;
 
+import static dev.deltaforge.benchmarks.cluster.TickStream.secondsSince;
 import static dev.deltaforge.benchmarks.harness.ServerDriver.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -130,9 +131,5 @@ final class Crawlers {
       throw new UncheckedIOException(e);
     }
     return new Upload(bytes.toByteArray(), changed);
-  }
-
-  private static double secondsSince(long nanos) {
-    return (System.nanoTime() - nanos) / 1e9;
   }
 }

@@ -9,6 +9,7 @@ import dev.deltaforge.client.Status;
 import dev.deltaforge.faults.product.Cli;
 import dev.deltaforge.faults.product.Cluster;
 import dev.deltaforge.faults.product.Daemon;
+import dev.deltaforge.faults.product.StoreAccess;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.Verification;
 import java.io.IOException;
@@ -47,19 +48,36 @@ final class Target implements AutoCloseable {
   @Option(names = "--folder", description = "A new folder for the cluster, which is then kept.")
   Path kept;
 
+  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "As for `cluster up`.")
+  List<String> settings = new ArrayList<>();
+
   private Path folder;
   private Cluster cluster;
 
   /** Returns the URLs of the servers, once they are up. */
   List<String> start() throws IOException {
+    return start(KEPT_VERSIONS, List.of());
+  }
+
+  /** As {@link #start()}, with a load's own {@code --keep} and settings. */
+  List<String> start(int keep, List<String> ownSettings) throws IOException {
     if (!urls.isEmpty()) {
       return urls;
     }
     folder = kept == null ? Files.createTempDirectory("deltaforge-uploads") : kept;
-    var shape = new Cluster.Shape(workers, partitions, "now", KEPT_VERSIONS);
-    cluster = new Cluster(Cli.in(home), folder.resolve("cluster"), shape, List.of());
+    var shape = new Cluster.Shape(workers, partitions, "now", keep);
+    settings.addAll(0, ownSettings);
+    cluster = new Cluster(Cli.in(home), folder.resolve("cluster"), shape, settings);
     cluster.start(Map.of());
     return cluster.servers();
+  }
+
+  List<Daemon> daemons(String role) {
+    return cluster.daemons().stream().filter(daemon -> daemon.role().equals(role)).toList();
+  }
+
+  StoreAccess access() {
+    return cluster.access();
   }
 
   /**
@@ -81,7 +99,7 @@ final class Target implements AutoCloseable {
     for (Daemon daemon : cluster == null ? List.<Daemon>of() : cluster.daemons()) {
       // A worker's executors are counted as its descendants.
       if (!daemon.role().endsWith("executor")) {
-        roles.put(ProcessHandle.of(daemon.pid()).orElseThrow(), daemon.role());
+        ProcessHandle.of(daemon.pid()).ifPresent(process -> roles.put(process, daemon.role()));
       }
     }
     Map<ProcessHandle, String> dataNodes = new HashMap<>(roles);

@@ -78,6 +78,15 @@ public enum Format {
 
   abstract void write(MappingIterator<JsonNode> lines, OutputStream file) throws IOException;
 
+  /** Writes uncompressed JSON Lines to a file of this format. */
+  public void convert(byte[] lines, Path target) {
+    try (OutputStream out = Files.newOutputStream(target)) {
+      write(LINES.readValues(lines), out);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write " + target + ".", e);
+    }
+  }
+
   void convert(Path source, Path folder) {
     Path target = folder.resolve(source.getFileName().toString().replace(".jsonl.gz", suffix));
     try (InputStream in = new GZIPInputStream(Files.newInputStream(source), 1 << 16);

@@ -75,8 +75,13 @@ public final class ServerDriver {
 
   /** Returns the digests of the last version, by table. */
   public Map<String, Digest> digests() {
+    return digestsOf(client, lastRun.path("version").asLong());
+  }
+
+  /** Returns the digests of a version, by table. */
+  public static Map<String, Digest> digestsOf(Client client, long version) {
     Map<String, Digest> digests = new HashMap<>();
-    for (JsonNode table : client.version(lastRun.path("version").asLong()).path("tables")) {
+    for (JsonNode table : client.version(version).path("tables")) {
       long hash = Long.parseUnsignedLong(table.path("digest").asText(), 16);
       digests.put(table.path("name").asText(), new Digest(table.path("rows").asLong(), hash));
     }
