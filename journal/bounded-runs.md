@@ -12,6 +12,8 @@ A run takes a prefix of the pending batches, which is what any earlier run would
 - If it fails for a lasting reason, it tries four times as many batches, up to all. That one rule covers poison records, held checks, damaged batches that a snapshot replaces, and undeclared inputs.
 
 So the whole backlog must still fit in the heap, and its limit follows the heap. A fixed limit would be too high for a small server or too low for 330,000 uploads a half hour.
+A full backlog at first kept out the batch that would correct a failed run. A reserve that opens when runs fail would be filled by the stream that filled the backlog, and only the sender knows which batch is the correction.
+So the sender says so in the id, which every client and route already carries.
 A replay after a restore has no limit, since its batches were acknowledged.
 
 ## One huge batch, snapshot or rebuild
@@ -38,7 +40,13 @@ A job with a costly map has no slices. A failed run moves its answers out of its
 
 Two local fault campaigns of three minutes, one with repairs and one with admin tasks, ran with slices at 15 KB a core, runs of 12 batches and manifests of 128 items. Three servers raced for 4,730 versions under 37 faults, and every promise held.
 
-Still open: a poison record in an incremental slice makes the run take all later slices at once, also when a quarantine is pending. That run is not bounded.
+## Poison records and markers in slices
+
+A poison record in an incremental slice at first made the run take all later slices at once, since one of those might replace it. Turning into a sliced full run would be bounded, but costs thirty slices for one at full size.
+Now the record is quarantined between slices and released at the start of each (`DeferredRecords`, 70 lines). The rules of quarantine do not depend on how batches fall into runs, so no operator changed.
+Its test also showed that a run gave up its slices each time it took in more batches. It now keeps them until it has failed on all.
+
+Markers at first counted as no bytes. But after a rollback or a snapshot, each of them is a whole record to read and map. A part now notes their size.
 
 ## What slices cost
 

@@ -33,7 +33,7 @@ None of these is written or read yet. The rule for each is that its absence mean
 | Batches over several inputs (built) | part: `input`; batch and receipt: `content` | Such a batch has an empty `input`. Its content lists each input's own, which made the planned `snapshots` and `inputs` needless. [Why](several-inputs.md). |
 | Checks (built) | deployment log: `holds`; note `lasting/checks`; report: `last_batches` | Without them nothing is held, and only the newest version's sizes count. |
 | Packed uploads (built) | batch summary: `packs` | For each pack, how many of the entry's batches name it. Parts do not change. A pack's name has the number of its members, and it goes once that many are published, or it is behind the upload fence and none is pending. |
-| Markers for unchanged bodies | part: `markers {basis, count}`; batch summary: `oldest_basis`, `basis_fence` | [Built](markers.md). A marker is an upsert whose row of the index has a negative weight, so readers of keys and stamps did not change. A cleaner commits the fence, and then keeps the oldest basis of all pending entries. |
+| Markers for unchanged bodies | part: `markers {basis, count, bytes}`; batch summary: `oldest_basis`, `basis_fence` | [Built](markers.md). A marker is an upsert whose row of the index has a negative weight, so readers of keys and stamps did not change. A cleaner commits the fence, and then keeps the oldest basis of all pending entries. |
 | Split manifests | version's body: section `manifests` | Built, [by age and not by range](manifests.md): the path, size and checksum of each immutable file in the layout of a body, and a bitmap of its removed items. All lie under `input/`. The note `dead bytes` became many small ones. |
 | A version names a range of batches | version's summary: `first_batch`, without `batch_ids`; archive: `numbered` | Built. The range ends at `input_version`. The archive of ids has a further Z-set, by number, of all that format 6 archives. |
 | Another kind of log | charter: `log` | It names the protocol and the prefix of the logs. Without it they are folders under `logs/`. |

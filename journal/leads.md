@@ -18,9 +18,8 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 ## Limits of the newer parts
 
 - A bare `approve` takes an unseen hold if the one that its operator saw has closed and another has opened. `--hold` names one exactly.
-- A full backlog gives 429 to a batch that would correct a held or failed run.
 - A stalled upload gets 503 if its keys change and its markers' basis expires. Sending a page again does not repair its damaged kept body.
-- Read: markers count as no bytes when a run is sized, and a poison record in an incremental slice makes the run take all later slices at once. Clean-up may stop at an older version's lost manifest until that version expires.
+- A slice that fails in a reducer or a retraction, or on over 1,000 poison records, makes the run take all later slices at once.
 - Each ingest process loads a version's whole list of segments. Asking an owner for fingerprints cost 2 core-ms, which with 1,200 owners is more than a marker saves in CPU.
 - Read: one refused connection deposes a leader that was reached before. Three cases of `StoreElectionIT` have margins of only 1 to 3 s.
 - Packs, and two writers of one draft's slices, have no model.

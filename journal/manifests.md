@@ -41,3 +41,4 @@ The goals of 0.1 MB and 0.1 s are not met. The 2,250 segments of 125 shards alon
 A run still passes over all segments a few times, to give them to shards and to add up their digests. Compaction between runs, clean-up and the choice of files to cache each still look at the whole state, off a version's path.
 A manifest is a source of truth, so a version that added no input now depends on its folder under `input/` too.
 At first the check of the logs read every kept version's manifests, so the loss of one that only an older version named stopped a restore. Such a manifest now counts as that version's input does.
+Clean-up stopped at it too. It now leaves the folders on which that version decides, and sweeps the others.

@@ -147,11 +147,12 @@ public final class Engine {
               long upTo = accepted.getAsLong();
               List<Batch> batches = firstRun(head, code, upTo);
               while (true) {
+                boolean hasAll = after + batches.size() >= upTo;
                 try {
-                  ModeChoice choice = modes.choose(head, batches, code);
-                  return advance(head, batches, job, runAfter(head, code, progress), choice, start);
+                  var attempt = new Attempt(batches, modes.choose(head, batches, code), hasAll);
+                  return advance(head, attempt, job, runAfter(head, code, progress), start);
                 } catch (DeltaForgeException e) {
-                  if (!e.code().isLasting() || after + batches.size() >= upTo) {
+                  if (!e.code().isLasting() || hasAll) {
                     throw e;
                   }
                   LOG.warn("The run takes in later batches too. {}", e.getMessage());
@@ -270,19 +271,27 @@ public final class Engine {
     return report;
   }
 
+  /**
+   * One try at a version.
+   *
+   * @param hasAll whether no later batch is pending, with which to try again
+   */
+  private record Attempt(List<Batch> batches, ModeChoice choice, boolean hasAll) {}
+
   /** Tries to publish the version after {@code head}. */
   private RunReport advance(
-      Version head,
-      List<Batch> batches,
-      JobSource source,
-      Run run,
-      ModeChoice choice,
-      long startNanos) {
+      Version head, Attempt attempt, JobSource source, Run run, long startNanos) {
+    List<Batch> batches = attempt.batches;
+    ModeChoice choice = attempt.choice;
     if (choice.mode() == Mode.NONE) {
       return RunReport.none(head.number(), head.inputVersion()).withVersionId(head.id());
     }
     boolean mayHaveSlices =
-        !hasPublished || failedAfter == head.number() || isLarge(batches, choice);
+        !hasPublished
+            || failedAfter == head.number()
+            || isLarge(batches, choice)
+            || batches.stream().mapToLong(Batch::recordBytes).sum()
+                > store.limits().runBytesPerCore();
     NextVersion next = claimAfter(head, mayHaveSlices ? store.resumeDraft(head) : Optional.empty());
     try (next) {
       // A run gives way only once, or overlapping processes could end each other's runs for ever.
@@ -308,7 +317,7 @@ public final class Engine {
       return report;
     } catch (DeltaForgeException e) {
       failedAfter = head.number();
-      if (e.code().isLasting() || e instanceof DiskFullException) {
+      if ((e.code().isLasting() && attempt.hasAll) || e instanceof DiskFullException) {
         // Each repeat would leave more files beside the checkpoints.
         next.giveUp();
       }

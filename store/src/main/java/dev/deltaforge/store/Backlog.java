@@ -14,6 +14,12 @@ import java.util.function.LongPredicate;
 public final class Backlog {
   private static final int BATCHES_A_READ = 16_384;
 
+  /** Starts the id of a batch that may use the reserve. Only its sender knows what it corrects. */
+  private static final String CORRECTION = "correction-";
+
+  /** How many batches beyond the limit corrections may be. */
+  private static final int RESERVE = 1000;
+
   private final StoreLogs logs;
   private final Limits limits;
 
@@ -23,8 +29,9 @@ public final class Backlog {
   }
 
   /**
-   * Throws {@code OVERLOADED} if too many batches are pending, unless the id has been accepted.
-   * Batches that pass at the same time may exceed the limit. Well below it, this reads nothing.
+   * Throws {@code OVERLOADED} if too many batches are pending, unless the id has been accepted or
+   * is a correction's. Batches that pass at the same time may exceed the limit. Well below it, this
+   * reads nothing.
    */
   public void admit(String id) {
     if (logs.batches().knownAccepted() - logs.versions().knownInputVersion() < limits.backlog()
@@ -32,17 +39,19 @@ public final class Backlog {
       return;
     }
     long pending = logs.batches().knownAccepted() - logs.versions().head().inputVersion();
-    if (pending >= limits.backlog()) {
+    if (pending - (id.startsWith(CORRECTION) ? RESERVE : 0) >= limits.backlog()) {
       throw new DeltaForgeException(
           ErrorCode.OVERLOADED,
           String.format(
               Locale.ROOT,
               """
               Cannot accept batch '%s' now: %,d batches are pending, and the limit is %,d. Send it \
-              again under the same id, once a run has published some. `status` says if runs fail.""",
+              again under the same id, once a run has published some. `status` says if runs fail. \
+              If this batch is to correct such a run, give it an id that starts with '%s'.""",
               id,
               pending,
-              limits.backlog()));
+              limits.backlog(),
+              CORRECTION));
     }
   }
 
@@ -60,8 +69,8 @@ public final class Backlog {
       long from = after + taken.size();
       for (Batch batch :
           logs.batches().between(from, Math.min(after + most, from + BATCHES_A_READ))) {
-        bytes += batch.rawBytes();
-        if (!taken.isEmpty() && batch.rawBytes() > 0 && !fits.test(bytes)) {
+        bytes += batch.recordBytes();
+        if (!taken.isEmpty() && batch.recordBytes() > 0 && !fits.test(bytes)) {
           most = taken.size();
           break;
         }

@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.protocol.CleanUp;
 import dev.deltaforge.store.clean.DraftSweep;
@@ -202,8 +203,16 @@ final class Cleaner {
     return false;
   }
 
+  /** If an older version is damaged, the one before it keeps all its own files. */
   private boolean hasDelta(long version) {
-    return logs.versions().delta(version).isPresent();
+    try {
+      return logs.versions().delta(version).isPresent();
+    } catch (DamagedFileException e) {
+      if (!logs.versions().isSuperseded(version)) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /**

@@ -34,6 +34,7 @@ class BacklogTest extends OnAnyDisk {
 
     assertFails(ErrorCode.OVERLOADED, () -> submit(store, "c"));
     assertThat(submit(store, "b").duplicate()).isTrue();
+    assertThat(submit(store, "correction-of-a").duplicate()).isFalse();
     store.rollBack("back", 1, true);
     try (Upload upload = store.upload()) {
       var quarantine = new Operation.Quarantine(List.of(), "");
@@ -41,7 +42,7 @@ class BacklogTest extends OnAnyDisk {
     }
 
     assertThat(run(Store.open(disk.connect())).batchIds())
-        .containsExactly("a", "b", "back", "aside");
+        .containsExactly("a", "b", "correction-of-a", "back", "aside");
     assertThat(submit(store, "c").duplicate()).isFalse();
   }
 

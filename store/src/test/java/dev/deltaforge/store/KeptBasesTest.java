@@ -50,7 +50,7 @@ class KeptBasesTest {
   private void submitMarker(String id, long basis) {
     try (Upload upload = store.upload()) {
       Part part = Fixtures.part(store, upload, id);
-      var markers = new Part.Markers(basis, 1);
+      var markers = new Part.Markers(basis, 1, 0);
       upload.accept(
           Fixtures.batch(id, new Part(part.index(), part.bodies(), 0, null, null, markers)));
     }

@@ -79,6 +79,30 @@ class ManifestsTest extends OnAnyDisk {
     assertThat(mended.history().neededFiles()).containsAll(files);
   }
 
+  @Test
+  void cleanUpGoesPastAnOlderVersionsDamagedManifest() {
+    Store store = create(1);
+    for (int version = 1; version <= 4; version++) {
+      commit(store, 8, 1);
+    }
+    List<String> expiring = onlyOf(store, 1);
+    List<String> own = onlyOf(store, 3);
+    disk.flipBit(own.get(0), 20);
+    Store cold = Store.open(disk.connect());
+
+    assertThat(cold.clean(3).oldestKept()).isEqualTo(2);
+    assertThat(manifestsOnDisk()).containsAll(own).doesNotContainAnyElementsOf(expiring);
+    cold.clean(1);
+    assertThat(manifestsOnDisk()).hasSameElementsAs(store.state(4).manifests());
+  }
+
+  private static List<String> onlyOf(Store store, long version) {
+    List<String> own = new ArrayList<>(store.state(version).manifests());
+    own.removeAll(store.state(version - 1).manifests());
+    own.removeAll(store.state(version + 1).manifests());
+    return own;
+  }
+
   private Store create(int manifestItems) {
     Store.create(disk.connect(), 1).close();
     return Store.open(disk.connect(), new Limits(1000, 1000, 1 << 30, 1000, manifestItems));

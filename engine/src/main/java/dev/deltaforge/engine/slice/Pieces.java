@@ -22,7 +22,7 @@ final class Pieces {
     }
 
     long bytes() {
-      return parts().stream().mapToLong(Part::rawBytes).sum();
+      return parts().stream().mapToLong(Part::recordBytes).sum();
     }
 
     boolean endsBatch() {

@@ -18,7 +18,9 @@ import dev.deltaforge.store.Checkpoints.Saved;
 import dev.deltaforge.store.Draft;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,8 +32,9 @@ import org.slf4j.LoggerFactory;
  * up to date in that way, without mapping it, so that the job never sees a record which is
  * replaced. It then maps the kept input share by share.
  *
- * <p>The job may fail on a state in between and yet pass on the last one. So a slice that fails is
- * tried again together with all the later ones.
+ * <p>The job may fail on a state in between and yet pass on the last one. So poison records are
+ * {@linkplain DeferredRecords deferred} to the last slice. A slice that fails otherwise is tried
+ * again together with all the later ones.
  */
 public final class SlicedRun {
   private static final Logger LOG = LoggerFactory.getLogger(SlicedRun.class);
@@ -44,10 +47,17 @@ public final class SlicedRun {
   private final long sliceBytes;
   private final State origin;
   private Position position;
-  private Saved<Prelude> reached;
+  private Saved<Summary> reached;
+
+  /** Those of the slice under way. */
+  private DeferredRecords deferred;
+
+  /** What a checkpoint notes besides its state. */
+  record Summary(Prelude slices, DeferredRecords deferred) {}
 
   /** What a slice does, and where it leads. */
-  private record Slice(PendingInput pending, ModeChoice choice, Position end) {}
+  private record Slice(
+      List<Batch> batches, Optional<MapShare> share, ModeChoice choice, Position end) {}
 
   /** {@code origin} is the draft's state from before any phase. */
   public SlicedRun(Start start, Draft draft, State origin) {
@@ -61,7 +71,7 @@ public final class SlicedRun {
 
   /** The answers of a costly map would be lost with a checkpoint, so its job has no slices. */
   public static boolean isNeeded(Start start) {
-    long pending = start.batches().stream().mapToLong(Batch::rawBytes).sum();
+    long pending = start.batches().stream().mapToLong(Batch::recordBytes).sum();
     return !sizeOf(start).fits(pending + (start.choice().isFull() ? keptBytes(start) : 0))
         && !start.choice().jobChanged()
         && !start.hasCostlyMaps();
@@ -108,13 +118,13 @@ public final class SlicedRun {
     position = first;
     reached =
         first.equals(Position.START)
-            ? new Saved<>(start.state(), Prelude.NONE)
-            : checkpoints.read(first.nameIn(pieces), Prelude.class);
+            ? new Saved<>(start.state(), new Summary(Prelude.NONE, DeferredRecords.NONE))
+            : checkpoints.read(first.nameIn(pieces), Summary.class);
     while (true) {
       Slice slice = next(sliceBytes);
       RunResult result;
       try {
-        result = run(slice);
+        result = runDeferringPoison(slice);
       } catch (DeltaForgeException e) {
         Slice rest = next(Long.MAX_VALUE);
         boolean isInFinalInput = e instanceof PoisonRecordException && isMapping();
@@ -127,7 +137,7 @@ public final class SlicedRun {
       }
       if (isEnd(slice.end)) {
         ModeChoice whole = start.choice().isOpen() ? LATER : start.choice();
-        return result.afterSlices(reached.summary(), whole.mode(), whole.reason());
+        return result.afterSlices(reached.summary().slices, whole.mode(), whole.reason());
       }
       save(result, slice.end);
     }
@@ -137,9 +147,10 @@ public final class SlicedRun {
     RunResult compacted =
         result.withOverdueCompactions(start.run().compactor(), lastStart(), start.destination());
     position = end;
-    reached = new Saved<>(compacted.state(), result.addedTo(reached.summary()));
+    Prelude slices = result.addedTo(reached.summary().slices);
+    reached = new Saved<>(compacted.state(), new Summary(slices, deferred));
     checkpoints.save(end.nameIn(pieces), reached);
-    LOG.info("Slice {} of version {} is saved.", reached.summary().stages().size(), draft.number());
+    LOG.info("Slice {} of version {} is saved.", slices.stages().size(), draft.number());
   }
 
   private Slice next(long mostBytes) {
@@ -151,14 +162,12 @@ public final class SlicedRun {
       int until = mostBytes > sliceBytes ? count : position.mapped() + 1;
       MapShare share = new MapShare(position.mapped(), until, count, bytes / count + 1);
       return new Slice(
-          PendingInput.of(List.of()).mapping(share),
-          choice,
-          new Position(position.pieces(), until, count));
+          List.of(), Optional.of(share), choice, new Position(position.pieces(), until, count));
     }
     int end = pieces.endOfSlice(position.pieces(), mostBytes);
-    PendingInput pending = PendingInput.of(pieces.between(position.pieces(), end));
     return new Slice(
-        choice.isFull() ? pending.mapping(MapShare.NOTHING) : pending,
+        pieces.between(position.pieces(), end),
+        choice.isFull() ? Optional.of(MapShare.NOTHING) : Optional.empty(),
         choice,
         new Position(end, position.mapped(), position.shares()));
   }
@@ -173,9 +182,32 @@ public final class SlicedRun {
         && (at.shares() > 0 || !start.choice().isFull());
   }
 
+  private RunResult runDeferringPoison(Slice slice) {
+    deferred = reached.summary().deferred.notQuarantinedBy(slice.batches);
+    while (true) {
+      try {
+        return run(slice);
+      } catch (PoisonRecordException e) {
+        deferred =
+            deferred.plus(e.records()).filter(any -> leavesPieces(slice)).orElseThrow(() -> e);
+      }
+    }
+  }
+
+  private boolean leavesPieces(Slice slice) {
+    return slice.end.pieces() < pieces.count();
+  }
+
   private RunResult run(Slice slice) {
     draft.checkNotOvertaken();
-    return start.run().compute(reached.state(), slice.pending, slice.choice, start.destination());
+    List<Batch> batches = new ArrayList<>(reached.summary().deferred.releases());
+    batches.addAll(slice.batches);
+    if (leavesPieces(slice)) {
+      batches.addAll(deferred.quarantines());
+    }
+    PendingInput lines = PendingInput.of(batches);
+    PendingInput pending = slice.share.map(lines::mapping).orElse(lines);
+    return start.run().compute(reached.state(), pending, slice.choice, start.destination());
   }
 
   /** Derived state follows from the job and from what is kept. */

@@ -81,6 +81,7 @@ final class PartWriter {
   private long basis = -1;
 
   private int markers;
+  private long markedBytes;
   private ContentHash content = ContentHash.EMPTY;
   private ContentHash offered = ContentHash.EMPTY;
   private ContentHash stamps = ContentHash.EMPTY;
@@ -190,13 +191,14 @@ final class PartWriter {
       return;
     }
     BitSet found = probes.isEmpty() ? null : findMarkers();
+    long foundBytes =
+        found == null ? 0 : found.stream().mapToLong(i -> probes.get(i).bytes()).sum();
     if (bodies == null) {
-      long markedBytes =
-          found == null ? 0 : found.stream().mapToLong(i -> probes.get(i).bytes()).sum();
-      original = keeper != null && 2 * markedBytes <= waitingBytes ? keeper.get() : null;
+      original = keeper != null && 2 * foundBytes <= waitingBytes ? keeper.get() : null;
       bodies = file.segment(original == null ? layout : Layout.PROBED);
       keeper = null;
     }
+    markedBytes += foundBytes;
     for (int i = 0; i < waiting; i++) {
       Line line = buffered.get(i);
       write(line, original == null && line.probe >= 0 && found.get(line.probe), chunk);
@@ -220,7 +222,7 @@ final class PartWriter {
   }
 
   ParsedFile finish() {
-    Part.Markers marked = markers == 0 ? null : new Part.Markers(basis, markers);
+    Part.Markers marked = markers == 0 ? null : new Part.Markers(basis, markers, markedBytes);
     List<Part> parts =
         index.finish().stream()
             .map(

@@ -77,7 +77,7 @@ class MarkersTest {
   void onlyTheChangedBodyIsWritten() {
     site.submit(line(1, "a").replace("{", "{'fetched':7,"), line(2, "b"), line(3, "a"));
 
-    assertThat(lastPart().markers()).isEqualTo(new Part.Markers(1, 2));
+    assertThat(lastPart().markers()).extracting("basis", "count").containsExactly(1L, 2);
     assertThat(lastPart().bodies().bytes()).isBetween(2000L, 2200L);
     assertThat(site.run().changedRecords()).isEqualTo(1);
     assertThat(site.table()).containsExactly(line(1, "a"), line(2, "b"), line(3, "a"));
@@ -123,6 +123,21 @@ class MarkersTest {
           .endsWith("slices");
     }
     assertThat(published()).containsExactly(line(1, "a"), line(2, "a"), line(4, "c"), line(5, "c"));
+  }
+
+  @Test
+  void markersCountAsTheirRecordsWhenARunIsSized() {
+    site.submit(snapshot(), line(3, "a"));
+    site.submit(line(1, "a"));
+    site.submit(line(2, "a"));
+
+    Limits oneRecord = new Limits(9, 9, 3000, 9, 16);
+    try (Store small = Store.open(new LocalStorage(folder.resolve("store")), oneRecord);
+        ThreadRunner runner = new ThreadRunner(small.storage(), 1)) {
+      assertThat(Lifecycle.engine(small, runner).run(Jobs.current(small), Mode.AUTO).version())
+          .isEqualTo(4);
+    }
+    assertThat(published()).containsExactly(line(1, "a"), line(2, "a"), line(3, "a"));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.deltaforge.store.clean;
 
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.RetentionState.Progress;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds the dead files in the folders of drafts.
@@ -64,7 +66,7 @@ public final class DraftSweep {
           .filter(folder -> Folders.numberIn(folder) <= goal.version())
           .filter(folder -> !Branches.owns(branches.after(), folder))
           .sorted(Comparator.comparingLong(Folders::numberIn))
-          .forEachOrdered(folder -> garbage.addAll(garbageIn(folder)));
+          .forEachOrdered(folder -> garbage.addAll(knownGarbageIn(folder)));
     }
     return garbage;
   }
@@ -75,6 +77,22 @@ public final class DraftSweep {
    */
   public void syncFolders() {
     searched.forEach(storage::sync);
+  }
+
+  /**
+   * An older version that is damaged cannot say what it needs. So the folders that it decides on
+   * stay whole until it expires, and the others are swept all the same.
+   */
+  private List<String> knownGarbageIn(String folder) {
+    try {
+      return garbageIn(folder);
+    } catch (DamagedFileException e) {
+      // This throws if the newest version is damaged too.
+      var unused = versions.state(goal.version());
+      LoggerFactory.getLogger(DraftSweep.class)
+          .warn("Clean-up leaves {} for later. {}", folder, e.getMessage());
+      return List.of();
+    }
   }
 
   private List<String> garbageIn(String folder) {

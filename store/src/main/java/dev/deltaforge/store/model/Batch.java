@@ -131,7 +131,12 @@ public record Batch(
     return Part.basesOf(parts).stream().findFirst().orElse(Long.MAX_VALUE);
   }
 
-  /** Returns the size of its records before compression. */
+  /** Returns the sum of {@link Part#recordBytes}. */
+  public long recordBytes() {
+    return parts.stream().mapToLong(Part::recordBytes).sum();
+  }
+
+  /** Returns the size of its records before compression, without those of markers. */
   public long rawBytes() {
     return parts.stream().mapToLong(Part::rawBytes).sum();
   }

@@ -27,8 +27,12 @@ public record Part(
     @JsonInclude(JsonInclude.Include.NON_NULL) String input,
     @JsonInclude(JsonInclude.Include.NON_NULL) Markers markers)
     implements Serializable {
-  /** So many upserts have no body, since the version {@code basis} has the very same records. */
-  public record Markers(long basis, int count) implements Serializable {}
+  /**
+   * So many upserts have no body, since the version {@code basis} has the very same records.
+   *
+   * @param bytes about the size of those records before compression
+   */
+  public record Markers(long basis, int count, long bytes) implements Serializable {}
 
   /**
    * Bytes as their producer wrote them: so many, from {@code start} on, of a file somewhere under
@@ -51,7 +55,13 @@ public record Part(
 
   /** Returns the part with another basis, which must have the records of all its markers. */
   public Part withBasis(long version) {
-    return new Part(index, bodies, rawBytes, original, input, new Markers(version, markers.count));
+    return new Part(
+        index,
+        bodies,
+        rawBytes,
+        original,
+        input,
+        new Markers(version, markers.count, markers.bytes));
   }
 
   /** Returns the versions that the markers of these parts need. */
@@ -59,6 +69,11 @@ public record Part(
     NavigableSet<Long> bases = new TreeSet<>();
     parts.stream().filter(it -> it.markers != null).forEach(it -> bases.add(it.markers.basis));
     return bases;
+  }
+
+  /** Returns the most that a run may have to read for it, since a marker's key may have changed. */
+  public long recordBytes() {
+    return rawBytes + (markers == null ? 0 : markers.bytes);
   }
 
   /** Returns how many of its lines are no markers. */

@@ -9,16 +9,19 @@ import dev.deltaforge.api.Job;
 import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.deploy.Cutover;
+import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Limits;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.faults.Crash;
 import dev.deltaforge.store.faults.Disk;
 import dev.deltaforge.store.faults.FaultyStorage;
@@ -233,6 +236,48 @@ class SlicedRunsTest {
 
     driver.run(mode);
     assertExactAndTidy();
+  }
+
+  enum Remedy {
+    REPLACED,
+    LEFT_OUT_OF_A_SNAPSHOT,
+    QUARANTINED,
+    QUARANTINED_MIDWAY
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aPoisonRecordWaitsForItsRemedyWhileTheSlicesGoOn(Remedy remedy) {
+    driver.submit("notes", List.of(note(100, "first")));
+    driver.run();
+    driver.submit("notes", List.of(note(100, "poison")));
+    List<Change> repeating = new ArrayList<>(notes("new", NOTES));
+    repeating.add(NOTES / 2, note(100, "poison"));
+    driver.submit("notes", repeating);
+    Runnable run = () -> driver.run(Mode.INCREMENTAL);
+    var failure = (PoisonRecordException) catchThrowable(run::run);
+    switch (remedy) {
+      case REPLACED -> driver.submit("notes", List.of(note(100, "cured")));
+      case LEFT_OUT_OF_A_SNAPSHOT -> driver.submitSnapshot("notes", notes("new", NOTES));
+      case QUARANTINED, QUARANTINED_MIDWAY -> {
+        try (Upload upload = store.upload()) {
+          upload.accept(AutoQuarantine.quarantineOf(failure.records().get(0), "quarantine-"));
+        }
+      }
+    }
+    if (remedy == Remedy.QUARANTINED_MIDWAY) {
+      driver.submit("notes", notes("newer", NOTES));
+    }
+    killAfter(3, run);
+
+    // One slice was saved. One workflow now fails, on the first batch alone.
+    assertThat(driver.run(Mode.INCREMENTAL).reason()).endsWith("in " + slices + " slices");
+    assertThat(slices).isGreaterThan(3);
+    assertThat(SetNames.quarantinedIn(store.state(2), driver.job().graph()))
+        .isEqualTo(remedy.name().startsWith("QUARANTINED") ? 1 : 0);
+    assertThat(SetNames.recordsIn(store.state(2)))
+        .isEqualTo(remedy == Remedy.REPLACED ? NOTES + 1 : NOTES);
+    assertThat(driver.engine().verify(driver.job(), 2).ok()).isTrue();
   }
 
   @Test
