@@ -84,6 +84,16 @@ class CostlyMapIT {
   }
 
   @Test
+  void aCopyWithOtherPartitionsHasTheSavedAnswers() throws IOException {
+    Path copy = folder.resolve("copy");
+    json("backup", store, copy, "--partitions=100");
+    json("run", copy, "--mode=full");
+
+    assertThat(takeCalls()).isEmpty();
+    assertThat(verdictsIn(copy)).containsExactlyInAnyOrderElementsOf(first);
+  }
+
+  @Test
   void aRunThatIsKilledOrCancelledInACallRepeatsOnlyItsOwnCalls() throws Exception {
     submit("new");
     Path hang = Files.createFile(folder.resolve("hang"));

@@ -48,7 +48,8 @@ record Backup(
     Storage target,
     CopiedLogs copy,
     Clock clock,
-    Consumer<Store> check) {
+    Consumer<Store> check,
+    Optional<Repartitioning> repartitioning) {
   private static final int ATTEMPTS = 1000;
 
   /** Is in the target while one backup writes to it, and keeps all others out. */
@@ -198,10 +199,8 @@ record Backup(
   private void publish(Version head, FolderCopier copier) {
     checkCopy(head);
     StoreCheck.run(target, copy.open());
-    StoreLogs copied = copy.open();
-    try (BatchLog unused = copied.batches()) {
-      check.accept(new Store(target, copied, clock));
-    }
+    withCopy(check);
+    repartitioning.ifPresent(this::repartition);
     if (copier.inUse().isPresent()) {
       copy.replaceInstalled(clock.instant());
     } else if (!copy.install(clock.instant())) {
@@ -213,6 +212,35 @@ record Backup(
     target.delete(List.of(UNFINISHED));
     target.sync("");
     new ReservedSpace(target).refill();
+  }
+
+  private void withCopy(Consumer<Store> work) {
+    StoreLogs copied = copy.open();
+    try (BatchLog unused = copied.batches()) {
+      work.accept(new Store(target, copied, clock));
+    }
+  }
+
+  private void repartition(Repartitioning change) {
+    try {
+      copy.seal(clock.instant(), logs.metadata());
+      withCopy(change::before);
+      copy.seal(clock.instant(), logs.metadata().withPartitions(change.partitions()));
+      // Among these are the answers that failed runs left, which the next run would take in.
+      target.delete(
+          target.list(Folders.STATE).stream().map(name -> Folders.STATE + "/" + name).toList());
+      withCopy(it -> change.after(it, store.partitions()));
+      long head = copy.head().number();
+      copy.open().retentionState().update(state -> state.keepingOnly(head));
+      withCopy(it -> it.clean(1));
+      withCopy(check);
+    } catch (DeltaForgeException e) {
+      throw new DeltaForgeException(
+          e.code(),
+          "%s\nSo %s holds no backup. Empty it before you try again."
+              .formatted(e.getMessage(), target.location()),
+          e);
+    }
   }
 
   /**

@@ -549,7 +549,15 @@ public final class Store implements AutoCloseable {
 
   /** As {@link #copyTo(Storage)}, but the copy becomes a store only if {@code check} returns. */
   public Version copyTo(Storage target, Consumer<Store> check) {
-    return new Backup(this, logs, target, new CopiedLogs(target), clock, check).make();
+    return new Backup(this, logs, target, new CopiedLogs(target), clock, check, Optional.empty())
+        .make();
+  }
+
+  /** As {@link #copyTo(Storage, Consumer)}, with other partitions. Returns the version copied. */
+  public Version copyTo(Storage target, Consumer<Store> check, Repartitioning change) {
+    boolean differs = !logs.metadata().withPartitions(change.partitions()).equals(logs.metadata());
+    Optional<Repartitioning> needed = Optional.of(change).filter(any -> differs);
+    return new Backup(this, logs, target, new CopiedLogs(target), clock, check, needed).make();
   }
 
   /**
@@ -560,7 +568,7 @@ public final class Store implements AutoCloseable {
    */
   public Version restoreTo(Storage target, Store backup, Consumer<Store> check) {
     FolderCopier.requireNoCleanUp(target);
-    return new Backup(this, logs, target, new CopiedLogs(target), clock, check)
+    return new Backup(this, logs, target, new CopiedLogs(target), clock, check, Optional.empty())
         .restore(backup.markOfRestore());
   }
 
@@ -582,7 +590,8 @@ public final class Store implements AutoCloseable {
   }
 
   Backup backupTo(Storage target) {
-    return new Backup(this, logs, target, new CopiedLogs(target), clock, copy -> {});
+    return new Backup(
+        this, logs, target, new CopiedLogs(target), clock, copy -> {}, Optional.empty());
   }
 
   @Override

@@ -78,11 +78,16 @@ public final class SetNames {
     return set.startsWith(INPUT);
   }
 
+  /** Returns the input that a set of records, stamps or captures belongs to. */
+  public static String inputOf(String set) {
+    return set.split("/", 3)[1];
+  }
+
   /** Returns the names of the inputs that have records, whether current or quarantined. */
   public static List<String> inputsIn(State state) {
     return state.sets().keySet().stream()
         .filter(SetNames::isInput)
-        .map(set -> set.substring(INPUT.length()).replaceFirst("/.*", ""))
+        .map(SetNames::inputOf)
         .distinct()
         .sorted()
         .toList();

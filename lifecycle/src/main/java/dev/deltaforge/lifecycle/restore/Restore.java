@@ -83,7 +83,9 @@ public record Restore(Store backup, String location) {
     boolean mayCopy =
         ifRestored(it -> isUnused(it, old) && !FolderCopier.wasCleaned(it.storage())).orElse(true);
     Optional<Store> whole =
-        mayCopy && options.skipped().isEmpty() ? repaired(damaged) : Optional.empty();
+        mayCopy && options.skipped().isEmpty() && old.partitions() == backup.partitions()
+            ? repaired(damaged)
+            : Optional.empty();
     if (whole.isPresent()) {
       // The check took long, so the restored store is looked at again.
       if (ifRestored(restored -> isUnused(restored, old) && isBehind(restored, old)).orElse(true)) {

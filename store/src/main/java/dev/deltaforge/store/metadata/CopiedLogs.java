@@ -46,6 +46,8 @@ public final class CopiedLogs {
   /** The first slot that was cut from the batch log since the last update. */
   private long firstCut = Long.MAX_VALUE;
 
+  private boolean isSealed;
+
   public CopiedLogs(Storage target) {
     this.target = target;
     logs = LogStore.of(target);
@@ -188,14 +190,30 @@ public final class CopiedLogs {
    * they ever get shorter.
    */
   private void seal(Instant now) {
+    seal(now, same -> same);
+  }
+
+  /**
+   * As {@link #install} does, gives the copy version numbers of its own; and also this metadata.
+   */
+  public void seal(Instant now, StoreLogs.StoreMetadata metadata) {
+    seal(now, before -> SavedJson.write(metadata));
+  }
+
+  private void seal(Instant now, UnaryOperator<byte[]> summary) {
     Map<String, Long> heads = new TreeMap<>();
     IN_ORDER.forEach(name -> heads.put(name, log(name).head()));
     Origin origin = new Origin(heads, open().versions().numbersOfCopy(now), null);
     String charter = home + LogStore.CHARTER;
     byte[] sealed;
-    try (EntryFile metadata = new EntryFile(target, charter, 0)) {
-      sealed = EntryFile.encode(0, 0, metadata.summary(), SavedJson.write(origin));
+    try (EntryFile metadata = new EntryFile(target, logs.charter(home), 0)) {
+      sealed = EntryFile.encode(0, 0, summary.apply(metadata.summary()), SavedJson.write(origin));
     }
+    if (isSealed) {
+      logs.replaceCharter(home, sealed);
+      return;
+    }
+    isSealed = true;
     target.deleteForReuse(charter);
     if (!target.putIfAbsent(charter, sealed)) {
       throw new DamagedFileException(charter, "something else is writing to this copy");

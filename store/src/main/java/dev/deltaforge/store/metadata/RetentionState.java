@@ -227,6 +227,12 @@ public record RetentionState(
     return new RetentionState(oldestKept, after, done, ids, holds, checkpoints, policy, registry);
   }
 
+  /** Ends every lease, and expires all versions before this one. */
+  public RetentionState keepingOnly(long version) {
+    return new RetentionState(
+        version, Map.of(), done, ids, Map.of(), checkpoints, policy, registry);
+  }
+
   public RetentionState withoutPin(String name) {
     Map<String, Lease> fewer = new HashMap<>(pins);
     fewer.remove(name);

@@ -192,14 +192,20 @@ public record StoreLogs(
 
     /** Returns the metadata of a new store, or throws {@code BAD_USAGE}. */
     public static StoreMetadata generate(int partitions) {
+      byte[] secret = new byte[SECRET_BYTES];
+      new SecureRandom().nextBytes(secret);
+      return new StoreMetadata(1, Base64.getEncoder().encodeToString(secret))
+          .withPartitions(partitions);
+    }
+
+    /** Returns the metadata of a copy with other partitions, or throws {@code BAD_USAGE}. */
+    public StoreMetadata withPartitions(int partitions) {
       if (partitions < 1 || partitions > Partitions.MAX) {
         throw new DeltaForgeException(
             ErrorCode.BAD_USAGE,
             "A store has from 1 to %d partitions, not %d.".formatted(Partitions.MAX, partitions));
       }
-      byte[] secret = new byte[SECRET_BYTES];
-      new SecureRandom().nextBytes(secret);
-      return new StoreMetadata(partitions, Base64.getEncoder().encodeToString(secret));
+      return new StoreMetadata(partitions, secret);
     }
 
     public byte[] secretBytes() {

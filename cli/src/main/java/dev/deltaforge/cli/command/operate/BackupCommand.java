@@ -2,10 +2,12 @@ package dev.deltaforge.cli.command.operate;
 
 import dev.deltaforge.cli.command.Subcommand;
 import dev.deltaforge.lifecycle.BackupCheck;
+import dev.deltaforge.lifecycle.RepartitionedCopy;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Version;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -23,13 +25,24 @@ public final class BackupCommand extends Subcommand {
   @Parameters(index = "1", paramLabel = "COPY", description = "An empty folder, hdfs://… or s3://…")
   String copy;
 
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description =
+          "Give the copy N partitions. That takes a full run, and keeps no older version.")
+  Integer partitions;
+
   record Copied(long version, long inputVersion, String copy) {}
 
   @Override
   public Integer call() {
     try (Store store = Store.open(Storage.at(source));
         Storage target = Storage.at(copy)) {
-      Version head = store.copyTo(target, BackupCheck::run);
+      var change =
+          new RepartitionedCopy(
+              partitions == null ? store.partitions() : partitions,
+              Runtime.getRuntime().availableProcessors());
+      Version head = store.copyTo(target, BackupCheck::run, change);
       return report(
           new Copied(head.number(), head.inputVersion(), target.location()),
           () ->
