@@ -49,21 +49,21 @@ public final class DuckDbCommand implements Callable<Integer> {
   /** Returns the digests of a crawl's tables, by name. */
   public static Map<String, Digest> digestsOf(Path crawl, Path work)
       throws IOException, SQLException {
-    DuckDbCommand once = new DuckDbCommand();
-    once.crawl = crawl;
-    once.work = work;
-    once.direct = true;
-    once.warmups = 0;
-    return once.rerun().digests();
+    Path tables = Files.createDirectories(work.resolve("tables"));
+    try (DuckDbWebIndex job = new DuckDbWebIndex(work.resolve("spill"))) {
+      job.run(DuckDbWebIndex.jsonLines(crawl), tables);
+    }
+    return digestsIn(tables);
+  }
+
+  private static Map<String, Digest> digestsIn(Path tables) {
+    try (SparkSession reader = BaselineCommand.connect("local[*]")) {
+      return Digests.of(reader, tables.toString());
+    }
   }
 
   @Override
   public Integer call() throws IOException, SQLException {
-    System.out.println(new ObjectMapper().writeValueAsString(rerun()));
-    return 0;
-  }
-
-  private Rerun rerun() throws IOException, SQLException {
     Path tables = Files.createDirectories(work.resolve("tables"));
     List<Cost> costs = new ArrayList<>();
     try (DuckDbWebIndex job = new DuckDbWebIndex(work.resolve("spill"))) {
@@ -79,9 +79,8 @@ public final class DuckDbCommand implements Callable<Integer> {
         costs.add(meter.measure(() -> job.run(pages, tables)));
       }
     }
-    try (SparkSession reader = BaselineCommand.connect("local[*]")) {
-      return new Rerun(
-          costs.subList(warmups, costs.size()), List.of(), Digests.of(reader, tables.toString()));
-    }
+    Rerun rerun = new Rerun(costs.subList(warmups, costs.size()), List.of(), digestsIn(tables));
+    System.out.println(new ObjectMapper().writeValueAsString(rerun));
+    return 0;
   }
 }

@@ -119,14 +119,11 @@ public final class SustainedCommand implements Callable<Integer> {
   private void measure(Case which) {
     System.out.printf("%n| %s | |%n| --- | --- |%n", which);
     long start = System.nanoTime();
-    Runnable load =
-        switch (which) {
-          case STEADY -> this::steady;
-          case BACKLOG -> this::backlog;
-          case DEPLOYMENT -> this::deployment;
-        };
-    Target.Bill bill = target.measure(load);
-    bill.print("busy cores for each worker", secondsSince(start) * target.workers);
+    switch (which) {
+      case STEADY -> target.measure(this::steady).print("busy cores for each worker", secondsSince(start) * target.workers);
+      case BACKLOG -> backlog();
+      case DEPLOYMENT -> deployment();
+    }
   }
 
   private void steady() {
