@@ -97,6 +97,20 @@ class BucketStoreTest {
   }
 
   @Test
+  void aBackupGetsOtherPartitions() throws IOException {
+    String copy = bucket + "/copy";
+    json("submit", store, book.batch("c", "pending"));
+    json("backup", store, copy, "--partitions=9");
+    json("backup", copy, folder.resolve("copy"));
+
+    for (String each : List.of(copy, folder.resolve("copy").toString())) {
+      json("run", each, "--mode", "incremental");
+      assertThat(wordsIn(each)).isEqualTo(book.expected());
+      json("verify", each);
+    }
+  }
+
+  @Test
   void aRestoreCatchesUpWithTheOldStore() throws IOException {
     String restored = bucket + "/restored";
     json("backup", store, bucket + "/backup");

@@ -1,18 +1,18 @@
 package dev.deltaforge.cli;
 
-import dev.deltaforge.examples.webindex.WebIndex;
-import org.jsoup.Jsoup;
-import com.google.common.net.InternetDomainName;
 import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.net.InternetDomainName;
+import dev.deltaforge.examples.webindex.WebIndex;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jsoup.Jsoup;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,7 +41,7 @@ class RepartitionTest {
     json("init", old, "--pipeline=webindex", "--jar", jars, "--partitions=7");
     json("submit", old, crawl.resolve("000-build"), "--id=build");
     json("run", old);
-    json("submit", old, crawl.resolve("001-recrawl"));
+    json("submit", old, crawl.resolve("001-recrawl-30"));
 
     json("backup", old, copy, "--partitions", partitions);
 
@@ -50,7 +50,7 @@ class RepartitionTest {
     assertThat(json("submit", copy, crawl.resolve("000-build"), "--id=build").get("duplicate"))
         .hasToString("true");
     for (Path store : List.of(old, copy)) {
-      json("submit", store, crawl.resolve("002-cosmetic"));
+      json("submit", store, crawl.resolve("002-cosmetic-30"));
       json("run", store, "--mode=incremental");
     }
     assertThat(digestsOf(copy)).hasSize(4).isEqualTo(digestsOf(old));
