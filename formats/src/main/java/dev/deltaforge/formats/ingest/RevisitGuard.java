@@ -181,11 +181,15 @@ final class RevisitGuard implements Precondition {
     if (late.isEmpty() || late.stream().mapToLong(Part::lines).sum() > MOST_LATE_LINES) {
       return late.isEmpty();
     }
+    List<Part> own = KeyFilter.ofKeysIn(keys, late).select(parts);
+    if (own.isEmpty()) {
+      return true;
+    }
     Set<Long> hashes = new HashSet<>();
     keys.forEachLine(late, (line, keyEnd) -> hashes.add(hashOf(keyOf(line, HEADER, keyEnd))));
     int lateKeys = hashes.size();
     keys.forEachLine(
-        parts,
+        own,
         (line, keyEnd) -> {
           if (PartLayout.kindOf(line.row(), keyEnd, line.length()) == PartLayout.Kind.TOUCH) {
             hashes.remove(hashOf(keyOf(line, HEADER, keyEnd)));

@@ -103,7 +103,7 @@ final class UnmatchedRevisits {
       return;
     }
     keys.start(before.state(), round, page -> page.order);
-    replay(before.lines(), Long.MIN_VALUE);
+    replay(KeyFilter.ofKeys(keys, round.keySet()).select(before.lines()), Long.MIN_VALUE);
     replay(batch, 0);
     // A key may be in several rounds, and counts in the one that has read its last open revisit.
     round

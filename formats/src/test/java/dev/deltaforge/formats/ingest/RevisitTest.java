@@ -18,6 +18,7 @@ import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -115,6 +116,20 @@ class RevisitTest {
     assertThatThrownBy(() -> submitOvertakenBy(response(URL, "b", "closed", 3)))
         .hasMessageContaining("--skip-revisits");
     assertThat(site.store.accepted()).isEqualTo(4);
+  }
+
+  @Test
+  void aPendingBatchWithOtherKeysIsReadForOnlyOneUpload() throws IOException {
+    send(response(URL, "a", "open", 1));
+    mode = null;
+    send(response(URL + 2, "b", "other", 2));
+    Path other = folder.resolve("store").resolve(site.lastBatch().parts().get(0).index().file());
+    send(revisit(URL, "a", 1));
+    Files.delete(other);
+
+    assertThat(send(revisit(URL, "a", 1)).refetch().urls()).isEmpty();
+    send(response(URL, "b", "closed", 3));
+    assertStale(revisit(URL, "a", 1));
   }
 
   /** Another process gets its records in just before this one writes to the log. */
