@@ -120,7 +120,10 @@ public final class SustainedCommand implements Callable<Integer> {
     System.out.printf("%n| %s | |%n| --- | --- |%n", which);
     long start = System.nanoTime();
     switch (which) {
-      case STEADY -> target.measure(this::steady).print("busy cores for each worker", secondsSince(start) * target.workers);
+      case STEADY ->
+          target
+              .measure(this::steady)
+              .print("busy cores for each worker", secondsSince(start) * target.workers);
       case BACKLOG -> backlog();
       case DEPLOYMENT -> deployment();
     }

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Every fault of a cluster, on every kind of daemon that it applies to. */
 record ClusterFaults(Cluster cluster, Faults common, Network network) {
@@ -64,6 +65,9 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
             DATANODE));
     faults.add(onNetwork(Harm.PARTITION, OTHER_SERVER, ACTIVE_NAMENODE));
     faults.add(new Fault("kill", Company.ANY, List.of(Aim.INGEST, LEADING_SERVER), Signals::kill));
+    faults.add(amidUploads("kill", Signals::kill));
+    faults.add(amidUploads("freeze", Signals::freeze));
+    faults.add(amidUploads("partition", hit -> network.harm(Harm.PARTITION, hit)));
     Link missing = new Link(0, 1, State.MISSING);
     Link slow = new Link(0, 1, State.SLOW);
     faults.add(onLinks("link missing one way", missing));
@@ -86,6 +90,15 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
   private Fault onNetwork(Harm harm, Aim... side) {
     String kind = harm.name().toLowerCase(Locale.ROOT).replace('_', ' ');
     return new Fault(kind, Company.ANY, List.of(side), hit -> network.harm(harm, hit));
+  }
+
+  /** Strikes a worker together with an ingest process that holds uploads. */
+  private Fault amidUploads(String kind, Function<List<Daemon>, Cure> strike) {
+    return new Fault(
+        kind + " amid uploads",
+        Company.ANY,
+        List.of(Aim.INGEST, WORKER),
+        hit -> common.load().whileCrowding(hit.get(0).url(), () -> strike.apply(hit)));
   }
 
   /** Strikes between two machines, each a worker and a DataNode, which still reach all others. */

@@ -20,7 +20,13 @@ final class ClientGroup {
             Clock.pause(succeeds(step) ? pauseMillis : RETRY_MILLIS);
           }
         };
-    clients.add(CompletableFuture.runAsync(work, task -> new Thread(task, "client").start()));
+    once(work);
+  }
+
+  void once(Runnable step) {
+    clients.add(
+        CompletableFuture.runAsync(
+            () -> succeeds(step), task -> new Thread(task, "client").start()));
   }
 
   /** Returns once every client has finished its step. */

@@ -12,6 +12,7 @@ import dev.deltaforge.faults.history.Recorder;
 import dev.deltaforge.faults.oracle.Poison;
 import dev.deltaforge.faults.product.Http;
 import dev.deltaforge.faults.product.StoreAccess;
+import dev.deltaforge.faults.strike.Missed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -36,6 +39,8 @@ public final class Load implements AutoCloseable {
   private static final long RUN_PAUSE_MILLIS = 1000;
   private static final long ADMIN_PAUSE_MILLIS = 10_000;
   private static final int INGEST_WRITERS = 3;
+  private static final int CROWD = 12;
+  private static final Duration TIME_TO_CROWD = Duration.ofSeconds(20);
   private static final int BAD_USAGE = 400;
   private static final int STEADY_READERS_OF_EACH_SERVER = 48;
 
@@ -177,6 +182,29 @@ public final class Load implements AutoCloseable {
     calls.record(event);
   }
 
+  /** Strikes while several more writers send to one process without a pause. */
+  public <T> T whileCrowding(String process, Supplier<T> strike) {
+    var hasStruck = new AtomicBoolean();
+    var acknowledged = new AtomicInteger();
+    for (int i = 0; i < CROWD; i++) {
+      Writer writer = newWriter(() -> process, seeds.nextLong());
+      writing.once(
+          () -> {
+            while (!hasStruck.get()) {
+              writer.step();
+              acknowledged.incrementAndGet();
+            }
+          });
+    }
+    try {
+      Missed.unless(
+          Clock.within(TIME_TO_CROWD, () -> acknowledged.get() >= CROWD), "it took no uploads");
+      return strike.get();
+    } finally {
+      hasStruck.set(true);
+    }
+  }
+
   public void awaitAcknowledgement() {
     long before = calls.newestAcknowledged();
     Clock.await("a batch to be acknowledged", () -> calls.newestAcknowledged() > before);
@@ -235,9 +263,13 @@ public final class Load implements AutoCloseable {
   }
 
   private void startWriter(Supplier<String> server, long seed) {
+    writing.start(WRITE_PAUSE_MILLIS, newWriter(server, seed)::step);
+  }
+
+  private Writer newWriter(Supplier<String> server, long seed) {
     Writer writer = new Writer(calls, web, began.tag() + "-" + writers.size(), server, seed);
     writers.add(writer);
-    writing.start(WRITE_PAUSE_MILLIS, writer::step);
+    return writer;
   }
 
   private void start(Supplier<String> server) {
