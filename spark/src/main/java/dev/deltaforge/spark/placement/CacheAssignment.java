@@ -32,12 +32,26 @@ public final class CacheAssignment {
       return own.isEmpty() && standby.isEmpty();
     }
 
+    /** Returns as many of the first own files as a cache of this size has room for. */
+    public List<FileToCache> ownWithin(long cacheBytes) {
+      long room =
+          cacheBytes - standbyWithin(cacheBytes).stream().mapToLong(FileToCache::length).sum();
+      int count = 0;
+      while (count < own.size() && own.get(count).length() <= room) {
+        room -= own.get(count++).length();
+      }
+      return own.subList(0, count);
+    }
+
     /**
-     * Returns the standby files, or none if they might push the others out of a cache of this size.
+     * Returns the standby files, or none if they might push other derived files out of the cache.
      */
     public List<FileToCache> standbyWithin(long cacheBytes) {
       long bytes =
-          Stream.concat(own.stream(), standby.stream()).mapToLong(FileToCache::length).sum();
+          Stream.concat(own.stream(), standby.stream())
+              .filter(file -> Folders.isDerived(file.path()))
+              .mapToLong(FileToCache::length)
+              .sum();
       return bytes <= cacheBytes / 2 ? standby : List.of();
     }
   }

@@ -44,8 +44,10 @@ public final class PreferredWorkerCount {
    * cluster's size.
    */
   public synchronized int workersFor(State state) {
-    // A job whose state far outgrows its input must fit in the caches too.
-    return workersFor(Math.max(CostModel.inputBytesIn(state), state.bytes() / 2));
+    // The input only stands in for the segments. Bodies in blob files need not be cached.
+    long segments = state.bytes();
+    return workersFor(
+        Math.max(segments / 2, Math.min(2 * segments, CostModel.inputBytesIn(state))));
   }
 
   synchronized int workersFor(long storeBytes) {

@@ -57,7 +57,7 @@ final class CacheWarmer implements AutoCloseable {
     int list = newestList.incrementAndGet();
     List<FileToCache> standby = files.standbyWithin(resources.cacheBytes());
     fetched.retainAll(Stream.concat(files.own().stream(), standby.stream()).collect(toSet()));
-    Queue<FileToCache> own = new ConcurrentLinkedQueue<>(files.own());
+    Queue<FileToCache> own = new ConcurrentLinkedQueue<>(files.ownWithin(resources.cacheBytes()));
     for (int i = 0; i < FILES_AT_ONCE; i++) {
       threads.execute(() -> fetchAll(own, list, 0));
     }

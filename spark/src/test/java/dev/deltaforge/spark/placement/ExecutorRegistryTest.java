@@ -254,6 +254,16 @@ class ExecutorRegistryTest {
   }
 
   @Test
+  void keptInputIsFetchedOnlyIntoTheRoomThatDerivedStateLeaves() {
+    FileToCache state = new FileToCache("state/a", 100, 0, 0);
+    FileToCache bodies = new FileToCache("input/a", 150, 0, 0);
+    var share = new CacheAssignment.FileList(List.of(state, bodies, bodies), List.of(state));
+
+    assertThat(share.standbyWithin(400)).containsExactly(state);
+    assertThat(share.ownWithin(400)).containsExactly(state, bodies);
+  }
+
+  @Test
   void aNewLeaderHasTheOldPreferredWorkersBeforeTheOtherWorkersHaveCome() {
     join(994);
     registry.limitPreferredWorkers(128, SMALL_RUN);

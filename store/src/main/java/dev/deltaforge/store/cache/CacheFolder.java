@@ -15,10 +15,13 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,9 +33,22 @@ import org.slf4j.LoggerFactory;
 /**
  * A folder of copies, kept within a size by dropping those that were opened longest ago. The folder
  * is its own index, so there is nothing to recover after a crash. Thread-safe.
+ *
+ * <p>A changed record costs one read of kept input, but many lookups in derived state. And a crawl
+ * of web pages reads far more kept input than a cache holds. So in a full cache, kept input beyond
+ * a quarter goes before any derived file that is still in use.
  */
 public final class CacheFolder {
   private static final Logger LOG = LoggerFactory.getLogger(CacheFolder.class);
+
+  /** Starts the name of each copy of kept input. */
+  static final String OF_INPUT = "input-";
+
+  private static final int INPUT_SHARE = 4;
+
+  /** A file that has not been opened for so long has probably been compacted away. */
+  private static final Duration IN_USE_FOR = Duration.ofHours(1);
+
   private static final String SUFFIX = ".copy";
   private static final Set<PosixFilePermission> PRIVATE =
       PosixFilePermissions.fromString("rwx------");
@@ -163,7 +179,6 @@ public final class CacheFolder {
   }
 
   private void trim() throws IOException {
-    record Held(String file, long bytes, FileTime used) {}
     List<Held> copies = new ArrayList<>();
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(folder, "*" + SUFFIX)) {
       for (Path path : paths) {
@@ -180,9 +195,31 @@ public final class CacheFolder {
     copies.sort(Comparator.comparing(Held::used));
     long held = copies.stream().mapToLong(Held::bytes).sum();
     long limit = Math.min(capacityBytes, held + spareBytes()) - slackBytes;
-    for (int i = 0; i < copies.size() && held > limit; i++) {
-      delete(copies.get(i).file());
-      held -= copies.get(i).bytes();
+    for (Iterator<Held> next = inOrderOfEviction(copies); next.hasNext() && held > limit; ) {
+      Held copy = next.next();
+      delete(copy.file);
+      held -= copy.bytes;
+    }
+  }
+
+  private Iterator<Held> inOrderOfEviction(List<Held> oldestFirst) {
+    FileTime inUseSince = FileTime.from(Instant.now().minus(IN_USE_FOR));
+    long inputBytes = oldestFirst.stream().filter(Held::isOfInput).mapToLong(Held::bytes).sum();
+    Set<Held> order = new LinkedHashSet<>();
+    for (Held copy : oldestFirst) {
+      if (copy.used.compareTo(inUseSince) < 0
+          || (copy.isOfInput() && inputBytes > capacityBytes / INPUT_SHARE)) {
+        order.add(copy);
+        inputBytes -= copy.isOfInput() ? copy.bytes : 0;
+      }
+    }
+    order.addAll(oldestFirst);
+    return order.iterator();
+  }
+
+  private record Held(String file, long bytes, FileTime used) {
+    boolean isOfInput() {
+      return file.startsWith(OF_INPUT);
     }
   }
 

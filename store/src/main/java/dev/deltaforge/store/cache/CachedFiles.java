@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.zset.io.FileIO;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
@@ -79,6 +80,7 @@ public final class CachedFiles implements FileIO {
   private String name(String path) {
     HashValue128 hash =
         Hashing.murmur3_128().hashBytesTo128Bits((storeId + "/" + path).getBytes(UTF_8));
-    return HexFormat.of().formatHex(hash.toByteArray());
+    return (path.startsWith(Folders.INPUT + "/") ? CacheFolder.OF_INPUT : "")
+        + HexFormat.of().formatHex(hash.toByteArray());
   }
 }

@@ -23,6 +23,7 @@ import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
@@ -105,6 +106,24 @@ class CachedFilesTest {
 
     assertThat(remote.opened).hasSize(1);
     assertThat(remote.bytesRead).hasValue(2 * CachedCopy.PAGE_BYTES + 12_345);
+  }
+
+  @Test
+  void aStreamOfKeptInputEvictsOnlyDerivedStateThatIsOutOfUse() throws IOException {
+    Files.createDirectories(folder.resolve("state"));
+    Files.createDirectories(folder.resolve("input"));
+    var files = new CachedFiles(remote, "store", new CacheFolder(cache, 8 * MIB), path -> true);
+    write(files, "state/old", CONTENT);
+    Files.setLastModifiedTime(copies().get(0), FileTime.fromMillis(0));
+    write(files, "state/live", CONTENT);
+
+    for (int i = 0; i < 20; i++) {
+      write(files, "input/" + i, CONTENT);
+    }
+
+    assertThat(Stream.of("state/old", "state/live", "input/0", "input/19"))
+        .filteredOn(path -> files.holds(path, MIB))
+        .containsExactly("state/live", "input/19");
   }
 
   @Test
