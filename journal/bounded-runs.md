@@ -58,3 +58,4 @@ Later slices are incremental runs, so they look up and retract the totals of ear
 | a rebuild | 60 | 79 |
 
 The store then took 918 MB against 638, before any idle compaction. So slices begin only at 16 GiB a core, where a run takes many minutes, and where the build's shuffle might not fit.
+On workers with 22 GB free, a build of 6.6 GB a core was not sliced, though it shuffled three times its bytes. So on Spark a slice is also at most a quarter of the free scratch disk.

@@ -290,8 +290,8 @@ public final class Engine {
         !hasPublished
             || failedAfter == head.number()
             || isLarge(batches, choice)
-            || batches.stream().mapToLong(Batch::recordBytes).sum()
-                > store.limits().runBytesPerCore();
+            || !new RunSize(store, runner)
+                .fits(batches.stream().mapToLong(Batch::recordBytes).sum());
     NextVersion next = claimAfter(head, mayHaveSlices ? store.resumeDraft(head) : Optional.empty());
     try (next) {
       // A run gives way only once, or overlapping processes could end each other's runs for ever.

@@ -4,8 +4,14 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Limits;
 import dev.deltaforge.store.Store;
 
-/** How many bytes of records fit in a run. It asks for the runner's cores only if they matter. */
+/** How many bytes of records fit in a run. It asks the runner only if that may matter. */
 public final class RunSize {
+  /** A build of small pages shuffles about three times their bytes. */
+  private static final int SCRATCH_PER_BYTE = 4;
+
+  /** One nearly full disk must not cut a run into thousands of slices. */
+  private static final int MOST_SHRINKING = 64;
+
   private final Limits limits;
   private final Runner runner;
   private long bytes;
@@ -16,12 +22,14 @@ public final class RunSize {
   }
 
   public boolean fits(long rawBytes) {
-    return rawBytes <= limits.runBytesPerCore() || rawBytes <= bytes();
+    return rawBytes <= limits.runBytesPerCore() / MOST_SHRINKING || rawBytes <= bytes();
   }
 
   long bytes() {
     if (bytes == 0) {
-      bytes = limits.runBytes(runner.cores());
+      long most = limits.runBytes(runner.cores());
+      long room = runner.scratchBytes() / SCRATCH_PER_BYTE;
+      bytes = Math.min(most, Math.max(room, most / MOST_SHRINKING + 1));
     }
     return bytes;
   }

@@ -205,6 +205,11 @@ public final class Cancellations {
     }
 
     @Override
+    public long scratchBytes() {
+      return runner.scratchBytes();
+    }
+
+    @Override
     public int[] readers(List<FilePosition> positions, int shards) {
       return runner.readers(positions, shards);
     }

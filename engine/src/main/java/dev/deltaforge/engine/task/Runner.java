@@ -48,6 +48,11 @@ public interface Runner extends AutoCloseable {
     return slots() < Integer.MAX_VALUE ? slots() : Math.max(1, workers().size());
   }
 
+  /** Returns about how much room its workers have for a shuffle, if they have told it. */
+  default long scratchBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /**
    * Returns the shard that should read the piece of a file at each position. The pieces are spread
    * evenly.

@@ -13,8 +13,13 @@ public final class DiskSpace {
 
   /** Returns whether each executor has room for its share of so many bytes more. */
   public boolean haveRoomFor(long bytes) {
-    return freeBytes.values().stream()
-        .allMatch(free -> free >= bytes / Math.max(1, freeBytes.size()));
+    return room() >= bytes;
+  }
+
+  /** Returns the most bytes of which each executor has room for an equal share. */
+  public long room() {
+    var free = freeBytes.values().stream().mapToLong(it -> it).summaryStatistics();
+    return (long) ((double) free.getMin() * Math.max(1, free.getCount()));
   }
 
   void forget(String executor) {

@@ -81,6 +81,11 @@ final class SparkRunner implements Runner {
   }
 
   @Override
+  public long scratchBytes() {
+    return application().registry().disks().room();
+  }
+
+  @Override
   public int roamingShards(long inputBytes, int partitions) {
     return application().registry().capacity().roamingShards(inputBytes, partitions);
   }
@@ -242,6 +247,11 @@ final class SparkRunner implements Runner {
     @Override
     public int cores() {
       return SparkRunner.this.cores();
+    }
+
+    @Override
+    public long scratchBytes() {
+      return SparkRunner.this.scratchBytes();
     }
 
     @Override

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Job;
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
@@ -75,6 +78,36 @@ class BoundedRunsTest {
 
     assertThat(inputVersions()).containsExactly(6L, 5L, 4L, 2L);
     driver.checkAgainstRerun();
+  }
+
+  @Test
+  void aRunTakesNoMoreThanItsWorkersHaveRoomToShuffle() {
+    store = Drivers.newStore(folder, 7, new Limits(1000, 1000, 100_000, 1000, 4096));
+    driver = new JobDriver(WORDS, store, new Cramped(new ThreadRunner(store.storage(), 1), 10_000));
+    String large = "x".repeat(1000);
+    submit(large, large, large);
+
+    driver.run();
+
+    assertThat(inputVersions()).containsExactly(3L, 2L);
+    driver.checkAgainstRerun();
+  }
+
+  private record Cramped(Runner runner, long scratchBytes) implements Runner {
+    @Override
+    public int shards(long inputBytes, int partitions) {
+      return runner.shards(inputBytes, partitions);
+    }
+
+    @Override
+    public Workflow open(JobCode job, int shards) {
+      return runner.open(job, shards);
+    }
+
+    @Override
+    public void close() {
+      runner.close();
+    }
   }
 
   @Test
