@@ -59,11 +59,12 @@ public record RepartitionedCopy(int partitions, int threads) implements Repartit
   private void moveInput(Run run, int oldPartitions) {
     Version head = run.store().head();
     State state = run.store().state(head.number());
+    long bytes = state.sets().keySet().stream().mapToLong(state::bytesOf).sum();
     try (Draft draft = run.store().draft(head)) {
       State moved =
           new Repartitioner(
                   oldPartitions,
-                  new Shards(run.runner().shards(state.bytes(), partitions), partitions),
+                  new Shards(run.runner().shards(bytes, partitions), partitions),
                   new Destination(draft.inputFolder(), draft.stateFolder()),
                   run.runner().thresholds().compaction().segmentBytes())
               .apply(

@@ -3,6 +3,7 @@ package dev.deltaforge.engine.input;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.operator.ShardScan;
 import dev.deltaforge.engine.report.ShardRunner;
 import dev.deltaforge.engine.shuffle.ExternalSort;
 import dev.deltaforge.engine.shuffle.Shards;
@@ -18,17 +19,21 @@ import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.blob.BlobDictionary;
 import dev.deltaforge.store.blob.BlobFile;
+import dev.deltaforge.store.blob.BlobPointer;
+import dev.deltaforge.store.blob.BlobReader;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SegmentReader;
-import dev.deltaforge.zset.ZSetCursor;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -36,7 +41,7 @@ import java.util.function.Function;
  * Moves the rows of a state's sources of truth to another number of partitions.
  *
  * <p>A partition is a range of hashes, so each new shard finds its rows in a range of the old
- * partitions, and nothing is shuffled. Bodies stay in their blob files.
+ * partitions, and nothing is shuffled.
  *
  * @param shards of the new partitions
  */
@@ -60,68 +65,52 @@ public record Repartitioner(
     }
     List<Move> tasks = new ArrayList<>();
     for (int shard = 0; shard < shards.count(); shard++) {
-      tasks.add(new Move(this, shard, old.within(firstOld(shard), lastOld(shard)).sets(), keys));
+      State own = old.within(firstOld(shard), lastOld(shard));
+      tasks.add(new Move(this, shard, own.sets(), own.blobs(), keys));
     }
-    runner.run("repartition", shards.count(), tasks).results().forEach(edit::addAll);
-    Map<String, List<BlobFile>> blobs = new TreeMap<>(old.blobs());
-    blobs.replaceAll((set, files) -> files.stream().map(this::relabelled).toList());
-    edit.changeBlobs(before -> blobs);
+    old.blobs().values().forEach(dead::addBlobs);
+    edit.changeBlobs(before -> Map.of());
+    for (Written written : runner.run("repartition", shards.count(), tasks).results()) {
+      written.blobs.applyTo(edit.addAll(written.segments));
+    }
     State moved = edit.finish();
     for (String set : keys.keySet()) {
-      if (!moved.digest(set).equals(old.digest(set))) {
+      if (!moved.contentDigest(set).equals(old.contentDigest(set))) {
         throw new DeltaForgeException(
             ErrorCode.AUDIT_FAILED,
             "The rows of %s were %s, but are %s in their new partitions."
-                .formatted(set, old.digest(set), moved.digest(set)));
+                .formatted(set, old.contentDigest(set), moved.contentDigest(set)));
       }
     }
     return dead.notedIn(moved);
   }
 
-  private BlobFile relabelled(BlobFile file) {
-    return new BlobFile(
-        file.id(),
-        file.file(),
-        firstOverlapping(file.firstPartition(), oldPartitions, shards.partitions()),
-        lastOverlapping(file.lastPartition(), oldPartitions, shards.partitions()),
-        file.end(),
-        file.bytes(),
-        file.live(),
-        file.dictionary());
-  }
-
   private int firstOld(int shard) {
-    return firstOverlapping(shards.first(shard), shards.partitions(), oldPartitions);
+    return (int) ((long) shards.first(shard) * oldPartitions / shards.partitions());
   }
 
   private int lastOld(int shard) {
-    return lastOverlapping(shards.last(shard), shards.partitions(), oldPartitions);
+    return (int) (((shards.last(shard) + 1L) * oldPartitions - 1) / shards.partitions());
   }
 
-  /** Returns the first of so many {@code others} that shares a hash with one of {@code count}. */
-  private static int firstOverlapping(long partition, int count, int others) {
-    return (int) (partition * others / count);
-  }
-
-  private static int lastOverlapping(long partition, int count, int others) {
-    return (int) (((partition + 1) * others - 1) / count);
-  }
+  private record Written(List<Addition> segments, BlobChanges blobs) implements Serializable {}
 
   private record Move(
-      Repartitioner plan, int shard, Map<String, List<Segment>> sets, Map<String, Shape> keys)
-      implements Task<ArrayList<Addition>> {
+      Repartitioner plan,
+      int shard,
+      Map<String, List<Segment>> sets,
+      Map<String, List<BlobFile>> blobs,
+      Map<String, Shape> keys)
+      implements Task<Written> {
     @Override
-    public ArrayList<Addition> run(TaskContext context) {
-      ArrayList<Addition> written = new ArrayList<>();
+    public Written run(TaskContext context) {
+      Written written = new Written(new ArrayList<>(), new BlobChanges());
       try (var files = new TaskFiles(context.files(), plan.destination, shard, plan.segmentBytes)) {
         for (String set : sets.keySet()) {
-          try (var sort = new ExternalSort(plan.shards.partitions(), context.memoryBytes() / 2)) {
-            addOwnRows(set, sort, context);
-            SetWriter writer = files.writer(set);
-            for (Cursor rows = sort.finish(); rows.next(); ) {
-              writer.add(rows);
-            }
-            writer.finish().forEach(segment -> written.add(new Addition(set, segment)));
+          try (var reader = new SegmentReader(context.files());
+              var sort = new ExternalSort(plan.shards.partitions(), context.memoryBytes() / 2)) {
+            addOwnRows(set, reader, sort);
+            write(set, sort.finish(), reader, files, written);
           }
         }
         files.finish();
@@ -129,23 +118,56 @@ public record Repartitioner(
       return written;
     }
 
-    private void addOwnRows(String set, ExternalSort sort, TaskContext context) {
+    /** Each row ends with its old partition, which the checksums of a pointer and a body cover. */
+    private void addOwnRows(String set, SegmentReader reader, ExternalSort sort) {
       Shape key = keys.get(set);
       RowReader in = new RowReader();
       RowWriter row = new RowWriter();
-      try (SegmentReader reader = new SegmentReader(context.files())) {
-        ZSetCursor all = reader.set(sets.get(set));
-        for (int old = plan.firstOld(shard); old <= plan.lastOld(shard); old++) {
-          for (Cursor rows = all.selectPartition(old); rows.next(); ) {
-            row.truncate(0).writeBytes(rows.row(), 0, rows.length());
-            key.skip(in.reset(row.bytes(), Partitions.PREFIX));
-            Partitions.route(row.bytes(), in.position(), plan.shards.partitions());
-            if (plan.shards.of(Partitions.of(row.bytes())) == shard) {
-              sort.add(row.bytes(), row.length());
-            }
-          }
+      Cursor old =
+          new ShardScan(reader.set(sets.get(set)), plan.firstOld(shard), plan.lastOld(shard));
+      while (old.next()) {
+        row.truncate(0).writeBytes(old.row(), 0, old.length());
+        row.writeBytes(old.row(), 0, Partitions.PREFIX);
+        key.skip(in.reset(row.bytes(), Partitions.PREFIX));
+        Partitions.route(row.bytes(), in.position(), plan.shards.partitions());
+        if (plan.shards.of(Partitions.of(row.bytes())) == shard) {
+          sort.add(row.bytes(), row.length());
         }
       }
+    }
+
+    private void write(
+        String set, Cursor sorted, SegmentReader reader, TaskFiles files, Written written) {
+      List<BlobFile> oldBlobs = blobs.getOrDefault(set, List.of());
+      BlobReader bodies = new BlobReader(reader, oldBlobs);
+      Optional<BlobDictionary> dictionary =
+          oldBlobs.stream().map(BlobFile::dictionary).filter(Objects::nonNull).findAny();
+      SetWriter rows = files.writer(set);
+      RecordWriter records =
+          new RecordWriter(
+              set,
+              rows,
+              files,
+              written.blobs,
+              () -> dictionary.map(it -> it.loadOriginal(reader.files())).orElse(null));
+      RowWriter none = new RowWriter();
+      RowWriter stored = new RowWriter();
+      RowWriter record = new RowWriter();
+      while (sorted.next()) {
+        int length = sorted.length() - Partitions.PREFIX;
+        stored.truncate(0).writeBytes(sorted.row(), length, sorted.length());
+        stored.writeBytes(sorted.row(), Partitions.PREFIX, length);
+        if (!oldBlobs.isEmpty() && BlobPointer.isIn(stored.bytes(), length)) {
+          bodies.read(stored.bytes(), length, record);
+          Partitions.set(record.bytes(), Partitions.of(sorted.row()));
+          records.replaceWithBlob(
+              none, record, BlobPointer.in(stored.bytes(), length).headEnd(length));
+        } else {
+          rows.add(sorted.row(), length, sorted.weight());
+        }
+      }
+      records.finish();
+      rows.finish().forEach(segment -> written.segments.add(new Addition(set, segment)));
     }
   }
 }

@@ -56,7 +56,7 @@ public final class DuckDbCommand implements Callable<Integer> {
     return digestsIn(tables);
   }
 
-  private static Map<String, Digest> digestsIn(Path tables) {
+  private static Map<String, Digest> digestsIn(Path tables) throws IOException {
     try (SparkSession reader = BaselineCommand.connect("local[*]")) {
       return Digests.of(reader, tables.toString());
     }
