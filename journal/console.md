@@ -5,7 +5,8 @@ No failed run was listed, the page was 477 px wide on a phone of 390, and nothin
 
 **The job comes from the author's graph.** Hiding operators in the browser could not have worked, because totals that are published unchanged have no operator for their table.
 So `explain` gained `job`, a walk over the API's nodes, in which each input, step and table names its operators. `webindex` takes 5 columns there, and 10 as operators.
-A graph that does not fit runs downwards and names each step's sources, so it never scrolls sideways.
+A graph never scrolls sideways. At first one that did not fit ran downwards, without lines, and a job of 24 steps was taller than the window at 1,400 px. Now only a phone gets that.
+Elsewhere the columns wrap as text does, and the lines return between the rows. All lines from one step share a lane, since in that job most steps read the input.
 
 We first showed rows in and out of each step. But an operator counts a row once for each step that it sends it to, so the join in `orders` read "3 → 9" for three rows.
 The author's view now gives only the changes that reached a step, at its busiest operator.

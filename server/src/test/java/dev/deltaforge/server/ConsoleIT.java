@@ -251,6 +251,26 @@ class ConsoleIT extends ServerCase {
   }
 
   @Test
+  void aLongJobWrapsIntoRowsThatFitTheWindow() throws Exception {
+    Deployable.deploy(Deployable.Rounds.class, folder);
+    try (var browser = new Browser()) {
+      browser.resize(1400);
+      browser.open(rig.start().url());
+      awaitText(browser, ".step b", "round 24");
+
+      assertThat(browser.texts("#graph path")).hasSizeGreaterThanOrEqualTo(48);
+      assertThat(browser.evaluate("document.querySelector('#graph').offsetHeight").asInt())
+          .isLessThan(500);
+      assertThat(
+              browser.evaluate("[...document.querySelectorAll('.step')].map(e => e.offsetWidth)"))
+          .hasSize(26)
+          .allMatch(width -> width.asInt() >= 90);
+      assertNothingIsCutOff(browser);
+      assertThat(browser.errors()).isEmpty();
+    }
+  }
+
+  @Test
   void failedRunsOutlastARestartAndMarkTheirStep() throws Exception {
     rig.onMap = text -> Integer.parseInt(text);
     Server server = rig.start();

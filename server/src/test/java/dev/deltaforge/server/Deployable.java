@@ -59,6 +59,27 @@ public final class Deployable {
     }
   }
 
+  /** Has 24 steps in a row, each of which also reads the input. */
+  public static final class Rounds implements Job {
+    @Override
+    public void define(Pipeline pipeline) {
+      var first =
+          pipeline
+              .input(Input.of("documents", Document.class, "id"))
+              .map(Text.class, it -> new Text(it.text(), 1));
+      var texts = first;
+      for (int round = 1; round <= 24; round++) {
+        texts =
+            texts
+                .union(first)
+                .groupBy(String.class, Text::text)
+                .reduce("round " + round, Reducers.count())
+                .map(Text.class, Text::new);
+      }
+      pipeline.output("texts", texts, "text");
+    }
+  }
+
   /** Fails behind a reducer, where no record is to blame, and quotes the text. */
   public static final class Broken implements Job {
     @Override

@@ -5,8 +5,12 @@ import { compact, count, duration, plural } from "./format.js";
 import { wasCancelled } from "./runs.js";
 
 const SVG = "http://www.w3.org/2000/svg";
-/** A column and its gap, in pixels. With less room than this for each, the graph runs downwards. */
-const NARROWEST_COLUMN = 108;
+/** The least room for a column and its gap, in pixels. A graph that needs more wraps, as text does. */
+const NARROWEST_COLUMN = 120;
+/** The room on each side of a wrapped graph, in which its lines turn. */
+const MARGIN = 40;
+/** With room for fewer columns than this, a graph that does not fit runs downwards. */
+const FEWEST_COLUMNS = 4;
 
 export function drawGraph(model) {
   const { explanation, chosen } = model;
@@ -19,7 +23,10 @@ export function drawGraph(model) {
 
   const { places, paths } = layOut(steps);
   const columns = arrange(places);
-  const downwards = columns.length * NARROWEST_COLUMN > graph.clientWidth;
+  const fits = columns.length * NARROWEST_COLUMN <= graph.clientWidth;
+  const most = fits ? columns.length : Math.floor((graph.clientWidth - 2 * MARGIN) / NARROWEST_COLUMN);
+  const downwards = !fits && most < FEWEST_COLUMNS;
+  const inRow = Math.ceil(columns.length / Math.ceil(columns.length / most));
   for (const place of places) {
     const feeders = downwards && steps.filter(({ sends_to }) => sends_to.includes(place.step?.name));
     place.element = place.step ? box(place.step, model, feeders || []) : h("i");
@@ -31,11 +38,17 @@ export function drawGraph(model) {
       h("div.steps", column.map(({ element }) => element)),
     ),
   );
-  graph.className = [ofEngine ? "engine" : "job", downwards ? "downwards" : "across"].join(" ");
+  graph.className = [ofEngine ? "engine" : "job", downwards ? "downwards" : fits ? "across" : "across wrapped"].join(" ");
+  graph.style.setProperty("--columns", inRow);
   keepingFocus(graph, () => graph.replaceChildren(...drawn));
   if (!downwards) {
     const picture = document.createElementNS(SVG, "svg");
-    picture.append(...paths.map((path) => curve(path.map(({ element }) => element))));
+    for (let last = inRow - 1; last < columns.length - 1; last += inRow) {
+      addTurns(columns[last], columns[last + 1], drawn[last]);
+    }
+    const curves = paths.map(curve);
+    // Where lines share a lane, one that carried changes lies on top.
+    picture.append(...curves.sort((a, b) => b.classList.contains("idle") - a.classList.contains("idle")));
     graph.prepend(picture);
   }
   byId("graph-caption").textContent = caption(chosen, ofEngine);
@@ -142,16 +155,15 @@ function setApart(steps) {
   return steps.map((step) => (isFedWithin(step) ? { ...step, stage: step.stage + 0.5 } : step));
 }
 
-/** Gives each step a place, and each shuffle one in every stage that it skips, to pass between boxes. */
+/** Gives each step a place, and a lane between the boxes of every stage that its rows skip. */
 function layOut(steps) {
   const stages = [...new Set(steps.map(({ stage }) => stage))].sort((a, b) => a - b);
   const ofStep = new Map(steps.map((step) => [step.name, { step, stage: step.stage, feeders: [] }]));
-  const paths = steps.flatMap((step) =>
-    step.sends_to.map((name) => {
-      const skipped = stages.filter((stage) => stage > step.stage && stage < ofStep.get(name).stage);
-      return [ofStep.get(step.name), ...skipped.map((stage) => ({ stage, feeders: [] })), ofStep.get(name)];
-    }),
-  );
+  const paths = steps.flatMap((step) => {
+    const lane = stages.filter((stage) => stage > step.stage).map((stage) => ({ stage, feeders: [] }));
+    const readers = step.sends_to.map((name) => ofStep.get(name));
+    return readers.map((to) => [ofStep.get(step.name), ...lane.filter(({ stage }) => stage < to.stage), to]);
+  });
   paths.forEach((path) => path.slice(1).forEach((place, i) => place.feeders.push(path[i])));
   return { places: [...new Set([...ofStep.values(), ...paths.flat()])], paths };
 }
@@ -166,11 +178,27 @@ function arrange(places) {
   });
 }
 
-function curve(elements) {
+/** Nests the lines that leave a row's last column, so that none crosses another on its way to the next row. */
+function addTurns(column, next, { offsetTop, offsetHeight }) {
+  const leaving = column.filter((place) => next.some(({ feeders }) => feeders.includes(place)));
+  const gap = Math.min(6, 24 / leaving.length);
+  leaving.forEach((place, i) => {
+    const outer = 12 + (leaving.length - 1 - i) * gap;
+    place.turn = { right: outer, level: offsetTop + offsetHeight + outer, left: 14 + i * gap };
+  });
+}
+
+function curve(places) {
+  const elements = places.map(({ element }) => element);
   const right = (element) => element.offsetLeft + element.offsetWidth;
   const middle = (element) => element.offsetTop + element.offsetHeight / 2;
   const hops = elements.slice(1).map((to, i) => {
     const from = elements[i];
+    const { turn } = places[i];
+    if (turn) {
+      return `H${right(from) + turn.right - 6} q6 0 6 6 V${turn.level - 6} q0 6 -6 6
+        H${to.offsetLeft - turn.left + 6} q-6 0 -6 6 V${middle(to) - 6} q0 6 6 6 H${to.offsetLeft}`;
+    }
     const bend = (right(from) + to.offsetLeft) / 2;
     return `H${right(from)} C${bend} ${middle(from)} ${bend} ${middle(to)} ${to.offsetLeft} ${middle(to)}`;
   });
@@ -178,7 +206,7 @@ function curve(elements) {
   path.setAttribute("d", `M${right(elements[0])} ${middle(elements[0])} ${hops.join(" ")}`);
   for (const end of [elements[0], elements.at(-1)]) {
     if (end.classList.contains("idle")) path.classList.add("idle");
-    end.addEventListener("pointerenter", () => path.classList.add("near"));
+    end.addEventListener("pointerenter", () => path.parentNode.appendChild(path).classList.add("near"));
     end.addEventListener("pointerleave", () => path.classList.remove("near"));
   }
   return path;
