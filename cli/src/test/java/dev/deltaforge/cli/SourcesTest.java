@@ -59,6 +59,15 @@ class SourcesTest {
   }
 
   @Test
+  void equalTablesInOtherPartitionsAreNoRepeats() throws IOException {
+    for (String id : List.of("a", "b")) {
+      Files.writeString(
+          Files.createDirectory(drop.resolve("id=" + id)).resolve("0.csv"), "size\n1\n");
+    }
+    assertThat(synced(store)).isEqualTo("a=1 b=1");
+  }
+
+  @Test
   void aBadRecordOrAChangedFileStopsTheSource() throws IOException {
     write("a.jsonl", "a=1");
     write("b.jsonl", "b=two");

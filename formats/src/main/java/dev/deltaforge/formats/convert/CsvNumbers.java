@@ -16,6 +16,10 @@ final class CsvNumbers {
       Set.of(Shape.Scalar.FLOAT, Shape.Scalar.DOUBLE, Shape.Scalar.DECIMAL);
   private static final Pattern MAYBE_GROUPED = Pattern.compile("[-+]?[1-9]\\d{0,2}[.,]\\d{3}");
 
+  /** With both marks, the last is the decimal one. */
+  private static final Pattern GROUPED =
+      Pattern.compile("[-+]?\\d{1,3}([.,'\\h]\\d{3}){1,12}[.,]\\d+");
+
   /** Excel saves a number of twelve digits or more as it shows it, with at most six. */
   private static final Pattern ROUNDED = Pattern.compile("-?\\d([.,]\\d{1,5})?E\\+1[1-9]");
 
@@ -24,6 +28,7 @@ final class CsvNumbers {
   /** The first number that had a mark, or null. */
   private String first;
 
+  private char firstMark;
   private boolean isInDoubt;
 
   CsvNumbers(char separator) {
@@ -50,13 +55,18 @@ final class CsvNumbers {
       return text;
     }
     char mark = text.charAt(at);
-    String number = text.replace(',', '.');
-    if (number.indexOf('.') < at) {
+    char grouper = at > 4 ? text.charAt(at - 4) : mark;
+    boolean isGrouped =
+        grouper != mark && !Character.isDigit(grouper) && GROUPED.matcher(text).matches();
+    String number =
+        (isGrouped ? text.replace(String.valueOf(grouper), "") : text).replace(',', '.');
+    if (number.indexOf('.') < number.lastIndexOf('.')) {
       throw grouped("the number %s has several points or commas".formatted(shown(text)));
     } else if (first == null) {
       first = text;
+      firstMark = mark;
       isInDoubt = mark == unusualMark;
-    } else if (first.indexOf(mark) < 0) {
+    } else if (mark != firstMark) {
       throw grouped(
           "the file has numbers with a point and with a comma, %s and %s"
               .formatted(shown(first), shown(text)));

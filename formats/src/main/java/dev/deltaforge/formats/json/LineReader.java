@@ -131,7 +131,10 @@ public final class LineReader extends RecordReader {
       }
       object.read(in);
       if (!in.take('\n')) {
-        throw in.expected("the end of the line");
+        throw in.expected(
+            bytes[in.position - 1] == '\r'
+                ? "a line feed after the carriage return"
+                : "the end of the line");
       }
       return true;
     }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CsvTest extends SiteTest {
   record Sale(
@@ -109,7 +110,7 @@ class CsvTest extends SiteTest {
           id;amount;shop~1.000;1;a                | 3 | thousands or decimals
           id,amount,shop~1,"1,234",a              | 3 | thousands or decimals
           id;amount;shop~1;1.234;a~2;2,5;b        | 3 | with a point and with a comma
-          id,amount,shop~1,"1,234.5",a            | 2 | without thousands separators
+          id,amount,shop~1,"1,234,567",a          | 2 | without thousands separators
           id,amount,shop,day~1,2,a,1/2/2026       | 2 | not a date such as
           id,amount,shop,deleted~1,2,a,x          | 2 | not true or false
           id,amount,shop,tags~1,2,a,"[],""id"":9" | 2 | "tags" that is not a list
@@ -117,6 +118,14 @@ class CsvTest extends SiteTest {
   void aRefusalNamesTheRowAndTheCause(String text, int row, String cause) throws IOException {
     site.file("a.csv", text.replace('~', '\n'));
     assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "row " + row + " of", cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,234,567.5", "1.234.567,5", "1\u00A0234\u00A0567,5"})
+  void thousandsMayBeGroupedBeforeDecimals(String amount) throws IOException {
+    site.file("a.csv", "id;shop;amount\n1;a;" + amount);
+    site.submit("a.csv");
+    assertThat(site.records().at("/0/amount").asDouble()).isEqualTo(1_234_567.5);
   }
 
   @Test

@@ -81,6 +81,7 @@ class OrdinaryFilesTest extends SiteTest {
           url%09html%0Aa%09b                                 | .tsv
           %FF%FE{%00                                         | UTF-16
           {%00"%00u%00                                       | UTF-16
+          {"url": "a", "html": ""}%0D{                       | carriage return
           [%0A  {%0A                                         | JSON array
           {%0D%0A  "url": "a"                                | indented JSON
           {"url": "a", "html": "", "rank": NaN}              | bare NaN
