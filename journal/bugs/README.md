@@ -213,7 +213,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A refused batch was accepted by its first try once its pages were sent](a-refused-batch-is-accepted-by-its-first-try-once-its-pages-are-sent.md)
 - [A refused costly function ran all the same](a-refused-costly-function-runs-all-the-same.md)
 - [A refused first batch froze the schema](refused-first-batch-freezes-the-schema.md)
-- [A refused snapshot leaves the inbox](a-refused-snapshot-leaves-the-inbox.md)
+- [A refused snapshot left the inbox](a-refused-snapshot-leaves-the-inbox.md)
 - [A relative XML file was tied to the first working folder](a-relative-xml-file-is-tied-to-the-first-working-folder.md)
 - [A renamed store left its late batches behind](a-renamed-store-leaves-its-late-batches-behind.md)
 - [A repeat from the inbox failed after a cancelled deployment](inbox-repeat-fails-after-a-cancelled-deployment.md)
@@ -254,7 +254,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A server went on reading a damaged file that had been replaced](a-server-ignores-a-file-restored-from-a-backup.md)
 - [A shallow walk above the store failed every run](a-shallow-walk-above-the-store-fails-every-run.md)
 - [A short outage of reads hides a stale revisit (open)](a-short-read-outage-hides-a-stale-revisit.md)
-- [A slow first attempt holds all uploads (open)](a-slow-first-attempt-holds-all-uploads.md)
+- [A slow first attempt held all uploads](a-slow-first-attempt-holds-all-uploads.md)
 - [A slow replay still expired the version of its rollback](a-slow-replay-still-expires-its-rollback.md)
 - [A slow sender of a long line held up other uploads](a-slow-sender-of-a-long-line-holds-up-other-uploads.md)
 - [A slower writer starved on the batch log](a-slower-writer-starves-on-the-batch-log.md)

@@ -4,6 +4,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.store.clean.TakenFiles;
+import dev.deltaforge.store.clean.TakenFiles.Fate;
 import dev.deltaforge.store.clean.TakenFiles.Taken;
 import dev.deltaforge.store.clean.TakenList;
 import dev.deltaforge.store.io.FileStatus;
@@ -34,6 +35,7 @@ public final class Upload implements AutoCloseable {
   private final Attempt attempt;
   private String offeredId;
   private boolean isShared;
+  private boolean isRefused;
   private Precondition precondition = Precondition.NONE;
   private UnaryOperator<Batch> rebase = UnaryOperator.identity();
 
@@ -112,7 +114,24 @@ public final class Upload implements AutoCloseable {
   /** Returns whether a taken file or folder lies in an upload that no batch can adopt any more. */
   public boolean isGivenUp(String taken) {
     return TakenFiles.isTaken(taken)
-        && Folders.numberIn(Folders.parentOf(taken)) < batches.knownUploadFence();
+        && (Folders.numberIn(Folders.parentOf(taken)) < batches.knownUploadFence()
+            || Fate.RELEASED.holdsFor(storage, Folders.parentOf(taken)));
+  }
+
+  /** Keeps the try that took something from giving it back. Returns false if that is too late. */
+  public boolean holdInPlace(String taken) {
+    String holder = Folders.parentOf(taken);
+    // If clean-up has taken the folder away, the log refuses the batch.
+    return Fate.SHARED.choose(storage, holder)
+        || !storage.confirm(() -> Fate.RELEASED.holdsFor(storage, holder));
+  }
+
+  /**
+   * Returns whether what it took may go back to the inbox: one of its conditions has kept it out of
+   * the log, and no other try can name those files any more.
+   */
+  public synchronized boolean release() {
+    return isRefused && Fate.RELEASED.choose(storage, folder);
   }
 
   /**
@@ -177,6 +196,7 @@ public final class Upload implements AutoCloseable {
       hold.pass();
     }
     offeredId = batch.id();
+    isRefused = false;
     workspace.mayBeNamed(true);
     Receipt receipt = offer(batch);
     boolean own = receipt.upload().equals(folder);
@@ -198,7 +218,8 @@ public final class Upload implements AutoCloseable {
   private Receipt offer(Batch batch) {
     for (Batch offered = rebase.apply(batch); ; ) {
       try {
-        return batches.accept(folder, offered, precondition, attempt);
+        return batches.accept(
+            folder, offered, precondition.whenRefusing(() -> isRefused = true), attempt);
       } catch (DeltaForgeException e) {
         Batch moved = e instanceof SendAgainException ? rebase.apply(offered) : offered;
         if (moved.equals(offered)) {

@@ -245,6 +245,9 @@ final class InboxClaim {
     }
     Map<String, FileStatus> read = new HashMap<>();
     for (ClaimedPath claim : taken) {
+      if (!claim.isToBeMoved() && !upload.holdInPlace(claim.found())) {
+        throw new Overtaken("Another try", id, null);
+      }
       claim.entries().forEach((rest, status) -> read.put(claim.place() + rest, status));
     }
     upload.listTaken(id, content, read, checksums);
@@ -253,6 +256,9 @@ final class InboxClaim {
       return upload.accept(batch);
     } catch (DeltaForgeException e) {
       boolean isRefusal = Attempt.isRefusal(e);
+      if (isRefusal && giveBack(taken)) {
+        throw e;
+      }
       String message =
           """
           %s
@@ -269,6 +275,20 @@ final class InboxClaim {
       throw e instanceof SendAgainException
           ? new SendAgainException(e.code(), message)
           : new DeltaForgeException(e.code(), message, e);
+    }
+  }
+
+  /**
+   * Undoes the moves of a batch that a guard refused at its commit. Returns whether all are back.
+   */
+  private boolean giveBack(List<ClaimedPath> taken) {
+    try {
+      return taken.stream().allMatch(it -> isInInbox(it.found()))
+          && upload.release()
+          && taken.stream().allMatch(it -> mover().moveIfFree(it.place(), it.found()));
+    } catch (DeltaForgeException e) {
+      LOG.warn("The files of batch '{}' could not be moved back. {}", id, e.getMessage());
+      return false;
     }
   }
 

@@ -202,18 +202,15 @@ final class Ingestions {
   private Optional<JobCode> outgoingBeside(JobCode now) {
     // The same code may be deployed again after other code, so equal is not enough.
     boolean isSole = soleJob.refersTo(now);
-    Optional<JobCode> outgoing =
+    Optional<JobCode> given =
         isSole
             ? Optional.empty()
-            : outgoingJob
-                .get()
-                .filter(
-                    it ->
-                        !it.identity().equals(now.identity())
-                            && !store.head().job().equals(now.identity()));
-    if (outgoing.isEmpty() && !isSole) {
+            : outgoingJob.get().filter(it -> !store.head().job().equals(now.identity()));
+    if (given.isEmpty() && !isSole) {
       soleJob = new WeakReference<>(now);
     }
+    // The new job may stand in for one that cannot be loaded, and that may yet return.
+    Optional<JobCode> outgoing = given.filter(it -> !it.identity().equals(now.identity()));
     outgoing.ifPresent(old -> checkDeleteMarkers(old, now));
     return outgoing;
   }

@@ -110,6 +110,58 @@ class InboxRetryTest extends SiteTest {
   }
 
   @Test
+  void aSnapshotThatIsRefusedAtItsCommitIsBackInTheInbox() throws IOException {
+    assertThatThrownBy(() -> snapshotOvertaken(() -> {}))
+        .hasMessageContaining("--confirm")
+        .hasMessageNotContaining("safe in");
+
+    site.submit(Submission.fresh().withKind(Submission.Kind.CONFIRMED_SNAPSHOT), PATHS);
+
+    assertThat(site.publish()).isEqualTo(PUBLISHED);
+    cleanAfter(4);
+    assertThat(site.uploads()).isEmpty();
+    assertThat(inbox()).isEmpty();
+  }
+
+  @Test
+  void butItReplacesNoNewFile() {
+    Path reused = site.folder.resolve(PATHS[1]);
+    Runnable producer = () -> site.store.storage().putIfAbsent("inbox/b.jsonl.gz", new byte[3]);
+
+    assertThatThrownBy(() -> snapshotOvertaken(producer)).hasMessageContaining("safe in");
+
+    assertThat(reused).hasSize(3);
+  }
+
+  @Test
+  void andItLeavesTheFilesThatAnotherTryMayYetCommit() {
+    Submission confirmed = MONDAY.withKind(Submission.Kind.CONFIRMED_SNAPSHOT);
+    Runnable frozenTry =
+        () ->
+            assertThatThrownBy(() -> submitPausing(confirmed, STEPS, 2, DIE))
+                .isInstanceOf(Death.class);
+
+    assertThatThrownBy(() -> snapshotOvertaken(frozenTry)).hasMessageContaining("safe in");
+
+    assertThat(inbox()).isEmpty();
+  }
+
+  /** Once the snapshot has taken its files, another batch makes it delete most of the input. */
+  private void snapshotOvertaken(Runnable meanwhile) throws IOException {
+    site.file("store/inbox/a/deep/0.jsonl", page(1, "from a"));
+    site.file("store/inbox/b.jsonl.gz", page(2, "from b"));
+    site.file("other.jsonl", Site.pages(10, 30, "other"));
+    submitPausing(
+        MONDAY.withKind(Submission.Kind.SNAPSHOT),
+        Set.of("move"),
+        2,
+        () -> {
+          site.submit("other.jsonl");
+          meanwhile.run();
+        });
+  }
+
+  @Test
   void whatATryTookComesBackIfAnUploadSpendsItsId() throws IOException {
     dieAfter(3);
     site.ingest.submit(
@@ -359,9 +411,14 @@ class InboxRetryTest extends SiteTest {
   }
 
   private Submitted submitPausing(Set<String> calls, int step, Runnable meanwhile) {
+    return submitPausing(MONDAY, calls, step, meanwhile);
+  }
+
+  private Submitted submitPausing(
+      Submission batch, Set<String> calls, int step, Runnable meanwhile) {
     try (Store store = pausing(calls, step, meanwhile);
         Ingest ingest = new Ingest(store, site.job, 1)) {
-      return ingest.submit(MONDAY, Stream.of(PATHS).map(site.folder::resolve).toList());
+      return ingest.submit(batch, Stream.of(PATHS).map(site.folder::resolve).toList());
     }
   }
 

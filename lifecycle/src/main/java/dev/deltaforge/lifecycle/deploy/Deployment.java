@@ -444,6 +444,16 @@ record Deployment(
       return head.inputVersion() > 0;
     }
 
+    /**
+     * Returns whether its build failed in a way that would have ended it, had the live job been
+     * there to go on.
+     */
+    boolean waitsForInput() {
+      return phase == Phase.BUILDING
+          && failure != null
+          && DeploymentRunner.endsTheDeployment(failure.code());
+    }
+
     Rollout in(Phase next) {
       return new Rollout(
           number,

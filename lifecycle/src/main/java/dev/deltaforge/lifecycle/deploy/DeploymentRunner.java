@@ -14,6 +14,7 @@ import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Version;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
@@ -44,6 +45,10 @@ public final class DeploymentRunner {
   private final Cutover cutover;
   private final BooleanSupplier othersBuild;
   private volatile boolean stopped;
+
+  /** The deployment and the last batch with which a build in the background has last failed. */
+  private volatile List<Long> triedInput = List.of();
+
   private volatile Optional<Hold> triedApproval = Optional.empty();
 
   /** {@code engine} is the one that makes this process's other runs. */
@@ -103,7 +108,18 @@ public final class DeploymentRunner {
     HeldCutover held =
         new HeldCutover(
             store, build.number(), () -> stopped || Cancellations.isCancelledOnThisThread());
-    return build(build, Mode.AUTO, false, held::awaitRelease, progress);
+    boolean waitsForInput = deployments.waitsForInput();
+    List<Long> input =
+        List.of(build.number(), waitsForInput ? store.accepted() : store.head().inputVersion());
+    if (waitsForInput && input.equals(triedInput)) {
+      return Optional.empty();
+    }
+    try {
+      return build(build, Mode.AUTO, waitsForInput, held::awaitRelease, progress);
+    } catch (DeltaForgeException e) {
+      triedInput = endsTheDeployment(e.code()) ? input : List.of();
+      throw e;
+    }
   }
 
   /** With no old job to publish meanwhile, a run would only do the same work a second time. */
@@ -191,11 +207,13 @@ public final class DeploymentRunner {
     } catch (DeltaForgeException e) {
       if (!deployments.wants(build)) {
         return Optional.empty();
-      } else if (e.code() != ErrorCode.CANCELLED && takesPending && deployments.isLiveJobAway()) {
+      } else if (e.code() != ErrorCode.CANCELLED
+          && (takesPending || endsTheDeployment(e.code()))
+          && deployments.isLiveJobAway()) {
         // There is no job to fall back on, and a quarantine may be all that the new one needs.
         deployments.failed(build.number(), e, true);
       } else if (e.code() != ErrorCode.CANCELLED) {
-        deployments.failed(build.number(), e, !endsTheDeployment(e));
+        deployments.failed(build.number(), e, !endsTheDeployment(e.code()));
         throw asOfDeployment(e);
       }
       throw e;
@@ -268,10 +286,9 @@ public final class DeploymentRunner {
   }
 
   /** Returns whether another attempt with the same code would fail in the same way. */
-  static boolean endsTheDeployment(DeltaForgeException failure) {
-    return (failure.code().blame() == ErrorCode.Blame.JOB
-            && failure.code() != ErrorCode.CHECK_FAILED)
-        || failure.code() == ErrorCode.BAD_USAGE
-        || failure.code() == ErrorCode.AUDIT_FAILED;
+  static boolean endsTheDeployment(ErrorCode code) {
+    return (code.blame() == ErrorCode.Blame.JOB && code != ErrorCode.CHECK_FAILED)
+        || code == ErrorCode.BAD_USAGE
+        || code == ErrorCode.AUDIT_FAILED;
   }
 }

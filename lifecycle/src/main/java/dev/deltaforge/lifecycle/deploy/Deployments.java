@@ -156,6 +156,13 @@ public record Deployments(Store store) {
         .map(this::buildOf);
   }
 
+  /** Returns whether nothing can be published until a batch lets the new job's build succeed. */
+  boolean waitsForInput() {
+    return Deployment.of(store)
+        .filter(it -> it.rollout().waitsForInput() && isLiveJobAway(it))
+        .isPresent();
+  }
+
   boolean isLiveJobAway() {
     return Deployment.of(store).filter(this::isLiveJobAway).isPresent();
   }
@@ -396,7 +403,7 @@ public record Deployments(Store store) {
       AnswerHistory.refuse(AnswerHistory.unchecked(store, job), "The old job stays live.");
       return new Build(number, job);
     } catch (DeltaForgeException e) {
-      failed(number, e, !DeploymentRunner.endsTheDeployment(e));
+      failed(number, e, !DeploymentRunner.endsTheDeployment(e.code()));
       throw e;
     }
   }

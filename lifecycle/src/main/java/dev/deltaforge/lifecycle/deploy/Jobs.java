@@ -167,10 +167,19 @@ public final class Jobs {
 
   /**
    * Returns the job that made the newest version, if a later deployment is about to replace it. If
-   * that job cannot be loaded but may yet read a batch, this throws {@code UNAVAILABLE}.
+   * that job cannot be loaded but may yet read a batch, this throws {@code UNAVAILABLE}. But if its
+   * replacement {@linkplain Deployment.Rollout#waitsForInput waits for input}, that one stands in,
+   * since the batch may be the correction.
    */
   public static Optional<JobCode> outgoing(Store store) {
-    return Deployment.known(store).flatMap(newest -> outgoing(store, newest));
+    Optional<Deployment> newest = Deployment.known(store);
+    try {
+      return newest.flatMap(it -> outgoing(store, it));
+    } catch (DeltaForgeException away) {
+      return Optional.of(
+          accepting(
+              store, newest.filter(it -> it.rollout().waitsForInput()).orElseThrow(() -> away)));
+    }
   }
 
   static Optional<JobCode> outgoing(Store store, Deployment newest) {

@@ -151,11 +151,13 @@ public final class AutoQuarantine {
 
   /**
    * A large batch may have arrived even during a brief step, so the first holds give way. But not
-   * if the poison records are slow to fail, since each further step would wait for one.
+   * if poison records keep coming and are slow to fail, since each further step would wait for one.
+   * The failure before the first step shows neither: its time may have gone into loading a model.
    */
   private void holdUploads(int step, Attempts last) {
     boolean wasBrief = last.successTook.compareTo(BRIEF) < 0;
-    boolean isPoisonSlow = last.longestFailure.minus(last.successTook).compareTo(BRIEF) >= 0;
+    boolean isPoisonSlow =
+        step > 0 && last.longestFailure.minus(last.successTook).compareTo(BRIEF) >= 0;
     if (step >= STEPS_WITHOUT_HOLD || (wasBrief && isPoisonSlow)) {
       store.holdOnUploads().place(LEASE);
     } else if (wasBrief) {

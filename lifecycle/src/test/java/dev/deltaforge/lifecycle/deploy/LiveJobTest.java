@@ -9,6 +9,7 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Disk;
 import dev.deltaforge.store.faults.FaultyStorage;
@@ -288,6 +289,28 @@ class LiveJobTest {
       Files.move(root.resolve("aside"), stored);
       assertThatThrownBy(one::run).hasMessageContaining("not that word");
       assertThat(one.states()).containsExactly("failed", "live");
+    }
+  }
+
+  @Test
+  void aBatchMayCorrectTheRecordOnWhichAServersBuildOfThatReplacementFailed(@TempDir Path root)
+      throws IOException {
+    try (WordStore one = new WordStore(Store.create(new LocalStorage(root), 1))) {
+      one.deploy(first);
+      one.put("notes", "a", "second");
+      hideLiveJarBesideABuild(one, root);
+      DeploymentRunner server = one.deploymentRunner();
+
+      assertThatThrownBy(() -> server.buildInBackground(Progress.IGNORED))
+          .hasMessageContaining("not that word");
+      assertThat(one.states()).startsWith("building", "live");
+      assertThat(server.buildInBackground(Progress.IGNORED))
+          .as("no second build on the same input")
+          .isEmpty();
+      one.put("notes", "a", "owl");
+
+      assertThat(server.buildInBackground(Progress.IGNORED)).isPresent();
+      assertThat(one.words()).contains("second-owl");
     }
   }
 

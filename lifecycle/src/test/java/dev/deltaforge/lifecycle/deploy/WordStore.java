@@ -237,7 +237,7 @@ final class WordStore implements AutoCloseable {
     store.close();
   }
 
-  private DeploymentRunner deploymentRunner(Runnable... meanwhile) {
+  DeploymentRunner deploymentRunner(Runnable... meanwhile) {
     Runner interrupted = new Interrupted(runner, meanwhile);
     return new DeploymentRunner(store, engine, interrupted, interrupted);
   }

@@ -30,6 +30,7 @@ public record TakenFiles(Storage storage, Inbox inbox, BatchLog batches) {
   private static final Logger LOG = LoggerFactory.getLogger(TakenFiles.class);
   private static final String TAKEN = "taken-";
   private static final String PUBLISHED = "published";
+  private static final String FATE = "fate";
   private static final String CRC = ".crc";
   private static final Pattern RETURNED =
       Pattern.compile("(?s)unaccepted-[0-9]+-[0-9a-z]+-" + TAKEN + "(.*)");
@@ -83,6 +84,33 @@ public record TakenFiles(Storage storage, Inbox inbox, BatchLog batches) {
         .forEach(
             entry -> found.add(new Taken(entry.group(1), Folders.INBOX + "/" + entry.group())));
     return found;
+  }
+
+  /**
+   * What becomes of all that an upload took, if its own batch is refused. The first try to decide
+   * wins, by creating a file whose size tells its choice.
+   */
+  public enum Fate {
+    /** Another try may commit a batch that names the files where they are. */
+    SHARED(0),
+    /** No batch will name them there, so they may be moved. */
+    RELEASED(1);
+
+    private final int bytes;
+
+    Fate(int bytes) {
+      this.bytes = bytes;
+    }
+
+    /** Chooses this unless the other has been chosen, and returns whether it holds. */
+    public boolean choose(Storage storage, String upload) {
+      return storage.putIfAbsent(upload + "/" + FATE, new byte[bytes])
+          || storage.confirm(() -> holdsFor(storage, upload));
+    }
+
+    public boolean holdsFor(Storage storage, String upload) {
+      return storage.size(upload + "/" + FATE).orElse(-1) == bytes;
+    }
   }
 
   /** A file or folder that was taken under this name, and where it lies now. */

@@ -11,6 +11,13 @@ public interface Inbox {
   boolean move(String from, String to);
 
   /**
+   * As {@link #move}, but returns false if there is any target, where that might replace a file.
+   */
+  default boolean moveIfFree(String from, String to) {
+    return move(from, to);
+  }
+
+  /**
    * Returns false if a {@link #move} is bound to fail, since the folder is on another mount, or if
    * the store's user might not be able to read what root has moved.
    */

@@ -160,6 +160,26 @@ public final class LocalStorage implements FolderStorage {
     }
   }
 
+  /** A rename would replace a file that has just arrived, and a link would not. */
+  @Override
+  public boolean moveIfFree(String from, String to) {
+    Path source = resolve(from);
+    Path target = resolve(to);
+    if (Files.isDirectory(source, NOFOLLOW_LINKS)) {
+      return Files.notExists(target, NOFOLLOW_LINKS) && move(from, to);
+    }
+    try {
+      Files.createLink(target, source);
+      syncFolder(target.getParent());
+      Files.deleteIfExists(source);
+      return true;
+    } catch (FileAlreadyExistsException taken) {
+      return false;
+    } catch (IOException e) {
+      throw failure("rename", source, e);
+    }
+  }
+
   /** Linux compares the mounts before it looks for the name, so it is asked to move nothing. */
   @Override
   public boolean canMove(String path, String folder) {

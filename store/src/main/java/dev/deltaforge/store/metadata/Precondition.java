@@ -29,6 +29,29 @@ public interface Precondition {
    */
   boolean holdsAfter(long logged, List<Batch> sameEntry);
 
+  /** Returns the same condition, which runs an action whenever its {@link #check} throws. */
+  default Precondition whenRefusing(Runnable action) {
+    Precondition condition = this;
+    return condition == NONE
+        ? NONE
+        : new Precondition() {
+          @Override
+          public void check() {
+            try {
+              condition.check();
+            } catch (RuntimeException e) {
+              action.run();
+              throw e;
+            }
+          }
+
+          @Override
+          public boolean holdsAfter(long logged, List<Batch> sameEntry) {
+            return condition.holdsAfter(logged, sameEntry);
+          }
+        };
+  }
+
   /** Returns the condition that this one and the other both hold. */
   default Precondition and(Precondition other) {
     Precondition first = this;

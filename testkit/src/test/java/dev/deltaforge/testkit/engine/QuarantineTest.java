@@ -2,7 +2,6 @@ package dev.deltaforge.testkit.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
@@ -461,13 +460,14 @@ class QuarantineTest {
     upsert(20, 21, BAD);
     AtomicBoolean sent = new AtomicBoolean();
     CompletableFuture<Boolean> gotThrough = new CompletableFuture<>();
-    long start = System.nanoTime();
-    AtomicLong reached = new AtomicLong();
+    AtomicBoolean reached = new AtomicBoolean();
     onMap =
         item -> {
           if (!sent.getAndSet(true)) {
             upsert(21, 22, 7);
-          } else if (item.value() == 7 && reached.compareAndSet(0, System.nanoTime())) {
+            // The attempt that meets the poison record loads a model.
+            new CompletableFuture<>().completeOnTimeout(null, 6, TimeUnit.SECONDS).join();
+          } else if (item.value() == 7 && !reached.getAndSet(true)) {
             CompletableFuture.runAsync(() -> upsert(22, 23, 1), work -> new Thread(work).start())
                 .thenRun(() -> gotThrough.complete(true));
             gotThrough.completeOnTimeout(false, 1, TimeUnit.MINUTES).join();
@@ -479,9 +479,6 @@ class QuarantineTest {
 
     assertThat(sum()).isEqualTo(27);
     assertThatTheLogNamesWhatIsQuarantined();
-    assumeTrue(
-        Duration.ofNanos(reached.get() - start).toSeconds() < 5,
-        "The machine stalled, so the poison record may have passed for a slow one.");
     assertThat(gotThrough).isCompletedWithValue(true);
   }
 
