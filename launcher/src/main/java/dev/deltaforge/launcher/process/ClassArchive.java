@@ -38,7 +38,15 @@ public record ClassArchive(Path file, String classPath) {
     Path list = Path.of(file + ".list");
     Path draft = Path.of(file + ".draft");
     try (InputStream names = ClassArchive.class.getResourceAsStream("executor.classlist")) {
-      Files.copy(names, list, StandardCopyOption.REPLACE_EXISTING);
+      // Those lines have the archive generate classes that have no file. Java 17 crashes if a
+      // thread
+      // loads such a class while the guard is being installed.
+      Files.write(
+          list,
+          new String(names.readAllBytes(), UTF_8)
+              .lines()
+              .filter(line -> !line.contains("[SPECIES_RESOLVE]"))
+              .toList());
       if (java(draft, "-Xshare:dump", "-XX:SharedClassListFile=" + list)) {
         DiskFiles.sync(draft);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
