@@ -24,6 +24,7 @@
     <module>lifecycle</module>
     <module>client</module>
     <module>connect</module>
+    <module>connect-kafka</module>
     <module>connect-postgres</module>
     <module>connect-opensearch</module>
     <module>server</module>
@@ -56,6 +57,7 @@
     <spark.version>4.3.0</spark.version>
     <hadoop.version>3.5.0</hadoop.version>
     <aws.version>2.59.7</aws.version>
+    <kafka.version>4.4.0</kafka.version>
     <opensearch.version>2.19.7</opensearch.version>
     <!-- How many JVMs share a module's *Test classes, and its *IT classes. -->
     <test.forks>1C</test.forks>

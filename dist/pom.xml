@@ -18,6 +18,7 @@
     <module>core</module>
     <module>jobs</module>
     <module>opt-s3</module>
+    <module>opt-kafka</module>
     <module>opt-postgres</module>
     <module>opt-opensearch</module>
     <module>spark</module>

@@ -92,6 +92,11 @@
     </dependency>
     <dependency>
       <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-connect-kafka</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
       <artifactId>deltaforge-connect-postgres</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -168,6 +173,7 @@
                 <relocation><pattern>org.HdrHistogram.</pattern><shadedPattern>${shade}.org.HdrHistogram.</shadedPattern></relocation>
                 <relocation><pattern>org.locationtech.</pattern><shadedPattern>${shade}.org.locationtech.</shadedPattern></relocation>
                 <relocation><pattern>org.objectweb.</pattern><shadedPattern>${shade}.org.objectweb.</shadedPattern></relocation>
+                <relocation><pattern>org.apache.kafka.</pattern><shadedPattern>${shade}.org.apache.kafka.</shadedPattern></relocation>
                 <relocation><pattern>org.apache.hc.</pattern><shadedPattern>${shade}.org.apache.hc.</shadedPattern></relocation>
                 <relocation><pattern>org.reactivestreams.</pattern><shadedPattern>${shade}.org.reactivestreams.</shadedPattern></relocation>
                 <relocation><pattern>software.amazon.</pattern><shadedPattern>${shade}.software.amazon.</shadedPattern></relocation>

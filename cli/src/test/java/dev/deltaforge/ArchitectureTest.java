@@ -72,6 +72,7 @@ class ArchitectureTest {
           entry(
               "connect",
               List.of("api", "errors", "zset", "store", "protocol", "engine", "formats", "client")),
+          entry("connect-kafka", List.of("api", "errors", "protocol", "formats", "connect")),
           entry("connect-postgres", List.of("api", "errors", "protocol", "connect")),
           entry("connect-opensearch", List.of("api", "errors", "protocol", "connect")),
           entry("client", List.of("errors", "protocol")),

@@ -10,8 +10,10 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.connect.Connectors;
 import dev.deltaforge.connect.deliver.Sinks;
+import dev.deltaforge.connect.intake.Sources;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConnectorStatus;
@@ -108,6 +110,20 @@ final class Library implements AutoCloseable {
     try (var connectors =
         new Connectors(store, Map.of(ConnectorSpec.Kind.SINK, sinks), variable -> password)) {
       return connectors.sync(ConnectorSpec.Kind.SINK, sink, reload ? Resume.RELOAD : Resume.NONE);
+    }
+  }
+
+  /** Syncs a source as a process of its own would. */
+  void syncSource(String source, String password) {
+    try (var ingest = new Ingest(store, job, 1);
+        var connectors =
+            new Connectors(
+                store,
+                Map.of(
+                    ConnectorSpec.Kind.SOURCE,
+                    new Sources(store, () -> job, () -> ingest, Optional::empty, location -> null)),
+                variable -> password)) {
+      connectors.sync(ConnectorSpec.Kind.SOURCE, source, Resume.NONE);
     }
   }
 

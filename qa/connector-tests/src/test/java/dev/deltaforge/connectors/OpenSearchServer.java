@@ -80,16 +80,7 @@ final class OpenSearchServer extends TargetServer {
 
   @Override
   List<String> command() {
-    return List.of(
-        System.getProperty("java.home") + "/bin/java",
-        FULL_SIZE ? "-Xmx8g" : "-Xmx1g",
-        FULL_SIZE ? "-XX:+UseG1GC" : "-XX:ActiveProcessorCount=1",
-        "-XX:TieredStopAtLevel=" + (FULL_SIZE ? 4 : 1),
-        "-cp",
-        System.getProperty("java.class.path"),
-        getClass().getName(),
-        folder.toString(),
-        "" + port);
+    return java(getClass().getName(), folder.toString(), "" + port);
   }
 
   @Override

@@ -94,6 +94,8 @@ final class PostgresServer extends TargetServer {
         "-k",
         "",
         "-c",
+        "wal_level=" + (FULL_SIZE ? "replica" : "logical"),
+        "-c",
         FULL_SIZE ? "shared_buffers=4GB" : "fsync=off");
   }
 

@@ -28,7 +28,8 @@ final class AddSourceCommand extends TargetCommand {
       names = "--from",
       required = true,
       paramLabel = "URL",
-      description = "A folder, hdfs://…, s3://… or deltaforge:TARGET#TABLE.")
+      description =
+          "A folder, hdfs://…, s3://…, kafka://HOST:PORT/TOPIC or deltaforge:TARGET#TABLE.")
   String url;
 
   @Option(

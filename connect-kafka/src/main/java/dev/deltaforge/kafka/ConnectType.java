@@ -1,0 +1,132 @@
+package dev.deltaforge.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.deltaforge.api.codec.Shape;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * A schema of Kafka Connect. It tells which numbers are dates and times, and which strings are
+ * decimals or JSON, so that they can be written as the input's fields take them.
+ */
+record ConnectType(String type, String name, int scale, Map<String, ConnectType> children) {
+  /** That of a message which has no schema. */
+  static final ConnectType UNKNOWN = new ConnectType("", "", 0, Map.of());
+
+  private static final String ITEMS = "items";
+  private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
+  static final Set<Shape.Scalar> NUMBERS =
+      Set.of(
+          Shape.Scalar.INT,
+          Shape.Scalar.LONG,
+          Shape.Scalar.FLOAT,
+          Shape.Scalar.DOUBLE,
+          Shape.Scalar.DECIMAL);
+
+  static ConnectType of(JsonSpan schema) throws IOException {
+    Map<String, ConnectType> children = new HashMap<>();
+    String type = schema.text("type");
+    if (type.equals("struct")) {
+      for (JsonSpan field : schema.required("fields").elements()) {
+        children.put(field.text("field"), of(field));
+      }
+    } else if (type.equals("array")) {
+      children.put(ITEMS, of(schema.required(ITEMS)));
+    }
+    JsonSpan parameters = schema.fields().get("parameters");
+    String scale = parameters == null ? "" : parameters.text("scale");
+    return new ConnectType(
+        type, schema.text("name"), scale.isEmpty() ? 0 : Integer.parseInt(scale), children);
+  }
+
+  ConnectType child(String field) {
+    return children.getOrDefault(field, UNKNOWN);
+  }
+
+  /**
+   * Writes a value of this type for a field of that shape. The parser refuses what does not fit.
+   */
+  void write(JsonSpan value, Shape shape, ByteArrayOutputStream out) throws IOException {
+    if (shape instanceof Shape.Maybe maybe) {
+      write(value, maybe.value(), out);
+    } else if (shape instanceof Shape.Reversed reversed) {
+      write(value, reversed.value(), out);
+    } else if (shape instanceof Shape.Many many && !value.elements().isEmpty()) {
+      writeElements(value, many.element(), out);
+    } else if (shape instanceof Shape.SetOf set && !value.elements().isEmpty()) {
+      writeElements(value, set.element(), out);
+    } else {
+      String json = value.startsWith('n') ? null : converted(value, shape);
+      if (json == null) {
+        value.copyTo(out);
+      } else {
+        out.write(json.getBytes(UTF_8));
+      }
+    }
+  }
+
+  private void writeElements(JsonSpan array, Shape shape, ByteArrayOutputStream out)
+      throws IOException {
+    char before = '[';
+    for (JsonSpan element : array.elements()) {
+      out.write(before);
+      child(ITEMS).write(element, shape, out);
+      before = ',';
+    }
+    out.write(']');
+  }
+
+  /** Returns null if the value stays as it is. */
+  private String converted(JsonSpan value, Shape shape) throws IOException {
+    return switch (name) {
+      case "org.apache.kafka.connect.data.Decimal" ->
+          value.startsWith('"') ? decimal(value, scale, shape) : null;
+      case "io.debezium.data.VariableScaleDecimal" ->
+          decimal(value.required("value"), Integer.parseInt(value.text("scale")), shape);
+      case "io.debezium.time.Date", "org.apache.kafka.connect.data.Date" ->
+          time(value, ChronoUnit.DAYS, shape);
+      case "io.debezium.time.Timestamp", "org.apache.kafka.connect.data.Timestamp" ->
+          time(value, ChronoUnit.MILLIS, shape);
+      case "io.debezium.time.MicroTimestamp" -> time(value, ChronoUnit.MICROS, shape);
+      case "io.debezium.time.NanoTimestamp" -> time(value, ChronoUnit.NANOS, shape);
+      case "io.debezium.data.Json" -> shape instanceof Shape.Scalar ? null : json(value.text());
+      // This is a decimal under decimal.handling.mode=string. With no schema, it could be Base64.
+      default ->
+          type.equals("string") && NUMBERS.contains(shape) && NUMBER.matcher(value.text()).matches()
+              ? value.text()
+              : null;
+    };
+  }
+
+  /** Text that is not exactly one value could add fields to its line. */
+  private static String json(String text) throws IOException {
+    var unused = JsonSpan.of(text.getBytes(UTF_8));
+    return text;
+  }
+
+  private static String decimal(JsonSpan base64, int scale, Shape shape) throws IOException {
+    var number = new BigDecimal(new BigInteger(Base64.getDecoder().decode(base64.text())), scale);
+    return NUMBERS.contains(shape) ? number.toString() : "\"" + number + "\"";
+  }
+
+  private static String time(JsonSpan value, ChronoUnit unit, Shape shape) throws IOException {
+    if (NUMBERS.contains(shape)) {
+      return null;
+    }
+    long count = Long.parseLong(value.text());
+    return "\""
+        + (unit == ChronoUnit.DAYS ? LocalDate.ofEpochDay(count) : Instant.EPOCH.plus(count, unit))
+        + "\"";
+  }
+}

@@ -1,0 +1,214 @@
+package dev.deltaforge.kafka;
+
+import dev.deltaforge.connect.source.Intake;
+import dev.deltaforge.connect.source.Source;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/**
+ * Takes a topic's committed messages. It fetches each batch while the one before it is accepted.
+ */
+final class KafkaSource implements Source {
+  private final ClientSettings settings;
+  private final MessageFormat format;
+  private final Admin admin;
+  private final ExecutorService fetcher =
+      Executors.newSingleThreadExecutor(
+          work -> {
+            Thread thread = new Thread(work, "kafka-fetcher");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  /** Is null until there is something to read. */
+  private TopicReader reader;
+
+  /** Where the reader's last read ended. */
+  private Offsets reached;
+
+  private List<OffsetAndMetadata> lastEnds = List.of();
+
+  KafkaSource(ClientSettings settings, MessageFormat format) {
+    this.settings = settings;
+    this.format = format;
+    try {
+      admin = Admin.create(settings.common());
+    } catch (KafkaException e) {
+      throw explained(e);
+    }
+  }
+
+  @Override
+  public void read(Intake intake) throws IOException, InterruptedException {
+    try {
+      catchUp(intake);
+    } catch (ExecutionException | KafkaException e) {
+      Throwable cause = e instanceof ExecutionException ? e.getCause() : e;
+      if (cause instanceof LogTruncationException cut) {
+        throw intake.lost(
+            "the brokers have lost messages of %s that were taken".formatted(cut.partitions()));
+      } else if (cause instanceof OffsetOutOfRangeException gone) {
+        throw intake.lost(
+            "Kafka has deleted the messages at the offsets " + gone.offsetOutOfRangePartitions());
+      }
+      throw explained(cause);
+    }
+  }
+
+  @Override
+  public void close() {
+    closeReader();
+    fetcher.shutdown();
+    admin.close(Duration.ZERO);
+  }
+
+  private void catchUp(Intake intake) throws IOException, InterruptedException, ExecutionException {
+    TopicDescription topic = describe();
+    List<OffsetAndMetadata> ends = offsets(topic, OffsetSpec.latest());
+    Offsets from = startOf(intake, topic);
+    for (int i = 0; i < ends.size(); i++) {
+      long offset = from.next().get(i).offset();
+      if (offset > ends.get(i).offset()) {
+        throw intake.lost(
+            "partition %d ends at offset %d, but was read up to %d"
+                .formatted(i, ends.get(i).offset(), offset));
+      }
+    }
+    // A new leader epoch is a reason to read too, since the offsets may have been used again.
+    if (intake.position().isEmpty() || !from.equals(reached) || !ends.equals(lastEnds)) {
+      take(intake, from, ends);
+      lastEnds = ends;
+    }
+  }
+
+  private Offsets startOf(Intake intake, TopicDescription topic)
+      throws InterruptedException, ExecutionException {
+    String id = topic.topicId().toString();
+    if (intake.position().isEmpty()) {
+      return new Offsets(
+          id,
+          offsets(topic, OffsetSpec.earliest()).stream()
+              .map(it -> new OffsetAndMetadata(it.offset()))
+              .toList());
+    }
+    Offsets saved = Offsets.of(intake.position());
+    if (!saved.topicId().equals(id) || saved.next().size() > topic.partitions().size()) {
+      throw intake.lost(
+          "'%s' is another topic than the one that it read, or was made anew"
+              .formatted(topic.name()));
+    }
+    return saved.withPartitions(topic.partitions().size());
+  }
+
+  private void take(Intake intake, Offsets from, List<OffsetAndMetadata> ends)
+      throws IOException, InterruptedException, ExecutionException {
+    if (!from.equals(reached)) {
+      closeReader();
+      reader = new TopicReader(settings, ends.size());
+    }
+    TopicReader current = reader;
+    current.begin(from, ends);
+    Future<TopicReader.Fetched> next = fetcher.submit(() -> current.next(() -> true));
+    while (next != null) {
+      TopicReader.Fetched batch = next.get();
+      var isAccepted = new AtomicBoolean();
+      next = batch.isLast() ? null : fetcher.submit(() -> current.next(isAccepted::get));
+      // A consumer follows a topic's name, and would go on in a new topic at the old offsets.
+      if (!describe().topicId().toString().equals(from.topicId())) {
+        throw intake.lost("the topic was made anew while it was read");
+      }
+      // Even an empty topic gets a position, so that the expiry of its first messages would show.
+      if (!batch.to().position().equals(intake.position())) {
+        MessageLines.accept(intake, format, batch);
+      }
+      isAccepted.set(true);
+      reached = batch.to();
+    }
+  }
+
+  private TopicDescription describe() throws InterruptedException, ExecutionException {
+    return admin
+        .describeTopics(List.of(settings.topic()))
+        .allTopicNames()
+        .get()
+        .get(settings.topic());
+  }
+
+  /** A partition's latest offset is that of its first open transaction, if it has one. */
+  private List<OffsetAndMetadata> offsets(TopicDescription topic, OffsetSpec which)
+      throws InterruptedException, ExecutionException {
+    List<TopicPartition> ids =
+        IntStream.range(0, topic.partitions().size())
+            .mapToObj(i -> new TopicPartition(topic.name(), i))
+            .toList();
+    var found =
+        admin
+            .listOffsets(
+                ids.stream().collect(Collectors.toMap(id -> id, id -> which)),
+                new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+            .all()
+            .get();
+    return ids.stream()
+        .map(found::get)
+        .map(it -> new OffsetAndMetadata(it.offset(), it.leaderEpoch(), ""))
+        .toList();
+  }
+
+  private void closeReader() {
+    if (reader != null) {
+      reader.interrupt();
+      fetcher.execute(reader::close);
+      reader = null;
+    }
+  }
+
+  private DeltaForgeException explained(Throwable cause) {
+    if (cause instanceof UnknownTopicOrPartitionException) {
+      return new DeltaForgeException(
+          ErrorCode.NOT_FOUND,
+          "Kafka at %s has no topic '%s'.".formatted(settings.brokers(), settings.topic()));
+    }
+    boolean isRefused =
+        cause instanceof AuthenticationException || cause instanceof AuthorizationException;
+    return new DeltaForgeException(
+        isRefused ? ErrorCode.BAD_USAGE : ErrorCode.UNAVAILABLE,
+        "Cannot read the topic '%s' from Kafka at %s. %s%s"
+            .formatted(
+                settings.topic(),
+                settings.brokers(),
+                cause instanceof TimeoutException
+                    ? "Check that the brokers are up, and that the source has their security.protocol. "
+                    : "",
+                Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
+                    .map(it -> Objects.requireNonNullElse(it.getMessage(), it.toString()))
+                    .distinct()
+                    .collect(Collectors.joining(": "))),
+        cause);
+  }
+}

@@ -1,0 +1,110 @@
+package dev.deltaforge.kafka;
+
+import static dev.deltaforge.kafka.KafkaProvider.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.deltaforge.protocol.json.Json;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * The options that say how messages become records.
+ *
+ * @param placeholders the JSON that Debezium sends in place of an unchanged column, for each type
+ * @param skipped the messages that the operator has chosen to go on without
+ */
+record MessageFormat(boolean isDebezium, List<byte[]> placeholders, List<Range> skipped) {
+  private static final String FORMAT = "format";
+  private static final String PLACEHOLDER = "placeholder";
+  private static final String SKIP = "skip";
+  private static final Pattern RANGE = Pattern.compile("(\\d{1,9}):(\\d{1,18})(?:-(\\d{1,18}))?");
+
+  static final Set<String> OPTIONS = Set.of(FORMAT, PLACEHOLDER, SKIP);
+
+  record Range(int partition, long first, long last) {
+    @Override
+    public String toString() {
+      return partition + ":" + first + (first == last ? "" : "-" + last);
+    }
+  }
+
+  static MessageFormat of(Map<String, String> options) {
+    String format = options.getOrDefault(FORMAT, "json");
+    require(format.matches("json|debezium"), "The option 'format' is json or debezium.");
+    return new MessageFormat(
+        format.equals("debezium"),
+        formsOf(options.getOrDefault(PLACEHOLDER, "__debezium_unavailable_value")),
+        Stream.ofNullable(options.get(SKIP))
+            .flatMap(ranges -> Stream.of(ranges.split(",", -1)))
+            .map(MessageFormat::rangeOf)
+            .toList());
+  }
+
+  boolean skips(ConsumerRecord<?, ?> message) {
+    for (Range range : skipped) {
+      if (range.partition == message.partition()
+          && range.first <= message.offset()
+          && message.offset() <= range.last) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the value of the option that skips this message too. */
+  String skipAlso(ConsumerRecord<?, ?> message) {
+    var range = new Range(message.partition(), message.offset(), message.offset());
+    return Stream.concat(skipped.stream(), Stream.of(range))
+        .map(Range::toString)
+        .collect(Collectors.joining(","));
+  }
+
+  boolean isPlaceholder(JsonSpan value) {
+    for (byte[] placeholder : placeholders) {
+      if (value.is(placeholder)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Range rangeOf(String text) {
+    Matcher range = RANGE.matcher(text);
+    require(
+        range.matches(),
+        "Write the option 'skip' as PARTITION:OFFSET or PARTITION:FIRST-LAST, joined by commas.");
+    return new Range(
+        Integer.parseInt(range.group(1)),
+        Long.parseLong(range.group(2)),
+        Long.parseLong(range.group(range.group(3) == null ? 2 : 3)));
+  }
+
+  /**
+   * Those of text, of binary in each encoding, of arrays of texts, numbers and UUIDs, and of
+   * hstore.
+   */
+  private static List<byte[]> formsOf(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return Stream.of(
+            text,
+            bytes,
+            HexFormat.of().formatHex(bytes),
+            List.of(text),
+            List.of(bytes),
+            IntStream.range(0, bytes.length).map(i -> bytes[i]).toArray(),
+            List.of(UUID.nameUUIDFromBytes(bytes)),
+            Map.of(text, text),
+            new String(Json.WIRE.write(Map.of(text, text)), UTF_8))
+        .map(Json.WIRE::write)
+        .toList();
+  }
+}

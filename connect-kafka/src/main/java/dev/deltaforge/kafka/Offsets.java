@@ -1,0 +1,55 @@
+package dev.deltaforge.kafka;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+
+/**
+ * A source's position in a topic.
+ *
+ * @param topicId tells the topic from an earlier one of its name
+ * @param next for each partition, the next offset and the leader epoch in which it was reached. By
+ *     that epoch a broker can tell that it has lost messages, even if others now have their offsets
+ */
+record Offsets(String topicId, List<OffsetAndMetadata> next) {
+  private static final String TOPIC_ID = "topic_id";
+  private static final String OFFSETS = "offsets";
+  private static final String EPOCHS = "epochs";
+
+  static Offsets of(Map<String, String> position) {
+    String[] offsets = position.get(OFFSETS).split(" ", -1);
+    String[] epochs = position.get(EPOCHS).split(" ", -1);
+    List<OffsetAndMetadata> next = new ArrayList<>();
+    for (int i = 0; i < offsets.length; i++) {
+      Optional<Integer> epoch = Optional.of(Integer.parseInt(epochs[i])).filter(it -> it >= 0);
+      next.add(new OffsetAndMetadata(Long.parseLong(offsets[i]), epoch, ""));
+    }
+    return new Offsets(position.get(TOPIC_ID), next);
+  }
+
+  /** A new partition is read from offset 0, so that the loss of its first messages shows. */
+  Offsets withPartitions(int count) {
+    List<OffsetAndMetadata> all = new ArrayList<>(next);
+    all.addAll(Collections.nCopies(count - next.size(), new OffsetAndMetadata(0)));
+    return new Offsets(topicId, all);
+  }
+
+  Map<String, String> position() {
+    return Map.of(
+        TOPIC_ID,
+        topicId,
+        OFFSETS,
+        join(OffsetAndMetadata::offset),
+        EPOCHS,
+        join(it -> it.leaderEpoch().orElse(-1)));
+  }
+
+  private String join(Function<OffsetAndMetadata, Number> part) {
+    return next.stream().map(part).map(Number::toString).collect(Collectors.joining(" "));
+  }
+}

@@ -1,0 +1,177 @@
+package dev.deltaforge.connectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.Resume;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A table of PostgreSQL reaches a job through Debezium, Kafka Connect and a broker. */
+@Tag("long")
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DebeziumIT {
+  private static final String TOPIC = "shop.public.items";
+
+  record Size(int width) {}
+
+  record Item(
+      long id,
+      String body,
+      BigDecimal price,
+      BigDecimal ratio,
+      LocalDate day,
+      Instant at,
+      Instant zoned,
+      List<LocalDate> days,
+      Size size,
+      Optional<String> note) {}
+
+  @TempDir Path folder;
+  private KafkaBroker kafka;
+  private PostgresServer database;
+  private Library library;
+
+  @Test
+  void theInputEndsEqualToTheTable(
+      @TempDir Path databaseHome, @TempDir Path kafkaHome, @TempDir Path connectHome)
+      throws Exception {
+    try (var postgres = new PostgresServer(databaseHome);
+        var broker = new KafkaBroker(kafkaHome);
+        var store = new Library(folder)) {
+      database = postgres;
+      kafka = broker;
+      library = store;
+      library.deploy(
+          "items",
+          (pipeline, books) ->
+              pipeline.output("items", pipeline.input(Input.of("items", Item.class, "id")), "id"));
+      library.service.addConnector(
+          new ConnectorSpec(
+              ConnectorSpec.Kind.SOURCE,
+              "in",
+              kafka.create(TOPIC, 1),
+              List.of("items"),
+              Map.of(),
+              Map.of("format", "debezium")),
+          null);
+      database.sql(
+          """
+          CREATE TABLE items (id bigint PRIMARY KEY, body text, price numeric(20, 2), ratio numeric,
+            day date, at timestamp, zoned timestamptz, days date[], size jsonb, note text, unused text);
+          ALTER TABLE items ALTER body SET STORAGE EXTERNAL, ALTER unused SET STORAGE EXTERNAL;
+          INSERT INTO items SELECT i, repeat('é', CASE i WHEN 1 THEN 9000 ELSE 3 END),
+            -123456789012345678.90, 0.125, '2027-01-31', '1969-01-31 09:30:00.123456',
+            '2027-01-31 10:30:00+01', '{2027-02-01}', '{"width": 3}', NULL, repeat('x', 9000)
+            FROM generate_series(1, 5) i""");
+      try (var connect = new Connect(connectHome)) {
+        connect.snapshot("first");
+        compareAt(5, Resume.NONE);
+        database.sql(
+            """
+            UPDATE items SET note = 'sold' WHERE id = 2;
+            DELETE FROM items WHERE id = 3;
+            UPDATE items SET id = 40 WHERE id = 4""");
+        compareAt(11, Resume.NONE);
+
+        database.sql("UPDATE items SET price = 1.10 WHERE id = 1; DELETE FROM items WHERE id = 5");
+        assertThatThrownBy(() -> compareAt(14, Resume.NONE))
+            .hasMessageContainingAll(
+                "offset 11", "unchanged column 'body'", "REPLICA IDENTITY FULL");
+        database.sql("ALTER TABLE items REPLICA IDENTITY FULL");
+        connect.kill();
+        connect.snapshot("second");
+        compareAt(17, Resume.SKIP_CHANGED);
+        database.sql("UPDATE items SET price = 2.20 WHERE id = 1");
+        compareAt(18, Resume.NONE);
+
+        database.sql("TRUNCATE items");
+        assertThatThrownBy(() -> compareAt(19, Resume.NONE)).hasMessageContaining("truncates");
+      }
+    }
+  }
+
+  private void compareAt(long offset, Resume choice) throws Exception {
+    kafka.awaitEnd(TOPIC, 0, offset);
+    library.service.syncConnector(ConnectorSpec.Kind.SOURCE, "in", choice);
+    library.service.run(Mode.AUTO, status -> {});
+    List<JsonNode> table =
+        database.rows(
+            """
+            (SELECT id, body, price, ratio, day, replace(at || 'Z', ' ', 'T') AS at, days, size, note,
+              replace((zoned AT TIME ZONE 'UTC') || 'Z', ' ', 'T') AS zoned FROM items)""");
+    assertThat(library.export().get("items"))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(table);
+  }
+
+  private final class Connect extends ServerProcess {
+    Connect(Path home) throws IOException {
+      super(home);
+    }
+
+    /** Starts a connector of a new name, which begins with a snapshot. */
+    void snapshot(String name) throws Exception {
+      Files.writeString(
+          folder.resolve("worker.properties"),
+          """
+          bootstrap.servers=%s
+          listeners=http://127.0.0.1:%d
+          key.converter=org.apache.kafka.connect.json.JsonConverter
+          value.converter=org.apache.kafka.connect.json.JsonConverter
+          value.converter.replace.null.with.default=false
+          offset.storage.file.filename=offsets
+          plugin.discovery=service_load
+          producer.enable.metrics.push=false
+          """
+              .formatted(kafka.address(), port));
+      Files.writeString(
+          folder.resolve("connector.properties"),
+          """
+          name=%s
+          slot.name=%1$s
+          connector.class=io.debezium.connector.postgresql.PostgresConnector
+          plugin.name=pgoutput
+          topic.prefix=shop
+          skipped.operations=none
+          database.hostname=127.0.0.1
+          database.port=%d
+          database.user=test
+          database.password=%s
+          database.dbname=postgres
+          """
+              .formatted(name, database.port, PostgresServer.PASSWORD));
+      start();
+    }
+
+    @Override
+    List<String> command() {
+      return java(
+          "org.apache.kafka.connect.cli.ConnectStandalone",
+          "worker.properties",
+          "connector.properties");
+    }
+
+    @Override
+    void probe() throws IOException {
+      new Socket(InetAddress.getLoopbackAddress(), port).close();
+    }
+  }
+}

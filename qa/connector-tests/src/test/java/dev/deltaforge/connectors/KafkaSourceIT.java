@@ -1,0 +1,280 @@
+package dev.deltaforge.connectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.Resume;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.ScramCredentialInfo;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A source on a real broker. */
+@Tag("ordered")
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class KafkaSourceIT {
+  private static KafkaBroker kafka;
+
+  private final String topic = "books-" + UUID.randomUUID();
+  private Library library;
+  private String url;
+
+  @BeforeAll
+  static void start(@TempDir Path home) throws Exception {
+    kafka = new KafkaBroker(home);
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    kafka.close();
+  }
+
+  @BeforeEach
+  void addSource(@TempDir Path folder) throws Exception {
+    library = new Library(folder);
+    url = kafka.create(topic, 2);
+    add(Map.of());
+  }
+
+  @AfterEach
+  void close() {
+    library.close();
+  }
+
+  @Test
+  void valuesAreUpsertsAndTombstonesAreDeletes() throws Exception {
+    for (String id : List.of("a", "b", "c", "d", "e")) {
+      put(0, id, "1");
+    }
+    send(1, null, " {\n\"id\": \"f\",\r\n\"text\": \"ø\"\n}\n");
+    assertThat(synced(Resume.NONE)).isEqualTo("a=1 b=1 c=1 d=1 e=1 f=ø");
+    send(0, "a", null);
+    send(0, "\"b\"", null);
+    send(0, "{\"id\": \"c\"}", null);
+    send(0, "d", "{\"id\": \"d\", \"deleted\": true}");
+    assertThat(synced(Resume.NONE)).isEqualTo("e=1 f=ø");
+    synced(Resume.NONE);
+    assertThat(library.store.peekAccepted()).isEqualTo(2);
+
+    library.store.rollBack("undo", 1, true);
+    stops("rollback");
+    assertThat(synced(Resume.REPLAY)).isEqualTo("e=1 f=ø");
+  }
+
+  @Test
+  void onlyCommittedTransactionsCount() throws Exception {
+    try (var producer = kafka.producer(Map.of("transactional.id", topic))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, 0, "a", book("a", "aborted"))).get();
+      producer.abortTransaction();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, 0, "b", book("b", "committed"))).get();
+      put(0, "c", "later");
+      kafka.awaitEnd(topic, 0, 2);
+      assertThat(synced(Resume.NONE)).isEmpty();
+      producer.commitTransaction();
+    }
+    kafka.awaitEnd(topic, 0, 5);
+    assertThat(synced(Resume.NONE)).isEqualTo("b=committed c=later");
+    expire(0, 5);
+    put(0, "d", "1");
+    assertThat(synced(Resume.NONE)).isEqualTo("b=committed c=later d=1");
+  }
+
+  @Test
+  void aKeyThatMovesBetweenPartitionsKeepsItsLatestValue() throws Exception {
+    synced(Resume.NONE);
+    kafka.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(11))).all().get();
+    kafka.awaitEnd(topic, 10, 0);
+    Map<String, Integer> latest = new TreeMap<>();
+    var random = new Random(1);
+    long now = System.currentTimeMillis();
+    try (var producer = kafka.producer(Map.of("compression.type", "lz4"))) {
+      for (int i = 0; i < 20_000; i++) {
+        String id = "" + random.nextInt(1000, 4000);
+        String padded = book(id, "" + i) + " ".repeat(2000);
+        var unused =
+            producer.send(
+                new ProducerRecord<>(topic, Math.min(10, random.nextInt(20)), now + i, id, padded));
+        latest.put(id, i);
+      }
+    }
+    assertThat(synced(Resume.NONE)).isEqualTo(latest.toString().replaceAll("[{,}]", ""));
+  }
+
+  @Test
+  void aBadMessageStopsTheSourceUntilItIsSkippedByItsOffset() throws Exception {
+    put(1, "a", "1");
+    send(1, "b", "{\"id\": \"b\"}");
+    send(1, "b", "");
+    send(1, "b", book("b", "1") + "\n" + book("c", "1"));
+    send(1, null, null);
+    put(1, "d", "1");
+    stops("offset 1 of partition 1", "text", "skip=1:1");
+    add(Map.of("skip", "1:1"));
+    stops("offset 2 of partition 1", "not a JSON object", "skip=1:1,1:2");
+    add(Map.of("skip", "1:1,1:2"));
+    stops("offset 3 of partition 1", "not JSON");
+    add(Map.of("skip", "1:1-3"));
+    stops("offset 4 of partition 1", "no key");
+    add(Map.of("skip", "1:1-4"));
+    assertThat(synced(Resume.NONE)).isEqualTo("a=1 d=1");
+  }
+
+  @Test
+  void messagesThatExpireUnreadStopTheSource() throws Exception {
+    synced(Resume.NONE);
+    put(0, "a", "1");
+    put(0, "b", "1");
+    expire(0, 1);
+    stops("lost its position", "deleted", "--reload");
+    assertThat(synced(Resume.RELOAD)).isEqualTo("b=1");
+
+    kafka.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
+    put(2, "c", "1");
+    expire(2, 1);
+    stops("lost its position", topic + "-2");
+  }
+
+  @Test
+  void aTopicThatIsMadeAnewStopsTheSource() throws Exception {
+    put(0, "a", "1");
+    synced(Resume.NONE);
+    kafka.admin.deleteTopics(List.of(topic)).all().get();
+    while (kafka.admin.listTopics().names().get().contains(topic)) {
+      Thread.sleep(20);
+    }
+    stops("has no topic");
+    kafka.create(topic, 2);
+    put(0, "b", "1");
+    put(0, "c", "1");
+    stops("lost its position", "made anew");
+    assertThat(synced(Resume.RELOAD)).isEqualTo("a=1 b=1 c=1");
+  }
+
+  @Test
+  void aBrokerThatReusesOffsetsAfterLosingMessagesStopsTheSource() throws Exception {
+    put(0, "a", "1");
+    Path log = kafka.folder.resolve("data/%s-0/%020d.log".formatted(topic, 0));
+    byte[] flushed = Files.readAllBytes(log);
+    put(0, "b", "1");
+    synced(Resume.NONE);
+    kafka.kill();
+    Files.write(log, flushed);
+    kafka.start();
+    put(0, "c", "1");
+    stops("lost its position", "have lost messages");
+    put(0, "d", "1");
+    stops("lost its position", "have lost messages");
+    assertThat(synced(Resume.RELOAD)).isEqualTo("a=1 b=1 c=1 d=1");
+  }
+
+  @Test
+  void saslAndTlsTakeThePasswordFromTheEnvironment() throws Exception {
+    var scram = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4096);
+    kafka
+        .admin
+        .alterUserScramCredentials(
+            List.of(new UserScramCredentialUpsertion("ada", scram, KafkaBroker.PASSWORD)))
+        .all()
+        .get();
+    // The broker learns of changes in their order.
+    kafka.create("after-the-user", 1);
+    put(0, "a", "1");
+    url = "kafka://127.0.0.1:%d/%s".formatted(kafka.securePort, topic);
+    Map<String, String> options =
+        new HashMap<>(Map.of("user", "ada", "sasl.mechanism", "SCRAM-SHA-512"));
+    add(options);
+    stops("DELTAFORGE_SOURCE_IN_PASSWORD");
+    assertThatThrownBy(() -> library.syncSource("in", KafkaBroker.PASSWORD))
+        .hasMessageContaining("SSL handshake failed");
+    options.putAll(
+        Map.of("ssl.truststore.type", "PEM", "ssl.truststore.location", "" + kafka.certificate));
+    add(options);
+    assertThatThrownBy(() -> library.syncSource("in", "wrong"))
+        .hasMessageContaining("Authentication failed");
+    library.syncSource("in", KafkaBroker.PASSWORD);
+    assertThat(published()).isEqualTo("a=1");
+  }
+
+  @Test
+  void whatCannotWorkIsRefused() {
+    Map.of("format", "avro", "skip", "7", "sasl.jaas.config", "x", "security.protocol", "SASL_SSL")
+        .forEach(
+            (name, value) ->
+                assertThatThrownBy(() -> add(Map.of(name, value))).hasMessageContaining(name));
+    url = "kafka://" + kafka.address();
+    assertThatThrownBy(() -> add(Map.of())).hasMessageContaining("HOST:PORT/TOPIC");
+  }
+
+  private void add(Map<String, String> options) {
+    library.service.removeConnector(ConnectorSpec.Kind.SOURCE, "in");
+    library.service.addConnector(
+        new ConnectorSpec(ConnectorSpec.Kind.SOURCE, "in", url, List.of(), Map.of(), options),
+        null);
+  }
+
+  private static String book(String id, String text) {
+    return "{\"id\": \"%s\", \"text\": \"%s\"}".formatted(id, text);
+  }
+
+  private void put(int partition, String id, String text) throws Exception {
+    send(partition, id, book(id, text));
+  }
+
+  private void send(int partition, String key, String value) throws Exception {
+    try (var producer = kafka.producer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, partition, key, value)).get();
+    }
+  }
+
+  private void expire(int partition, long before) throws Exception {
+    kafka
+        .admin
+        .deleteRecords(
+            Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(before)))
+        .all()
+        .get();
+  }
+
+  private void stops(String... words) {
+    assertThatThrownBy(() -> synced(Resume.NONE)).hasMessageContainingAll(words);
+  }
+
+  private String synced(Resume choice) throws IOException {
+    library.service.syncConnector(ConnectorSpec.Kind.SOURCE, "in", choice);
+    return published();
+  }
+
+  private String published() throws IOException {
+    library.service.run(Mode.AUTO, status -> {});
+    return library.export().get("books").stream()
+        .map(row -> row.get("id").asText() + "=" + row.get("text").asText())
+        .sorted()
+        .collect(Collectors.joining(" "));
+  }
+}
