@@ -152,6 +152,12 @@ final class MessageConverter {
     }
     boolean isObject = key.length > 0 && key[0] == '{';
     Payload fields = keys.read(isObject || keyFields.size() > 1 ? key : asOnlyField(key));
+    if (!fields.value().startsWith('{') && keyFields.size() == 1) {
+      // A single value came with a schema.
+      out.reset();
+      fields.type().write(fields.value(), input.keyShape().fields().get(0).shape(), out);
+      fields = keys.read(asOnlyField(out.toByteArray()));
+    }
     Set<String> names = fields.value().fields().keySet();
     if (names.size() != keyFields.size() || !keyFields.containsAll(names)) {
       throw new IOException(

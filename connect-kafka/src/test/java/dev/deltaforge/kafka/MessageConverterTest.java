@@ -1,0 +1,115 @@
+package dev.deltaforge.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.protocol.Resume;
+import java.math.BigDecimal;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** JSON is written with single quotes here. */
+class MessageConverterTest {
+  record Item(long id, String text, BigDecimal price, Map<String, String> tags) {}
+
+  private final MessageConverter converter =
+      new MessageConverter(
+          Input.of("items", Item.class, "id"),
+          MessageFormat.of(Map.of("format", "debezium")),
+          Resume.NONE);
+
+  @Test
+  void declaredColumnsAreCopiedAsTheyWereWritten() {
+    assertThat(
+            line(
+                "{'id':1}",
+                "{ 'after' : {'id':1 ,\n'other':[{}], 'text':'\\ud800ø, ' , 'price': -0.10e+400,'tags':{'a':\n'b'}\n}, 'op':'u'}\n"))
+        .isEqualTo("{'id':1,'text':'\\ud800ø, ','price':-0.10e+400,'tags':{'a':\t'b'}}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "7",
+        "{'id':7}",
+        "{'schema':null,'payload':{'id':7}}",
+        "{'schema':{'type':'int64'},'payload':7}"
+      })
+  void aTombstoneDeletesItsKey(String key) {
+    assertThat(line(key, null)).isEqualTo("{'id':7,'deleted':true}");
+  }
+
+  @Test
+  void aTableWithAnotherKeyIsRefused() {
+    assertThatThrownBy(() -> line("{'shop':2,'id':1}", "{'op':'u','after':{'id':1}}"))
+        .hasMessageContainingAll("[shop, id]", "is [id]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'__debezium_unavailable_value'",
+        "['__debezium_unavailable_value']",
+        "'X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ=='"
+      })
+  void thePlaceholderIsRefusedOnlyInADeclaredColumn(String placeholder) {
+    String event = "{'op':'u','after':{'id':1,'%s':" + placeholder + "}}";
+    assertThat(line("{'id':1}", event.formatted("other"))).isEqualTo("{'id':1}");
+    assertThatThrownBy(() -> line("{'id':1}", event.formatted("TEXT")))
+        .hasMessageContaining("unchanged column 'TEXT'");
+  }
+
+  @Test
+  void eachMessageIsReadByItsOwnSchema() {
+    String decimal =
+        "'type':'bytes','name':'org.apache.kafka.connect.data.Decimal','parameters':{'scale':'%d'}";
+    assertThat(typed("price", decimal.formatted(2), "'ZA=='")).isEqualTo("{'price':1.00}");
+    assertThat(typed("price", decimal.formatted(2), "'/w=='")).isEqualTo("{'price':-0.01}");
+    assertThat(typed("price", decimal.formatted(1), "'ZA=='")).isEqualTo("{'price':10.0}");
+    assertThat(typed("price", "'type':'string'", "'1.50'")).isEqualTo("{'price':1.50}");
+    assertThatThrownBy(
+            () -> typed("tags", "'name':'io.debezium.data.Json'", "'{},\\'deleted\\':true'"))
+        .hasMessageContaining("not JSON");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        " ",
+        "\0\0\0\0\1",
+        "null",
+        "{'op':'u'",
+        "{'op':'u','after':null}",
+        "{'id':1}",
+        "{'op':'d'} {}",
+        "{'op':'t'}"
+      })
+  void whatIsNoChangeEventIsRefusedByItsOffset(String value) {
+    assertThatThrownBy(() -> line("{'id':1}", value))
+        .hasMessageContainingAll("offset 5 of partition 3", "skip=3:5");
+  }
+
+  private String typed(String field, String type, String value) {
+    return line(
+        "{'id':1}",
+        """
+        {'schema':{'type':'struct','fields':[{'field':'after','type':'struct','fields':[{'field':'%s',%s}]}]},
+         'payload':{'op':'c','after':{'%1$s':%3$s}}}"""
+            .formatted(field, type, value));
+  }
+
+  private String line(String key, String value) {
+    byte[] line = converter.lineOf(new ConsumerRecord<>("topic", 3, 5, json(key), json(value)));
+    return new String(line, UTF_8).replace('"', '\'');
+  }
+
+  private static byte[] json(String text) {
+    return text == null ? null : text.replace('\'', '"').getBytes(UTF_8);
+  }
+}
