@@ -52,10 +52,15 @@ record WatchedFolder(Storage storage) {
   /** Returns those that have no writer and are still as they were found. */
   List<Found> finishedAmong(List<Found> files) {
     List<String> paths = files.stream().map(Found::path).toList();
-    Set<String> open = new HashSet<>(storage.openForWriting(paths));
+    // The checks after this one search all the machine's processes.
+    Set<String> closed =
+        Set.copyOf(storage.inbox().map(it -> it.surelyClosed(paths)).orElse(List.of()));
+    List<Found> unsure = files.stream().filter(it -> !closed.contains(it.path)).toList();
+    Set<String> open =
+        new HashSet<>(storage.openForWriting(unsure.stream().map(Found::path).toList()));
     long recent = TimeUnit.MILLISECONDS.toNanos(Instant.now().minus(QUIET).toEpochMilli());
     List<String> young =
-        files.stream().filter(it -> it.status.modifiedNanos() > recent).map(Found::path).toList();
+        unsure.stream().filter(it -> it.status.modifiedNanos() > recent).map(Found::path).toList();
     storage.inbox().ifPresent(inbox -> open.addAll(inbox.mayHaveUnseenWriters(young)));
     return storage
         .each(

@@ -33,6 +33,11 @@ public interface Inbox {
     return List.of();
   }
 
+  /** Returns those of the files that a cheap check proves to have no writer. */
+  default List<String> surelyClosed(List<String> files) {
+    return List.of();
+  }
+
   /**
    * Makes a finished file that someone else wrote as durable as our own. Returns false if that
    * cannot be promised.

@@ -287,6 +287,12 @@ public final class LocalStorage implements FolderStorage {
   }
 
   @Override
+  public List<String> surelyClosed(List<String> files) {
+    ReadLeases leases = new ReadLeases();
+    return those(files, file -> leases.writerOf(file) == ReadLeases.Writer.NONE);
+  }
+
+  @Override
   public List<String> mayHaveUnseenWriters(List<String> files) {
     if (files.isEmpty()) {
       return files;
