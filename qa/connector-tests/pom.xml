@@ -13,6 +13,12 @@
 
   <dependencyManagement>
     <dependencies>
+      <!-- Kafka Connect needs a later release than OpenSearch brings. -->
+      <dependency>
+        <groupId>jakarta.annotation</groupId>
+        <artifactId>jakarta.annotation-api</artifactId>
+        <version>2.1.1</version>
+      </dependency>
       <!-- OpenSearch's server is built on this release. -->
       <dependency>
         <groupId>io.netty</groupId>

@@ -10,8 +10,7 @@ import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Resume;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.net.InetAddress;
-import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -171,7 +170,7 @@ class DebeziumIT {
 
     @Override
     void probe() throws IOException {
-      new Socket(InetAddress.getLoopbackAddress(), port).close();
+      URI.create("http://127.0.0.1:" + port + "/health").toURL().openStream().close();
     }
   }
 }
