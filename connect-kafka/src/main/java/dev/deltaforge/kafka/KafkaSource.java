@@ -9,10 +9,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,25 +34,13 @@ final class KafkaSource implements Source {
   private final ClientSettings settings;
   private final MessageFormat format;
   private final Admin admin;
-  private final ExecutorService fetcher =
-      Executors.newSingleThreadExecutor(
-          work -> {
-            Thread thread = new Thread(work, "kafka-fetcher");
-            thread.setDaemon(true);
-            return thread;
-          });
-
-  /** Is null until there is something to read. */
-  private TopicReader reader;
-
-  /** Where the reader's last read ended. */
-  private Offsets reached;
-
+  private final TopicReader reader;
   private List<OffsetAndMetadata> lastEnds = List.of();
 
   KafkaSource(ClientSettings settings, MessageFormat format) {
     this.settings = settings;
     this.format = format;
+    reader = new TopicReader(settings);
     try {
       admin = Admin.create(settings.common());
     } catch (KafkaException e) {
@@ -83,8 +67,7 @@ final class KafkaSource implements Source {
 
   @Override
   public void close() {
-    closeReader();
-    fetcher.shutdown();
+    reader.close();
     admin.close(Duration.ZERO);
   }
 
@@ -101,7 +84,7 @@ final class KafkaSource implements Source {
       }
     }
     // A new leader epoch is a reason to read too, since the offsets may have been used again.
-    if (intake.position().isEmpty() || !from.equals(reached) || !ends.equals(lastEnds)) {
+    if (intake.position().isEmpty() || !reader.isAt(from) || !ends.equals(lastEnds)) {
       take(intake, from, ends);
       lastEnds = ends;
     }
@@ -128,17 +111,9 @@ final class KafkaSource implements Source {
 
   private void take(Intake intake, Offsets from, List<OffsetAndMetadata> ends)
       throws IOException, InterruptedException, ExecutionException {
-    if (!from.equals(reached)) {
-      closeReader();
-      reader = new TopicReader(settings, ends.size());
-    }
-    TopicReader current = reader;
-    current.begin(from, ends);
-    Future<TopicReader.Fetched> next = fetcher.submit(() -> current.next(() -> true));
-    while (next != null) {
-      TopicReader.Fetched batch = next.get();
-      var isAccepted = new AtomicBoolean();
-      next = batch.isLast() ? null : fetcher.submit(() -> current.next(isAccepted::get));
+    reader.begin(from, ends);
+    for (boolean isLast = false; !isLast; ) {
+      TopicReader.Fetched batch = reader.next();
       // A consumer follows a topic's name, and would go on in a new topic at the old offsets.
       if (!describe().topicId().toString().equals(from.topicId())) {
         throw intake.lost("the topic was made anew while it was read");
@@ -147,8 +122,7 @@ final class KafkaSource implements Source {
       if (!batch.to().position().equals(intake.position())) {
         MessageLines.accept(intake, format, batch);
       }
-      isAccepted.set(true);
-      reached = batch.to();
+      isLast = batch.isLast();
     }
   }
 
@@ -178,14 +152,6 @@ final class KafkaSource implements Source {
         .map(found::get)
         .map(it -> new OffsetAndMetadata(it.offset(), it.leaderEpoch(), ""))
         .toList();
-  }
-
-  private void closeReader() {
-    if (reader != null) {
-      reader.interrupt();
-      fetcher.execute(reader::close);
-      reader = null;
-    }
   }
 
   private DeltaForgeException explained(Throwable cause) {

@@ -55,7 +55,7 @@ final class MessageLines implements FileSource {
     for (int from = 0, to = 0; from < all.size(); from = to) {
       int bytes = 0;
       while (to < all.size() && bytes < BYTES_IN_A_FILE) {
-        bytes += TopicReader.sizeOf(all.get(to++));
+        bytes += PartitionQueue.sizeOf(all.get(to++));
       }
       var converter = new MessageConverter(intake.input(), format, intake.choice());
       files.add(new MessageLines(files.size(), bytes, all.subList(from, to), converter));
