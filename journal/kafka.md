@@ -1,0 +1,25 @@
+# Kafka as a source
+
+## The problem
+
+[The log's check of positions](sources.md) makes each offset count once. That still leaves several ways to a wrong input without a word.
+
+| way | what was decided |
+| --- | --- |
+| Messages expire before they are read | The consumer never resets an offset. An empty topic gets a position too, and a new partition starts at 0, so the loss of their first messages shows. |
+| A topic is made anew, and grows past the old offsets | The position has the topic's id, which is checked after each fetch. |
+| A broker loses its last messages, and reuses their offsets | The position has leader epochs, which the brokers validate. At first that happened only if there was something to read. A test that refilled the log to exactly its old length caught this, so a new epoch now causes a read too. |
+| New partitions move a key, and a backlog ends with the key's older message | Partitions are merged by timestamp. The price is that one silent partition holds up all. |
+| Debezium's delete has made-up values outside the table's key | Deletes come from the message's key, which must have the input's key fields. |
+| Debezium's placeholder would become the page | It stops the source, if the input declares that column. |
+
+The options below were reasoned about, and not built.
+
+| option | why not |
+| --- | --- |
+| A sink for Kafka Connect | It needs a second cluster, and would bypass rollbacks and `source sync`. |
+| Fill the placeholder from the stored record | The key's last record may be in the same batch, in a waiting batch or in an older schema. That needs partial updates in the engine. PostgreSQL does it with one setting. |
+| Fill it from the event's `before` | Without the full replica identity, `before` lacks the column. With it, Debezium sends no placeholder. |
+| Skip all bad messages on request | A repeated request would skip messages that nobody has seen. The option `skip` names offsets. |
+| Pass any setting to the client | Some load classes, hold passwords or turn the checks above off. |
+| Read events as trees of Jackson | That decodes and encodes every page and number. Values are copied as bytes, and a repeated schema is only compared. |
