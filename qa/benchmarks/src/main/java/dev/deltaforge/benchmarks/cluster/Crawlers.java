@@ -41,7 +41,8 @@ final class Crawlers {
   record Sent(long startNanos, double acknowledgedS, long inputVersion, long changed) {}
 
   /** The seconds from the first upload's start, and those that the runs took. */
-  record Times(double acknowledgedS, double freshS, double runsS) {}
+  record Times(
+      double acknowledgedS, double freshS, double runsS, double stagesS, double slowestTasksS) {}
 
   Crawlers(List<String> servers, Corpus corpus, int count) {
     List<String> order = new ArrayList<>(servers);
@@ -92,14 +93,20 @@ final class Crawlers {
     check(seen == sent.inputVersion(), "A reader saw batch %d, not %d.", seen, sent.inputVersion());
     long changed = 0;
     double runsS = 0;
+    double stagesS = 0;
+    double slowestTasksS = 0;
     while (checkedVersion < status.version()) {
       JsonNode run = reader.version(++checkedVersion).required("run");
       changed += run.required("changed_records").asLong();
       runsS += run.required("wall_s").asDouble();
+      for (JsonNode stage : run.required("stages")) {
+        stagesS += stage.required("wall_s").asDouble();
+        slowestTasksS += stage.required("slowest_task_s").asDouble();
+      }
     }
     check(
         changed == sent.changed(), "%d pages changed, but runs found %d.", sent.changed(), changed);
-    return new Times(sent.acknowledgedS(), freshS, runsS);
+    return new Times(sent.acknowledgedS(), freshS, runsS, stagesS, slowestTasksS);
   }
 
   /** Has the servers recompute every table of the last version from its input. */

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.function.ToDoubleFunction;
@@ -142,10 +143,7 @@ public final class TicksCommand implements Callable<Integer> {
   private double measureCalmTicks() {
     Map<ProcessHandle, String> roles = new HashMap<>();
     for (Daemon daemon : cluster.daemons()) {
-      // A worker's executors are counted as its descendants.
-      if (!daemon.role().endsWith("executor")) {
-        roles.put(ProcessHandle.of(daemon.pid()).orElseThrow(), daemon.role());
-      }
+      roles.put(ProcessHandle.of(daemon.pid()).orElseThrow(), daemon.role());
     }
     Meter meter = new Meter(roles);
     List<Times> times = new ArrayList<>();
@@ -156,9 +154,11 @@ public final class TicksCommand implements Callable<Integer> {
     }
     print("uploads acknowledged, s", times, Times::acknowledgedS);
     print("a tick's runs, s", times, Times::runsS);
+    print("of which stages", times, Times::stagesS);
+    print("of which their slowest tasks", times, Times::slowestTasksS);
     print("freshness, s", times, Times::freshS);
     print("a tick's core-s", costs, Cost::coreS);
-    for (String role : List.of("server", "worker", "datanode")) {
+    for (String role : new TreeSet<>(roles.values())) {
       print("of which " + role + "s", costs, cost -> cost.coreSByRole().get(role));
     }
     return new Distribution(times, it -> it.freshS() - it.acknowledgedS()).percentile(50);

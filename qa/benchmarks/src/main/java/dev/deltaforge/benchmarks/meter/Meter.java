@@ -37,7 +37,7 @@ public final class Meter {
     this(Map.of(root, "all"));
   }
 
-  /** Counts each process's descendants under its own role. */
+  /** Counts each process's descendants under its own role, unless they are given one. */
   public Meter(Map<ProcessHandle, String> roles) {
     this(roles, false);
   }
@@ -142,7 +142,10 @@ public final class Meter {
     roles.forEach(
         (root, role) -> {
           long others = totals.ticks;
-          Stream.concat(Stream.of(root), root.descendants()).filter(seen::add).forEach(totals::add);
+          Stream.concat(
+                  Stream.of(root), root.descendants().filter(child -> !roles.containsKey(child)))
+              .filter(seen::add)
+              .forEach(totals::add);
           totals.ticksByRole.merge(role, totals.ticks - others, Long::sum);
         });
     return totals;
