@@ -67,6 +67,19 @@ class StandbyIT extends ServerCase {
   }
 
   @Test
+  void aStandbyRehearsesAgainAtOnceIfManyOfItsWorkersAreNew() throws Exception {
+    Node leader = leaderWithTwoVersions();
+    Node next = new Node();
+    await(() -> leader.election.members().contains(new Candidate(next.server.url(), false, true)));
+    WatchedRunner spare = next.runners.get(0);
+    int before = spare.workflows.get();
+
+    spare.workers = List.of("worker", "new worker");
+
+    await(() -> spare.workflows.get() > before);
+  }
+
+  @Test
   void aStandbyThatLosesItsWorkersLeavesItsPlaceToAnother() throws Exception {
     leaderWithTwoVersions();
     Node next = new Node();

@@ -71,7 +71,8 @@ final class Rehearser {
     private long unsuitableHead = -1;
     private String rehearsedJob = "";
     private int workers;
-    private boolean hasNewWorker;
+    private int newWorkers;
+    private int newWhenDone;
 
     Series(Runner runner, BooleanSupplier wanted) {
       this.wanted = wanted;
@@ -104,13 +105,17 @@ final class Rehearser {
     boolean isOutdated() {
       int before = workers;
       workers = runner.workers().size();
-      hasNewWorker |= workers > before;
+      newWorkers += Math.max(0, workers - before);
+      // Warm executors stand in for a few cold ones, but not for so many.
+      if (rounds == ROUNDS && 3 * (newWorkers - newWhenDone) > workers) {
+        return true;
+      }
       if (!age.exceeds(BETWEEN_SERIES)) {
         return false;
       }
       age.restart();
       try {
-        return hasNewWorker || rounds < ROUNDS || !job.get().identity().equals(rehearsedJob);
+        return newWorkers > 0 || rounds < ROUNDS || !job.get().identity().equals(rehearsedJob);
       } catch (DeltaForgeException cannotTell) {
         return false;
       }
@@ -137,6 +142,7 @@ final class Rehearser {
         }
       }
       if (rehearsal.join()) {
+        newWhenDone = newWorkers;
         rehearsedJob = code.identity();
         LOG.info("Rehearsal {} of {} is done.", ++rounds, ROUNDS);
       } else {

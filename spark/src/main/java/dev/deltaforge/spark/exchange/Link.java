@@ -103,6 +103,11 @@ public final class Link implements AutoCloseable {
     write(Kind.OBJECT, open -> open.write(bytes));
   }
 
+  /** As {@link #send}, but each link serializes on its own thread, beside the others. */
+  public void sendLater(Serializable message) {
+    write(Kind.OBJECT, open -> open.write(Serialization.toBytes(message)));
+  }
+
   public void send(Parcel parcel) {
     write(Kind.PARCEL, parcel::writeTo);
   }

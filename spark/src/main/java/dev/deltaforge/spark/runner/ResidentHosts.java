@@ -33,6 +33,9 @@ final class ResidentHosts {
   /** The worker of each shard, to which its pieces are pushed. It is null if there was none. */
   private final Link[] hosts;
 
+  /** The shards that were taken from workers whose executors are cold. */
+  private final Map<Integer, Link> spared = new HashMap<>();
+
   ResidentHosts(ExecutorRegistry registry, Residents residents, long workflow, int shards) {
     this.registry = registry;
     this.residents = residents;
@@ -45,6 +48,10 @@ final class ResidentHosts {
               .min(Comparator.comparing(id -> loads.getOrDefault(id, 0)));
       executor.ifPresent(id -> loads.merge(id, 1, Integer::sum));
       hosts[shard] = executor.flatMap(id -> residents.linkTo(id, workflow)).orElse(null);
+    }
+    // A few warm workers would take longer over all shards than the cold ones over their own.
+    if (2 * loads.keySet().stream().filter(residents::isCold).count() > loads.size()) {
+      loads.keySet().forEach(residents::markWarm);
     }
   }
 
@@ -65,15 +72,26 @@ final class ResidentHosts {
     }
   }
 
-  /** Moves the shards of workers that do not answer, and returns the worker of each shard. */
+  /**
+   * Moves the shards of workers that are cold or do not answer, and returns the worker of each
+   * shard.
+   */
   List<Link> current() {
     for (int shard = 0; shard < hosts.length; shard++) {
-      if (!hosts[shard].answers()) {
+      if (isCold(hosts[shard])) {
+        spared.putIfAbsent(shard, hosts[shard]);
+      }
+      if (!hosts[shard].answers() || isCold(hosts[shard])) {
         hosts[shard].probe(QUIET);
         hosts[shard] = best(shard, any -> true).orElse(hosts[shard]);
       }
     }
     return List.of(hosts);
+  }
+
+  /** Returns the cold workers that would otherwise have run a shard, by shard. */
+  Map<Integer, Link> spared() {
+    return spared;
   }
 
   /** Notes where a shard's task has finished, since what it sent to its own shard lies there. */
@@ -84,14 +102,24 @@ final class ResidentHosts {
   /** Returns the best of the {@code eligible} workers for another attempt of a task. */
   Optional<Link> forAttempt(ResidentTask task, Predicate<Link> eligible) {
     Predicate<Link> isFree = eligible.and(link -> !task.runsOn(link));
+    if (task.only != null) {
+      return Optional.of(task.only).filter(isFree);
+    }
     Predicate<Link> isSound =
         link -> Collections.frequency(task.failedOn, link.address().executor()) < FAILURES_TO_MOVE;
     return best(task.shard(), isFree.and(isSound)).or(() -> best(task.shard(), isFree));
   }
 
-  /** Tries the shard's present worker, those that cache its state, and then any. */
+  private boolean isCold(Link link) {
+    return residents.isCold(link.address().executor());
+  }
+
+  /**
+   * Tries the shard's present worker, those that cache its state, and then any. Cold ones come
+   * last.
+   */
   private Optional<Link> best(int shard, Predicate<Link> eligible) {
-    if (hosts[shard].answers() && eligible.test(hosts[shard])) {
+    if (hosts[shard].answers() && !isCold(hosts[shard]) && eligible.test(hosts[shard])) {
       return Optional.of(hosts[shard]);
     }
     List<String> others = new ArrayList<>(residents.executors());
@@ -100,6 +128,7 @@ final class ResidentHosts {
     List<String> all = new ArrayList<>(registry.preferredExecutors(shard, hosts.length));
     all.addAll(registry.standbyExecutors(shard, hosts.length));
     all.addAll(others);
+    all.sort(Comparator.comparing(residents::isCold));
     return all.stream()
         .filter(registry::isAlive)
         .flatMap(executor -> residents.linkTo(executor, workflow).stream())

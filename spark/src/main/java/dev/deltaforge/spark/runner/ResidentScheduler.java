@@ -174,7 +174,10 @@ final class ResidentScheduler {
     for (ResidentTask sender : senders.getOrDefault(task.stage.number(), List.of())) {
       Output output = obtain(sender, task, attempt);
       if (output == null) {
-        needed.add(sender);
+        // After the run's end no task may write a file, so a rehearsal has nothing made again.
+        if (task.only == null) {
+          needed.add(sender);
+        }
         isComplete = false;
       } else if (output.reaches(task)) {
         input.set(bitOf(output));
@@ -184,10 +187,10 @@ final class ResidentScheduler {
       return;
     }
     // All but a few shards have the first output's pieces already.
-    boolean pushes = task.outputs.isEmpty() && !task.stage.sendsTo().isEmpty();
+    boolean pushes = task.outputs.isEmpty() && task.only == null && !task.stage.sendsTo().isEmpty();
     attempt.pushesTo = pushes ? pushesTo : List.of();
     attempt.isLaunched = true;
-    attempt.link.send(
+    attempt.link.sendLater(
         new ResidentCalls.Launch(
             workflow,
             attempt.id,

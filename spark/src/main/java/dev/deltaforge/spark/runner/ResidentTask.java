@@ -54,6 +54,10 @@ final class ResidentTask {
   final Stage<?> stage;
   final StageWork work;
   final Task<?> task;
+
+  /** The one worker that is to run it, or null if any may. */
+  final Link only;
+
   final List<Try> tries = new ArrayList<>();
 
   /** The first counts. The others were made since the first's pieces were out of reach. */
@@ -65,9 +69,19 @@ final class ResidentTask {
   int started;
 
   ResidentTask(Stage<?> stage, StageWork work, Task<?> task) {
+    this(stage, work, task, null);
+  }
+
+  private ResidentTask(Stage<?> stage, StageWork work, Task<?> task, Link only) {
+    this.only = only;
     this.stage = stage;
     this.work = work;
     this.task = task;
+  }
+
+  /** Returns a task that does the same on that worker, but saves nothing and is nobody's input. */
+  ResidentTask rehearsalOn(Link worker) {
+    return new ResidentTask(stage, work.discardingWrites(), task, worker);
   }
 
   int shard() {

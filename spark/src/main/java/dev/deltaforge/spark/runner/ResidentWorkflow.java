@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /** Runs a small run's stages on the executors' resident workers, without any Spark job. */
 final class ResidentWorkflow implements Workflow {
   /** How often it looks for closed links, silent workers and slow tasks. */
-  private static final Duration ROUND = Duration.ofMillis(25);
+  static final Duration ROUND = Duration.ofMillis(25);
 
   private final Application application;
   private final StageWorks works;
@@ -43,6 +43,7 @@ final class ResidentWorkflow implements Workflow {
   private final ResidentScheduler scheduler;
   private final Instant opened = Instant.now();
   private final AtomicLong done = new AtomicLong();
+  private final List<ResidentTask> finished = new ArrayList<>();
   private long tasks;
   private long blocks;
 
@@ -109,6 +110,7 @@ final class ResidentWorkflow implements Workflow {
     } finally {
       scheduler.endStage();
     }
+    finished.addAll(all);
     blocks += all.stream().mapToLong(task -> task.outputs.get(0).outcome().blocks()).sum();
     return all.stream().map(task -> (R) task.outputs.get(0).outcome().result()).toList();
   }
@@ -204,8 +206,11 @@ final class ResidentWorkflow implements Workflow {
 
   @Override
   public void close() {
+    if (statusAtClose != null) {
+      return;
+    }
     statusAtClose = status();
     application.registry().workInProgress().ended(this);
-    application.residents().end(id);
+    new WarmUp(application.residents(), id, scheduler, reports).thenEnd(hosts.spared(), finished);
   }
 }

@@ -24,12 +24,16 @@ record AttemptContext(
 
   @Override
   public FileIO files() {
-    return reads == Reads.CACHED ? resources.files() : resources.storage();
+    return switch (reads) {
+      case CACHED -> resources.files();
+      case CACHED_WITHOUT_WRITES -> new DiscardedWrites(resources.files());
+      case ORIGINALS -> resources.storage();
+    };
   }
 
   @Override
   public BlockCache lookupCache() {
-    return reads == Reads.CACHED ? resources.lookupCache() : BlockCache.NONE;
+    return reads == Reads.ORIGINALS ? BlockCache.NONE : resources.lookupCache();
   }
 
   @Override

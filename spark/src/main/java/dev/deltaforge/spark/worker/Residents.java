@@ -31,6 +31,9 @@ public final class Residents extends SparkListener implements Link.Receiver, Aut
   private final AtomicLong memory = new AtomicLong(MEMORY_BYTES);
   private final AtomicLong numbers = new AtomicLong();
 
+  /** The executors that came after the first workflow, and whether each is being warmed up. */
+  private final Map<String, Boolean> cold = new ConcurrentHashMap<>();
+
   Residents(String secret) {
     links = new Links(secret, this);
   }
@@ -44,8 +47,26 @@ public final class Residents extends SparkListener implements Link.Receiver, Aut
         .noneMatch(setting -> conf.getBoolean(setting, false));
   }
 
-  void introduce(Address address) {
+  /** Notes where an executor listens. */
+  public void introduce(Address address) {
+    if (numbers.get() > 0 && !addresses.containsKey(address.executor())) {
+      cold.put(address.executor(), false);
+    }
     addresses.put(address.executor(), address);
+  }
+
+  /** Returns whether an executor has yet to load and compile what the others have. */
+  public boolean isCold(String executor) {
+    return cold.containsKey(executor);
+  }
+
+  /** Returns true once for a cold executor. That caller must warm it up, and then say so. */
+  public boolean claimCold(String executor) {
+    return cold.replace(executor, false, true);
+  }
+
+  public void markWarm(String executor) {
+    cold.remove(executor);
   }
 
   /** Returns a number for a workflow, a stage or an attempt. Each is higher than the last. */
@@ -86,6 +107,7 @@ public final class Residents extends SparkListener implements Link.Receiver, Aut
   @Override
   public void onExecutorRemoved(SparkListenerExecutorRemoved event) {
     Optional.ofNullable(addresses.remove(event.executorId())).ifPresent(links::drop);
+    cold.remove(event.executorId());
   }
 
   @Override

@@ -33,6 +33,12 @@ public record StageWork(
     implements Serializable {
   private record Ran<R>(R result, BundleWriter writer) {}
 
+  /** Returns the same work, for tasks that only warm an executor up. */
+  public StageWork discardingWrites() {
+    return new StageWork(
+        id, job, shards, sendsTo, tasksPerHeap, Reads.CACHED_WITHOUT_WRITES, route, faults);
+  }
+
   /**
    * Runs an attempt on the bundles that it was sent. It throws only what a retry might cure.
    *

@@ -7,13 +7,24 @@ import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.spark.exchange.Address;
 import dev.deltaforge.spark.runner.SyntheticWorkflow.Load;
 import dev.deltaforge.spark.runner.SyntheticWorkflow.Receipt;
+import dev.deltaforge.spark.worker.DriverSide;
+import dev.deltaforge.spark.worker.Residents;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.zset.io.NewFile;
+import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -63,6 +74,9 @@ class ResidentWorkersIT {
     while (runner.workers().size() < WORKERS) {
       Thread.sleep(50);
     }
+    while (Set.copyOf(processes()).size() < WORKERS) {
+      Thread.sleep(50);
+    }
   }
 
   /** The victim is a sender, a receiver and a relay, and holds what it sent to its own shard. */
@@ -101,6 +115,64 @@ class ResidentWorkersIT {
   }
 
   @Test
+  void aNewExecutorGetsItsShardOnlyAfterARehearsalThatSavesNothing() throws Exception {
+    Residents residents = DriverSide.current().residents();
+    List<Long> before = processes();
+    Standalone.signal("KILL", before.get(0));
+    while (residents.executors().stream().noneMatch(residents::isCold)
+        || runner.workers().size() < WORKERS) {
+      Thread.sleep(50);
+    }
+    Path visits = Files.createDirectory(folder.resolve("visits"));
+    Path saved = Files.createDirectories(folder.resolve("store/saved"));
+
+    try (Workflow workflow = open()) {
+      var stage = new Stage<>(0, "save", List.of(), List.of(new Saving(0, visits + "")));
+      assertThat(workflow.run(stage)).isSubsetOf(before);
+    }
+    while (residents.executors().stream().anyMatch(residents::isCold)) {
+      Thread.sleep(50);
+    }
+
+    List<String> old = before.stream().map(String::valueOf).toList();
+    assertThat(visits.toFile().list()).anyMatch(process -> !old.contains(process));
+    assertThat(saved.toFile().list()).isNotEmpty().isSubsetOf(old);
+  }
+
+  /** A proxy passes on the driver's connection, and leaves those of the peers unanswered. */
+  @Test
+  void aWorkerThatNoPeerReachesGetsItsBlocksThroughTheDriver() throws IOException {
+    Residents residents = DriverSide.current().residents();
+    long look = residents.begin(report -> {});
+    String executor = residents.executors().iterator().next();
+    Address real = residents.linkTo(executor, look).orElseThrow().address();
+    try (ServerSocket proxy = new ServerSocket(0, WORKERS, InetAddress.getByName(real.host()))) {
+      residents.introduce(new Address(executor, real.host(), proxy.getLocalPort()));
+      assertThat(residents.linkTo(executor, look)).isPresent();
+      try (Socket driver = proxy.accept();
+          Socket worker = new Socket(real.host(), real.port())) {
+        copy(driver, worker);
+        copy(worker, driver);
+        for (boolean tookPart = false; !tookPart; ) {
+          try (SyntheticWorkflow synthetic = new SyntheticWorkflow(open(), WORKERS, TINY)) {
+            synthetic.run(0, 1, 2);
+            synthetic.run(1, 2);
+            tookPart = synthetic.run(2).stream().anyMatch(it -> it.executor().equals(executor));
+          }
+        }
+      }
+    } finally {
+      residents.introduce(real);
+      residents.end(look);
+    }
+  }
+
+  private static void copy(Socket from, Socket to) {
+    new Thread(new FutureTask<>(() -> from.getInputStream().transferTo(to.getOutputStream())))
+        .start();
+  }
+
+  @Test
   void aTaskMaySendAndGetMoreThanFitsItsShareOfTheHeap() {
     try (SyntheticWorkflow synthetic =
         new SyntheticWorkflow(open(), WORKERS, new Load(600, 50_000))) {
@@ -130,6 +202,19 @@ class ResidentWorkersIT {
     Workflow workflow = runner.openIncremental(SyntheticWorkflow.NO_JOB, WORKERS, 0);
     assertThat(workflow).isInstanceOf(ResidentWorkflow.class);
     return workflow;
+  }
+
+  /** Names its process by a file in the store, and by one outside. */
+  private record Saving(int shard, String visits) implements Task<Long> {
+    @Override
+    public Long run(TaskContext context) {
+      long process = ProcessHandle.current().pid();
+      new File(visits, "" + process).mkdir();
+      try (NewFile file = context.files().create("saved/" + process)) {
+        file.finish();
+      }
+      return process;
+    }
   }
 
   private record FirstIsStuck(int shard) implements Task<Integer> {
