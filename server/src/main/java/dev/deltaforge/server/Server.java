@@ -127,8 +127,13 @@ public final class Server implements AutoCloseable {
           var leader = new LocalService(store, backend.job(), runners, settings.poison());
           leader.parseOn(uploads::parsers);
           leader.shareIngest(backend.ingest());
+          Runnable wakeReaders =
+              () -> {
+                wakeUp.raise();
+                election.published();
+              };
           return new Scheduler(
-              new EngineWork(store, leader, settings.retention(), metrics, wakeUp),
+              new EngineWork(store, leader, settings.retention(), metrics, wakeReaders),
               settings.schedule(),
               election,
               wakeUp,

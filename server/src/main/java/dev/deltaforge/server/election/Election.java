@@ -32,6 +32,9 @@ public interface Election extends AutoCloseable {
   /** Tells all the servers, without waiting, that an upload has begun here (1) or ended (-1). */
   void countUploads(int change);
 
+  /** Tells the other servers at once that there is a new version. */
+  default void published() {}
+
   /** Returns how many uploads all the servers have under way, as last heard. Never blocks. */
   int uploads();
 

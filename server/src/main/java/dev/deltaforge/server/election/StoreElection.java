@@ -173,6 +173,11 @@ public final class StoreElection implements Election {
   }
 
   @Override
+  public void published() {
+    tellOthers();
+  }
+
+  @Override
   public int uploads() {
     return uploads.get() + peers.live().mapToInt(peer -> peer.status().uploads()).sum();
   }

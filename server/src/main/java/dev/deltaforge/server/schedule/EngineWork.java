@@ -33,7 +33,7 @@ public final class EngineWork implements LeaderWork {
   private final LocalService service;
   private final RetentionOptions retention;
   private final RunRecorder recorder;
-  private final Signal publications;
+  private final Runnable onPublished;
   private final Deployments deployments;
 
   /** An input version that is known to be published. */
@@ -44,11 +44,11 @@ public final class EngineWork implements LeaderWork {
       LocalService service,
       RetentionOptions retention,
       Metrics metrics,
-      Signal publications) {
+      Runnable onPublished) {
     this.store = store;
     this.service = service;
     this.retention = retention;
-    this.publications = publications;
+    this.onPublished = onPublished;
     deployments = new Deployments(store);
     recorder = new RunRecorder(store, metrics);
   }
@@ -190,7 +190,7 @@ public final class EngineWork implements LeaderWork {
   private void announce(RunReport report, Instant started) {
     published.accumulateAndGet(report.inputVersion(), Math::max);
     if (report.mode() != Mode.NONE) {
-      publications.raise();
+      onPublished.run();
       service.runningConnectors().wake();
       recorder.published(report, started);
     }
