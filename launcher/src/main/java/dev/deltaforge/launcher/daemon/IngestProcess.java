@@ -28,6 +28,11 @@ final class IngestProcess extends Program {
           + " -XX:Tier4CompileThreshold=150000 -XX:Tier4BackEdgeThreshold=200000"
           + " -XX:MaxInlineLevel=8 -XX:InlineSmallCode=1000 -XX:FreqInlineSize=150";
 
+  /** Most of its code runs once for an upload, and would be interpreted for the first 200. */
+  private static final String EARLY_COMPILATION =
+      "-XX:Tier0InvokeNotifyFreqLog=3 -XX:Tier3InvocationThreshold=8"
+          + " -XX:Tier3MinInvocationThreshold=4";
+
   IngestProcess(ClusterFolder cluster, Daemon daemon) {
     super(cluster, daemon);
   }
@@ -45,6 +50,7 @@ final class IngestProcess extends Program {
         JavaCommand.onSpark(cluster, daemon)
             .tuned("-XX:+UseSerialGC -Xms256m -Xmn48m -Xmx512m")
             .tuned(FEW_COMPILATIONS)
+            .tuned(EARLY_COMPILATION)
             .environment("HADOOP_CONF_DIR", conf)
             .environment("DELTAFORGE_FILES_DIR", cluster.scratch(daemon))
             .arguments("dev.deltaforge.cli.Main", "ingest", cluster.topology().storeUrl())
