@@ -17,7 +17,7 @@ public final class Marking {
       new Marking(null, null, "", 1, Integer.MAX_VALUE, () -> 0, basis -> {}, () -> {});
 
   /** A long upload follows the newest version, since only that one keeps its fingerprints. */
-  private static final long BASIS_NANOS = 1_000_000_000;
+  static final long BASIS_NANOS = 1_000_000_000;
 
   private final FingerprintLookup lookup;
   private final SeenLines seen;
@@ -67,9 +67,12 @@ public final class Marking {
     renewal.run();
   }
 
-  /** Returns the lines that this process has parsed, or null for {@link #NONE}. */
+  /**
+   * Returns the lines that this process has parsed. It is null for {@link #NONE}, and on a cluster,
+   * where a line seldom comes to the same process twice.
+   */
   public SeenLines seen() {
-    return seen;
+    return isRemote ? null : seen;
   }
 
   /** Returns whether a record of this size may become a marker. */

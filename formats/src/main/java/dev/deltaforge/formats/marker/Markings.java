@@ -36,6 +36,7 @@ public final class Markings {
   private final Cache<String, KeptBases.Holder> leases =
       Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build();
 
+  private volatile long learnedNanos;
   private volatile FingerprintLookup lookup;
   private volatile int leastBytes = LEAST_BYTES;
 
@@ -92,12 +93,20 @@ public final class Markings {
           renewal.run();
         };
     AtomicBoolean isFirst = new AtomicBoolean(true);
-    LongSupplier newest =
-        () ->
-            newestVersion.accumulateAndGet(
-                isFirst.getAndSet(false) ? head.getAsLong() : store.peekHead(), Math::max);
+    LongSupplier newest = () -> isFirst.getAndSet(false) ? learn(head.getAsLong()) : recentHead();
     return new Marking(
         lookup, seen, input.name(), store.partitions(), leastBytes, newest, lease, renewal);
+  }
+
+  /** Each upload brings a version with it, so a busy process need not look at the log. */
+  private long recentHead() {
+    boolean isRecent = System.nanoTime() - learnedNanos < Marking.BASIS_NANOS;
+    return isRecent ? newestVersion.get() : learn(store.peekHead());
+  }
+
+  private long learn(long version) {
+    learnedNanos = System.nanoTime();
+    return newestVersion.accumulateAndGet(version, Math::max);
   }
 
   /** Notes that other processes parse files of a batch for this one, and may take leases. */
