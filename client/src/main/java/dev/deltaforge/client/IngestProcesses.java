@@ -21,6 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** The ingest processes that the servers list, and which of them this client uses. Thread-safe. */
 final class IngestProcesses {
@@ -71,11 +72,18 @@ final class IngestProcesses {
 
   private final Failover servers;
   private final Function<URI, Endpoint> endpoints;
+  private final Predicate<String> isLocal;
   private final ReentrantLock listing = new ReentrantLock();
   private volatile Map<String, Taker> takers = Map.of();
   private volatile long nextListingNanos = System.nanoTime();
 
   IngestProcesses(List<Endpoint> servers, Function<URI, Endpoint> endpoints) {
+    this(servers, endpoints, host -> ThisMachine.NAMES.contains(host));
+  }
+
+  IngestProcesses(
+      List<Endpoint> servers, Function<URI, Endpoint> endpoints, Predicate<String> isLocal) {
+    this.isLocal = isLocal;
     this.servers = new Failover(servers, Duration.ZERO);
     this.endpoints = endpoints;
   }
@@ -140,7 +148,7 @@ final class IngestProcesses {
   }
 
   private Taker takerAt(URI url, String store) {
-    return new Taker(endpoints.apply(url), store, ThisMachine.NAMES.contains(url.getHost()));
+    return new Taker(endpoints.apply(url), store, isLocal.test(url.getHost()));
   }
 
   /** A class of its own, so that the name is resolved once, and only on a cluster. */

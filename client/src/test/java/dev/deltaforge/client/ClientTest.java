@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,31 @@ class ClientTest {
 
     assertThat(accepted).isEqualTo(new Submitted(7, true, 0));
     assertThat(requests).hasSize(2).containsOnly(requests.get(0));
+  }
+
+  @Test
+  void theFirstFourUploadsStayOnTheClientsMachine() throws IOException {
+    URI remote = serve(call -> reply(call, 200, "{}"));
+    String local = "http://localhost:" + remote.getPort();
+    String listing =
+        "{\"store\":\"s\",\"urls\":[\"%s\",\"%s\"]}"
+            .formatted(local, local.replace("localhost", "127.0.0.1"));
+    Function<URI, Endpoint> at = url -> new Endpoint(HttpClient.newHttpClient(), url, null);
+    List<Endpoint> servers = List.of(at.apply(serve(call -> reply(call, 200, listing))));
+    IngestProcesses processes;
+    Optional<IngestProcesses.Taker> first;
+    do {
+      // On a busy machine the first probe may come too late.
+      processes = new IngestProcesses(servers, at, "localhost"::equals);
+      first = processes.choose(List.of());
+    } while (first.isEmpty());
+
+    assertThat(first.get().endpoint).hasToString(local);
+    for (int upload = 2; upload <= 4; upload++) {
+      assertThat(processes.choose(List.of())).isEqualTo(first);
+    }
+    assertThat(List.of(processes.choose(List.of()), processes.choose(List.of())))
+        .doesNotHaveDuplicates();
   }
 
   @Test

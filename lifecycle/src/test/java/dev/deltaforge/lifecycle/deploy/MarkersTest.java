@@ -236,6 +236,30 @@ class MarkersTest {
   }
 
   @Test
+  void anUploadEndsItsLeaseWithoutListingThoseOfAllOthers() {
+    List<String> calls = new ArrayList<>();
+    Storage watched =
+        Intercepted.storage(
+            (proxy, method, arguments) -> {
+              calls.add(method.getName());
+              return method.getName().equals("close")
+                  ? null
+                  : method.invoke(site.store.storage(), arguments);
+            });
+
+    try (Store store = Store.open(watched, clock)) {
+      var lease = store.bases().holderFor("slow");
+      lease.keep(1);
+      assertThat(folder.resolve("store/logs")).isDirectoryContaining("glob:**basis_*");
+      calls.clear();
+      lease.release();
+    }
+
+    assertThat(calls).doesNotContain("list");
+    assertThat(folder.resolve("store/logs")).isDirectoryNotContaining("glob:**basis_*");
+  }
+
+  @Test
   void anUploadKeepsItsLeaseWhileItsLaterLinesAreNew() {
     var now = new AtomicReference<>(clock.instant().minusSeconds(15));
     InstantSource slowly = now::get;
