@@ -48,4 +48,17 @@ Rows of deleted files stay. Each look lists the whole folder, which is what find
 | the server's own `Ingest` | 0.42 to 0.89 s | 1.01 to 2.18 s | 0.53 |
 
 **This misses the target of 0.7.** The first guess, that a new `Ingest` lacks the cache of seen lines, was wrong: the two rows differ by noise. Sharing stays, since it bounds the heap.
-The source's time includes adding it and a second, empty look. Two of nine stack samples were in the search of `/proc` for writers, which each batch of local files makes. The rest is not traced, and HDFS and S3 are not measured.
+Two of nine stack samples were in the search of `/proc` for writers, which each batch of local files made twice.
+
+Two changes followed. A folder now searches `/proc` only if a read lease gives no answer. Kafka has up to 8 consumers in place of one (`8070c57f8`).
+`qa/connector-tests/throughput` measured them on a quiet machine of 32 cores, with new pages in each of five rounds. The table has the median and worst milliseconds, and the share of the uploads' throughput.
+
+| load | uploads | folder before | folder after | one consumer | 8 consumers |
+| --- | --- | --- | --- | --- | --- |
+| 200,000 small pages, plain | 280 to 289 | 1,106; 2,060 (0.26) | 662; 1,376 (0.42) | 2,034; 2,078 (0.14) | 911; 2,265 (0.31) |
+| the same, gzip | 326 | the run timed out | 2,009; 2,062 (0.16) | the run timed out | 2,221; 2,317 (0.15) |
+| 2,000 web pages, zstd | 211 to 224 | 514; 574 (0.44) | 439; 449 (0.48) | 735; 755 (0.30) | 599; 619 (0.35) |
+
+**Both sources still miss 0.7, and the cause is not traced.** Only the last row shows the two changes' gains cleanly: 15% and 19%.
+In the other rows, both sources jump to about 2 s in later rounds, while uploads do not. That points to something that the sources share.
+A source's time includes `source add` and `source sync`, which is a request to the leader's scheduler. Next, time that request on an empty source, and time a source by its position alone. HDFS and S3 are not measured.
