@@ -1,5 +1,7 @@
 package dev.deltaforge.spark.placement;
 
+import dev.deltaforge.store.io.FilePosition;
+import dev.deltaforge.store.io.PackName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,12 +20,32 @@ public final class ReadLocality {
   private ReadLocality() {}
 
   /**
+   * As {@link #choose(List, List)}, but small uploads without a local replica swap shards, so that
+   * each pack has few readers. In a bucket, every reader of a pack costs a request.
+   */
+  public static int[] choose(
+      List<FilePosition> splits, List<Set<String>> holders, List<List<String>> hosts) {
+    int[] shards = choose(holders, hosts);
+    List<Integer> packed =
+        IntStream.range(0, shards.length)
+            .filter(split -> holders.get(split).isEmpty() && sharesAPack(splits.get(split)))
+            .boxed()
+            .sorted(Comparator.comparing(split -> splits.get(split).path()))
+            .toList();
+    int[] inOrder = packed.stream().mapToInt(split -> shards[split]).sorted().toArray();
+    for (int i = 0; i < inOrder.length; i++) {
+      shards[packed.get(i)] = inOrder[i];
+    }
+    return shards;
+  }
+
+  /**
    * Returns the shard for each split.
    *
    * @param holders for each split, the hosts that have a replica
    * @param hosts for each shard, the hosts that run it
    */
-  public static int[] choose(List<Set<String>> holders, List<List<String>> hosts) {
+  static int[] choose(List<Set<String>> holders, List<List<String>> hosts) {
     Map<String, List<Integer>> shardsAt = new HashMap<>();
     for (int shard = 0; shard < hosts.size(); shard++) {
       for (String host : hosts.get(shard)) {
@@ -52,5 +74,9 @@ public final class ReadLocality {
       }
     }
     return shards;
+  }
+
+  private static boolean sharesAPack(FilePosition split) {
+    return PackName.of(split.path()).filter(pack -> pack.members() > 1).isPresent();
   }
 }

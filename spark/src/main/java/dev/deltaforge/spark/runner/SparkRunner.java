@@ -97,7 +97,8 @@ final class SparkRunner implements Runner {
 
   @Override
   public int[] readers(List<FilePosition> positions, int shards) {
-    return ReadLocality.choose(storage.holders(positions), application().registry().hosts(shards));
+    return ReadLocality.choose(
+        positions, storage.holders(positions), application().registry().hosts(shards));
   }
 
   @Override

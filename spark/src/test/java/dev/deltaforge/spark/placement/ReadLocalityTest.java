@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.store.io.FilePosition;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -45,6 +46,17 @@ class ReadLocalityTest {
     assertThat(
             ReadLocality.choose(Collections.nCopies(5, Set.of("elsewhere")), preferredWorkers(3)))
         .containsExactly(0, 1, 2, 0, 1);
+  }
+
+  @Test
+  void inABucketAPackHasFewReadersButALargeUploadHasMany() {
+    List<FilePosition> splits =
+        Stream.of("a.2", "b.2", "c.2", "a.2", "c.2", "b.2", "d.1", "d.1", "d.1")
+            .map(name -> new FilePosition("uploads/1-275jcw134fwm" + name + ".pack", 0))
+            .toList();
+
+    assertThat(ReadLocality.choose(splits, Collections.nCopies(9, Set.of()), preferredWorkers(3)))
+        .containsExactly(0, 1, 2, 0, 2, 1, 0, 1, 2);
   }
 
   private static List<List<String>> preferredWorkers(int shards) {
