@@ -47,7 +47,8 @@ final class RivalPods {
         conf.get("spark.master").substring("k8s://".length()),
         Option.apply(conf.get("spark.kubernetes.namespace", "default")),
         "spark.kubernetes.authenticate",
-        SparkKubernetesClientFactory.ClientType$.MODULE$.Driver(),
+        // This is `Driver`, whose accessor has another signature in Spark 4.0.
+        SparkKubernetesClientFactory.ClientType$.MODULE$.apply(0),
         conf,
         Option.empty());
   }
