@@ -2,6 +2,7 @@ package dev.deltaforge.server.election;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.server.peer.Peers;
+import dev.deltaforge.store.io.Storage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,11 +11,24 @@ import java.util.function.Supplier;
 
 /** A server that knows of no others, and so leads until it stops. */
 public final class SingleServerElection implements Election {
+  private static final Duration ON_A_FILE_SYSTEM = Duration.ofMillis(20);
+  private static final Duration ON_A_BUCKET = Duration.ofMillis(500);
+
   private volatile String url;
   private volatile Runnable listener = () -> {};
   private final CompletableFuture<Leader> leader = new CompletableFuture<>();
   private final AtomicInteger uploads = new AtomicInteger();
   private volatile Activity activity = Activity.NONE;
+  private final Duration pollInterval;
+
+  public SingleServerElection() {
+    pollInterval = ON_A_FILE_SYSTEM;
+  }
+
+  /** Polls a bucket only as often as elected servers do, since each request there is paid for. */
+  public SingleServerElection(Storage storage) {
+    pollInterval = storage.hasLateRequests() ? ON_A_BUCKET : ON_A_FILE_SYSTEM;
+  }
 
   @Override
   public void join(String ownUrl, Peers peers, Supplier<Leader> term) {
@@ -51,7 +65,7 @@ public final class SingleServerElection implements Election {
 
   @Override
   public Duration pollInterval() {
-    return Duration.ofMillis(20);
+    return pollInterval;
   }
 
   @Override

@@ -137,7 +137,8 @@ public final class ServeCommand extends Subcommand {
     NativeCode.load();
     // The store is left open: the end of the process is a safe way to stop at any moment.
     Store store = Store.open(Storage.at(location));
-    Election election = elects ? new StoreElection(store) : new SingleServerElection();
+    Election election =
+        elects ? new StoreElection(store) : new SingleServerElection(store.storage());
     Function<ExecutorWait, Runner> fresh = wait -> runner(store, budget, cache, wait);
     Optional<Standby> standby =
         standsBy && election instanceof StoreElection shared
