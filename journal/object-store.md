@@ -38,7 +38,21 @@ A first version that recorded every slot and marker was stopped after 62 million
 
 The tests that put a fault at each step, and the simulation, also run on a bucket in memory. `BucketStoreTest` runs the commands on it.
 
-## What is left
+## Why disk and HDFS keep `FolderLog`
 
-- Disk and HDFS keep `FolderLog`. `ObjectLog` assumes that a visible file is durable and that no read is stale, so it would need their barriers, markers for existing stores, and the fault campaigns. That would save about 150 lines, and add two looks to each confirmation.
-- [S3](s3.md) closed the gaps for late files and late duplicates, and lists what remains.
+`496dac12` gives `ObjectLog` the barriers and folders that a file system needs, and times both logs in turns. These are medians in microseconds, over the last three rounds on a quiet machine. HDFS ran in the same process, and a time limit ended it after four rounds.
+
+| | disk: folders | markers | HDFS: folders | markers |
+| --- | --- | --- | --- | --- |
+| commit | 720 to 1,100 | 800 to 970 | 16,100 to 18,000 | 14,000 to 17,700 |
+| confirm the head | 10 to 11 | 14 to 24 | 1,010 to 1,110 | 1,180 to 1,370 |
+| read an entry | 12 to 13 | 16 to 24 | 1,360 to 1,770 | 1,610 to 2,270 |
+| poll | 9 to 10 | 13 to 22 | 630 to 670 | 480 to 560 |
+
+We expected a larger gap. On HDFS markers made commits no slower and polls quicker, but confirmations 8 to 24% slower and reads 14 to 28%. Three other costs weighed more:
+
+- **Markers stay for ever.** Under steady uploads the batch log can commit every 17 ms. That leaves up to 160,000 files a day in the NameNode's memory. A bucket does not mind. [Eras](s3.md#round-trips) would bound them, for one more look in every read.
+- **A drop must create a file before it frees any,** which fails on a disk without inodes or at HDFS's quota of names.
+- **Little code would go.** The trial needed 60 lines in place of 124, and still lacked markers for the epochs that released stores have dropped. The barriers and the install by rename stay either way.
+
+So the trial was not put through the fault campaigns. [S3](s3.md) closed the gaps for late files and late duplicates, and lists what remains.
