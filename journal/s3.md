@@ -54,6 +54,20 @@ A note only while deletes are under way lost, since a delete that succeeded on i
 ten minutes for a killed leader's deployment, and over an hour for uploads that were cut off. At first the test was changed to avoid both. An independent review undid that, and the system was fixed instead:
 an upload's lease is now short, and clean-up ends a dead build's lease once another build has replaced the job. The first version then passed at its first run, with 13,600 faults in 226,000 requests.
 
+A later build passed again, with 15,300 faults in 252,000 requests.
+
+## A wide tick's requests
+
+One process shares its cache among all shards, and so hides requests. `qa/benchmarks/s3-executors` starts real executors instead.
+On 125 of them, with a million pages and 990 uploads through one server, three warm ticks of `cd8a490a` took 1,845 to 1,879 requests. About 470 accepted the uploads, 273 wrote segments, and 937 read only 14 packs.
+
+| change | gain, in single runs on 8 executors |
+| --- | --- |
+| Round robin gave every shard members of most packs. Now they swap shards, so that each pack has few readers. To give all splits out in runs lost on paper, since a large upload's parts would meet in a few shards | 18 reads of packs in place of 115. On 125 executors that should save about 800 requests, which was not measured |
+| A lone server polled every 20 ms for a minute after any read. On a bucket it now polls every 500 ms | The requests after a tick fell from 4,790 to under 200. The benchmark stops counting below 20 a second, so the rest of that minute's polls, some 600, are not in that figure |
+
+A warm ingest process sent exactly one request for an upload. With 990 such processes each upload is a pack of its own, so by our estimate a tick takes about 2,900 requests, or 3,900 if each also fetches a new segment of fingerprints. That was not run.
+
 ## What is left
 
 - An interrupted export leaves its staged files, and a killed `init` its few logs.
