@@ -45,12 +45,11 @@ public abstract class Cursor {
     if (length > row.length) {
       row = Arrays.copyOf(row, length + length / 4);
     }
-    System.arraycopy(others, from, row, kept, count);
+    Words.append(others, from, row, kept, count);
   }
 
   /** Returns how many leading bytes two ranges have in common. */
   public static int common(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
-    int mismatch = Arrays.mismatch(a, aFrom, aTo, b, bFrom, bTo);
-    return mismatch < 0 ? aTo - aFrom : mismatch;
+    return Words.common(a, aFrom, b, bFrom, Math.min(aTo - aFrom, bTo - bFrom));
   }
 }

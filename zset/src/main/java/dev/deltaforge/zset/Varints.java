@@ -26,7 +26,7 @@ public final class Varints {
     if ((shared | size | zigzag) >>> 7 == 0 && size + 3 <= into.length - at) {
       into[at] = (byte) shared;
       into[at + 1] = (byte) size;
-      System.arraycopy(bytes, offset + shared, into, at + 2, size);
+      Words.append(bytes, offset + shared, into, at + 2, size);
       into[at + 2 + size] = (byte) zigzag;
       out.truncate(at + size + 3);
       return;

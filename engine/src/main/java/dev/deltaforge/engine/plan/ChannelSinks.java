@@ -155,7 +155,7 @@ final class ChannelSinks {
       HotKeyDetector hot = new HotKeyDetector(context, 0);
       return (row, weight) -> {
         groups.keys().write(OperatorContext.begin(out), keyOf(step, groups, row));
-        boolean isHot = hot.route(out, context.endOf(firstField, out));
+        boolean isHot = hot.routeBy(firstField, out);
         if (isHot) {
           context.route(out, out.length());
         }

@@ -7,6 +7,8 @@ import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.Varints;
+import dev.deltaforge.zset.Words;
+import java.util.Arrays;
 
 /**
  * Gives the sum of the rows in a {@link ListPacker}'s lists, in order. Sorted lists bring all rows
@@ -83,6 +85,16 @@ final class ListUnpacker extends Cursor {
 
   /** Collects the suffixes of one prefix, and then gives them as whole rows. */
   private static final class Suffixes extends Cursor {
+    private static final int SHORT = 2 * Long.BYTES;
+    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+    private static final int RECENT_BITS = 14;
+
+    /** By hash, where a short suffix lies among all that were ever added. Most repeat one. */
+    private final int[] recent = new int[1 << RECENT_BITS];
+
+    /** How many of those bytes have left the buffer. */
+    private int drainedBytes;
+
     private final RowBuffer buffer = new RowBuffer();
     private final RowSorter sorter = new RowSorter();
     private final Varints in = new Varints();
@@ -100,13 +112,42 @@ final class ListUnpacker extends Cursor {
       in.bytes = list.row();
       for (in.position = prefixEnd; in.position < list.length(); ) {
         int size = in.readInt();
-        buffer.add(in.bytes, in.position, size, list.weight());
+        if (0 < size && size <= SHORT && in.position + SHORT <= in.bytes.length) {
+          addShort(in.bytes, in.position, size, list.weight());
+        } else {
+          buffer.add(in.bytes, in.position, size, list.weight());
+        }
         in.position += size;
+      }
+    }
+
+    /** Two words, which may overlap, cover the suffix. */
+    private void addShort(byte[] bytes, int from, int size, long weight) {
+      int tail = Math.max(0, size - Long.BYTES);
+      int surplusBits = Byte.SIZE * (Long.BYTES + tail - size);
+      long first = Words.at(bytes, from) << surplusBits;
+      long last = Words.at(bytes, from + tail) << surplusBits;
+      long mixed = ((first >>> 29) + (last >>> 11)) ^ first >>> surplusBits;
+      int slot = (int) (mixed * GOLDEN_RATIO >>> Long.SIZE - RECENT_BITS);
+      int known = recent[slot] - drainedBytes;
+      byte[] arena = buffer.arena();
+      if (known > 0
+          && RowBuffer.lengthAt(arena, known) == size
+          && Words.at(arena, known) << surplusBits == first
+          && Words.at(arena, known + tail) << surplusBits == last) {
+        buffer.addWeight(known, weight);
+      } else {
+        recent[slot] = drainedBytes + buffer.add(bytes, from, size, weight);
       }
     }
 
     /** Empties the buffer into this cursor, which must be read to its end before more is added. */
     Cursor sort() {
+      drainedBytes += buffer.bytes();
+      if (drainedBytes > 1 << 30) {
+        Arrays.fill(recent, 0);
+        drainedBytes = 0;
+      }
       offsets = sorter.offsetsFor(buffer.rows());
       count = buffer.drainInto(offsets);
       sorter.sort(buffer.arena(), count);

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
+import dev.deltaforge.zset.Words;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -13,6 +14,9 @@ import java.util.Arrays;
  * Collects one channel's rows, to give them back sorted and summed. They are kept in bins of
  * neighbouring partitions, so that each is sorted within the processor's cache. A row that was
  * added a moment ago is found by its hash and only changes weight.
+ *
+ * <p>Between two rows the job's code drives the hashes and the bins out of the cache. So short rows
+ * first wait in a batch, whose cache misses then overlap.
  */
 final class SortBuffer {
   private static final int BIN_BITS = 8;
@@ -20,9 +24,26 @@ final class SortBuffer {
   private static final int MOST_RECENT = 1 << 13;
   private static final Hasher64 HASH = Hashing.komihash5_0();
 
+  private static final int BATCH_ROWS = 256;
+
+  /** A longer row seldom repeats, and is neither hashed nor copied to the batch. */
+  private static final int SHORT_ROW = 512;
+
+  /** If less than one in so many rows of a batch repeat, as many batches are not searched. */
+  private static final long RARE = 16;
+
+  private final RowBuffer batch = new RowBuffer();
+  private final int[] batchOffsets = new int[BATCH_ROWS];
+  private final long[] batchHashes = new long[BATCH_ROWS];
+
+  /** The sum of what was read only to bring it into the cache, so that those reads are compiled. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
+
   private final RowBuffer[] bins;
   private final int shift;
-  private int rows;
+  private long rows;
+  private long rowsUntilBatch;
   private int lowestPartition = Partitions.MAX;
   private int highestPartition;
 
@@ -39,29 +60,83 @@ final class SortBuffer {
     bins = new RowBuffer[(partitions - 1 >> shift) + 1];
   }
 
-  /** Adds a row, and returns how much more memory the buffer needs for it. */
+  /** Adds a row, and returns how much more memory the buffer needs, which may be less than none. */
   int add(byte[] row, int length, long weight) {
     weightAdded += Math.abs(weight);
     int partition = Partitions.of(row);
     lowestPartition = Math.min(lowestPartition, partition);
     highestPartition = Math.max(highestPartition, partition);
-    int number = partition >> shift;
+    if (length > SHORT_ROW || --rowsUntilBatch >= 0) {
+      bin(partition >> shift).add(row, 0, length, weight);
+    } else {
+      batch.add(row, 0, length, weight);
+    }
+    return RowBuffer.HEADER + length - (batch.rows() == BATCH_ROWS ? placeBatch() : 0);
+  }
+
+  /** Moves the batch to the bins, and returns how many bytes its repeated rows set free. */
+  private int placeBatch() {
+    byte[] arena = batch.arena();
+    int bytes = batch.bytes();
+    int count = batch.drainInto(batchOffsets);
+    rows += count;
+    if (rows >= recent.length && recent.length < MOST_RECENT) {
+      recent = new long[MOST_RECENT];
+    }
+    for (int i = 0; i < count; i++) {
+      int offset = batchOffsets[i];
+      long hash = HASH.hashBytesToLong(arena, offset, RowBuffer.lengthAt(arena, offset));
+      // An offset means something only in its own bin, so the bin is part of what must match.
+      long number = ((arena[offset] & 0xFF) << 8 | arena[offset + 1] & 0xFF) >> shift;
+      batchHashes[i] = number << Long.SIZE - BIN_BITS | hash >>> BIN_BITS;
+    }
+    touch(count);
+    int freed = 0;
+    for (int i = 0; i < count; i++) {
+      int offset = batchOffsets[i];
+      int length = RowBuffer.lengthAt(arena, offset);
+      long weight = RowBuffer.weightAt(arena, offset);
+      long hash = batchHashes[i];
+      RowBuffer bin = bin(binOf(hash));
+      if (bin.addIfEqual(candidateFor(hash), arena, offset, length, weight)) {
+        freed += RowBuffer.HEADER + length;
+      } else {
+        recent[(int) hash & recent.length - 1] =
+            hash >>> Integer.SIZE << Integer.SIZE | bin.add(arena, offset, length, weight);
+      }
+    }
+    rowsUntilBatch = freed < bytes / RARE ? RARE * count : 0;
+    return freed;
+  }
+
+  /** Reads the slots of the batch's rows, and then the rows that they may be equal to. */
+  private void touch(int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += recent[(int) batchHashes[i] & recent.length - 1];
+    }
+    for (int i = 0; i < count; i++) {
+      int offset = candidateFor(batchHashes[i]);
+      sum += bin(binOf(batchHashes[i])).arena()[offset];
+    }
+    touched += sum;
+  }
+
+  /** Returns the offset of a recent row with this hash, or zero. */
+  private int candidateFor(long hash) {
+    long known = recent[(int) hash & recent.length - 1];
+    return (known ^ hash) >>> Integer.SIZE == 0 ? (int) known : 0;
+  }
+
+  private static int binOf(long hash) {
+    return (int) (hash >>> Long.SIZE - BIN_BITS);
+  }
+
+  private RowBuffer bin(int number) {
     if (bins[number] == null) {
       bins[number] = new RowBuffer();
     }
-    RowBuffer bin = bins[number];
-    long hash = HASH.hashBytesToLong(row, 0, length);
-    // An offset means something only in its own bin, so the bin is part of what must match.
-    long tag = hash >>> Integer.SIZE + BIN_BITS << BIN_BITS | number;
-    long known = recent[(int) hash & recent.length - 1];
-    if (known >>> Integer.SIZE == tag && bin.addIfEqual((int) known, row, 0, length, weight)) {
-      return 0;
-    }
-    if (++rows == recent.length && rows < MOST_RECENT) {
-      recent = new long[MOST_RECENT];
-    }
-    recent[(int) hash & recent.length - 1] = tag << Integer.SIZE | bin.add(row, 0, length, weight);
-    return RowBuffer.HEADER + length;
+    return bins[number];
   }
 
   /** Returns whether every row that it was ever given is of one of these partitions. */
@@ -79,6 +154,7 @@ final class SortBuffer {
 
   /** Empties the buffer into a cursor, which must be read to its end before a row is added. */
   Cursor drain(RowSorter sorter) {
+    placeBatch();
     Arrays.fill(recent, 0);
     return new Sorted(sorter);
   }
@@ -174,7 +250,7 @@ final class SortBuffer {
       }
       LONGS.set(arena, used, weight);
       INTS.set(arena, offset - Integer.BYTES, length);
-      System.arraycopy(bytes, from, arena, offset, length);
+      Words.append(bytes, from, arena, offset, length);
       used = offset + length;
       rows++;
       return offset;
@@ -190,14 +266,18 @@ final class SortBuffer {
               arena, offset, offset + lengthAt(arena, offset), bytes, from, from + length)) {
         return false;
       }
-      LONGS.set(arena, offset - HEADER, Weights.plus(weightAt(arena, offset), weight));
+      addWeight(offset, weight);
       return true;
+    }
+
+    void addWeight(int offset, long weight) {
+      LONGS.set(arena, offset - HEADER, Weights.plus(weightAt(arena, offset), weight));
     }
 
     /** Gives up an array that is mostly unused, so that a passing skew does not keep its memory. */
     void trim() {
       if (used < arena.length / 4) {
-        arena = Arrays.copyOf(arena, 2 * used);
+        arena = Arrays.copyOf(arena, 2 * used + HEADER);
       }
     }
 

@@ -49,7 +49,7 @@ public record Thresholds(
    * @param hotRows the skew path pays only for a key that has this many rows, over all shards
    * @param leastShrinkage and only if a reducer shrinks its rows in each partition by this factor
    * @param toleratedSkew and only if it would add this fraction to a shard's fair share of all rows
-   * @param sketchCells how many keys a sender counts at once; a power of two
+   * @param sketchCells the most keys that a sender counts at once; a power of two
    * @param fewestSources a sender assumes that other shards have as many rows of a key as it has
    *     only if its own came from this many records or upstream keys, at most 127
    */

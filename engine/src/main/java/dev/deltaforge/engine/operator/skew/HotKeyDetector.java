@@ -1,9 +1,11 @@
 package dev.deltaforge.engine.operator.skew;
 
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.zset.Partitions;
+import java.util.Arrays;
 
 /**
  * Tells one sender which keys it finds so frequent that they would overload one shard.
@@ -16,19 +18,27 @@ public final class HotKeyDetector {
   /** Any key is spread whose rows, at this size each, would fill the memory of a task. */
   private static final long ROW_BYTES = 256;
 
+  /** A cell's other keys then have far fewer rows than a hot one, and few cells stay cached. */
+  private static final int CELLS_A_SHARD = 32;
+
   private final OperatorContext context;
   private final double leastShare;
   private final int partitions;
   private final long fewestRows;
   private final long fewestRowsAShard;
   private final int fewestSources;
+  private final RowWriter lastKey = new RowWriter();
+  private long lastHash;
   private long rows;
 
   // Each cell runs a majority vote: a candidate key, and its rows less those of other keys.
-  private final long[] candidates;
-  private final int[] counts;
-  private final byte[] sources;
-  private final long[] lastSources;
+  // Its numbers lie together, so that a key costs one cache miss.
+  private static final int CANDIDATE = 0;
+  private static final int COUNT = 1;
+  private static final int SOURCES = 2;
+  private static final int LAST_SOURCE = 3;
+  private static final int NUMBERS = 4;
+  private final long[] cells;
 
   public HotKeyDetector(OperatorContext context, int mostPartials) {
     this.context = context;
@@ -38,11 +48,8 @@ public final class HotKeyDetector {
     this.fewestRowsAShard = fewestRows / shards;
     this.leastShare = context.thresholds().skew().toleratedSkew() / shards;
     this.fewestSources = context.thresholds().skew().fewestSources();
-    int cells = context.thresholds().skew().sketchCells();
-    this.candidates = new long[cells];
-    this.counts = new int[cells];
-    this.sources = new byte[cells];
-    this.lastSources = new long[cells];
+    int enough = CELLS_A_SHARD * Integer.highestOneBit(shards);
+    this.cells = new long[NUMBERS * Math.min(enough, context.thresholds().skew().sketchCells())];
   }
 
   /** Returns how many rows, over all shards, make a key worth spreading. */
@@ -62,29 +69,44 @@ public final class HotKeyDetector {
     return routeByHash(row, Partitions.hash(row.bytes(), keyEnd));
   }
 
+  /** As {@link #route}, by leading fields that consecutive rows often share. */
+  public boolean routeBy(Shape leadingFields, RowWriter row) {
+    int end = lastKey.length();
+    // No encoded value starts with another, so equal bytes are an equal key.
+    if (end == 0
+        || end > row.length()
+        || !Arrays.equals(
+            lastKey.bytes(), Partitions.PREFIX, end, row.bytes(), Partitions.PREFIX, end)) {
+      lastKey.truncate(0).writeBytes(row.bytes(), 0, context.endOf(leadingFields, row));
+      lastHash = Partitions.hash(row.bytes(), lastKey.length());
+    }
+    return routeByHash(row, lastHash);
+  }
+
   boolean routeByHash(RowWriter row, long hash) {
     Partitions.place(row.bytes(), hash, partitions);
     return countsAsHot(hash);
   }
 
   private boolean countsAsHot(long hash) {
-    int cell = (int) hash & candidates.length - 1;
+    int cell = NUMBERS * (int) hash & cells.length - 1;
     rows++;
-    if (candidates[cell] != hash) {
-      if (--counts[cell] >= 0) {
+    if (cells[cell + CANDIDATE] != hash) {
+      if (--cells[cell + COUNT] >= 0) {
         return false;
       }
-      candidates[cell] = hash;
-      counts[cell] = 0;
-      sources[cell] = 0;
+      cells[cell + CANDIDATE] = hash;
+      cells[cell + COUNT] = 0;
+      cells[cell + SOURCES] = 0;
     }
-    if (sources[cell] < fewestSources
-        && (sources[cell] == 0 || lastSources[cell] != context.source())) {
-      sources[cell]++;
-      lastSources[cell] = context.source();
+    long sources = cells[cell + SOURCES];
+    if (sources < fewestSources
+        && (sources == 0 || cells[cell + LAST_SOURCE] != context.source())) {
+      cells[cell + SOURCES] = ++sources;
+      cells[cell + LAST_SOURCE] = context.source();
     }
-    long count = ++counts[cell];
-    return count >= (sources[cell] < fewestSources ? fewestRows : fewestRowsAShard)
+    long count = ++cells[cell + COUNT];
+    return count >= (sources < fewestSources ? fewestRows : fewestRowsAShard)
         && count >= leastShare * rows;
   }
 }

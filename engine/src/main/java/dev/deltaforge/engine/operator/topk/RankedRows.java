@@ -55,6 +55,10 @@ final class RankedRows {
 
   boolean ranksAfter(int row, byte[] rank) {
     int at = NUMBERS * row;
+    int first = bytes.bytes()[numbers[at]];
+    if (rank.length > 0 && first != rank[0]) {
+      return (first & 0xFF) > (rank[0] & 0xFF);
+    }
     return Arrays.compareUnsigned(
             bytes.bytes(), numbers[at], numbers[at + RANK_END], rank, 0, rank.length)
         > 0;
