@@ -37,7 +37,7 @@ public final class Rows<T> {
 
   /** Makes one row of each row. */
   public <U> Rows<U> map(Class<U> result, Function<? super T, ? extends U> function) {
-    return flatMap(result, (row, out) -> out.accept(function.apply(row)));
+    return flatMap(result, new Node.OneToOne<T, U>(function));
   }
 
   /** Makes any number of rows of each row, by passing them to the consumer. */

@@ -45,6 +45,15 @@ public sealed interface Node<T> {
     }
   }
 
+  /** The function of a map that makes exactly one row of each. */
+  record OneToOne<S, T>(Function<? super S, ? extends T> function)
+      implements BiConsumer<S, Consumer<T>> {
+    @Override
+    public void accept(S row, Consumer<T> out) {
+      out.accept(function.apply(row));
+    }
+  }
+
   /** The function of a map that only hands rows from one module to another. */
   record Handover<T>(UnaryOperator<T> copy) implements BiConsumer<T, Consumer<T>> {
     @Override

@@ -1,15 +1,34 @@
 package dev.deltaforge.engine.operator;
 
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.operator.PrefetchingCursor.Lookups;
+import dev.deltaforge.engine.shuffle.Weights;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.zset.Cursor;
+import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.ZSetCursor;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Saves the change to an output table, having checked that each row that it retracts is there. */
-public record TableWriter(String table, Shape firstField) implements Operator {
+/**
+ * Saves the change to an output table, having checked that each row that it retracts is there.
+ *
+ * @param totals those that take its rows, added up by first field
+ */
+public record TableWriter(String table, Shape.Struct shape, List<Fed> totals) implements Operator {
+  /** Totals that are sent a first field, its count of rows, and the sums of these fields. */
+  public record Fed(int channel, List<Integer> summed) {}
+
+  /** Returns a writer that also feeds those totals. */
+  public TableWriter feeding(Fed more) {
+    return new TableWriter(table, shape, Stream.concat(totals.stream(), Stream.of(more)).toList());
+  }
+
   @Override
   public String name() {
     return "table " + table;
@@ -32,7 +51,7 @@ public record TableWriter(String table, Shape firstField) implements Operator {
 
   @Override
   public Placement placement() {
-    return Placement.ROW_BY_ROW;
+    return totals.isEmpty() ? Placement.ROW_BY_ROW : Placement.AFTER_SENDERS;
   }
 
   @Override
@@ -43,7 +62,8 @@ public record TableWriter(String table, Shape firstField) implements Operator {
   @Override
   public void run(Cursor delta, OperatorContext context) {
     ZSetCursor saved = context.saved(set());
-    GroupCursor rows = new GroupCursor(delta, firstField).savedTo(context.changes(set()));
+    GroupCursor rows = new GroupCursor(delta, shape.first(1)).savedTo(context.changes(set()));
+    Sums sums = new Sums();
     context.forEachKey(
         rows,
         () -> {
@@ -51,7 +71,51 @@ public record TableWriter(String table, Shape firstField) implements Operator {
             if (rows.weight() < 0 && saved.weightOf(rows.row(), rows.length()) < -rows.weight()) {
               throw OperatorFailures.belowZero();
             }
+            sums.add(rows);
           }
+          sums.send(rows.key(), context);
         });
+  }
+
+  /** What the rows of one first field add to the {@link #totals}. */
+  private final class Sums {
+    private final BitSet wanted = new BitSet();
+    private final long[] byField = new long[shape.fields().size()];
+    private final RowReader in = new RowReader();
+    private final RowWriter out = new RowWriter();
+    private long count;
+
+    Sums() {
+      totals.forEach(fed -> fed.summed().forEach(wanted::set));
+    }
+
+    void add(Cursor row) {
+      count = Weights.plus(count, row.weight());
+      in.reset(row.row(), Partitions.PREFIX);
+      for (int field = 0, end = wanted.length(); field < end; field++) {
+        if (wanted.get(field)) {
+          byField[field] += row.weight() * in.readLong();
+        } else {
+          shape.fields().get(field).shape().skip(in);
+        }
+      }
+    }
+
+    void send(RowWriter key, OperatorContext context) {
+      for (Fed fed : totals) {
+        out.truncate(0).writeBytes(key.bytes(), 0, key.length());
+        out.writeLong(count);
+        long anyBits = count;
+        for (int field : fed.summed()) {
+          out.writeLong(byField[field]);
+          anyBits |= byField[field];
+        }
+        if (anyBits != 0) {
+          context.send(fed.channel(), out, 1);
+        }
+      }
+      count = 0;
+      Arrays.fill(byField, 0);
+    }
   }
 }

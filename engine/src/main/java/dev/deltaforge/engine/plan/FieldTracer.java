@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Opcodes;
@@ -49,12 +51,15 @@ final class FieldTracer implements Opcodes {
     private static final long serialVersionUID = 1;
   }
 
-  /** Returns what a {@link java.util.function.Function} makes of a row. */
+  /** Returns what a {@link Function} or a {@link ToLongFunction} makes of a row. */
   Object resultOf(Object function) throws Opaque {
     Class<?> type = function.getClass();
     Instance row = new Instance();
     MethodHandleInfo lambda = Lambdas.methodOf(type).orElse(null);
-    if (lambda == null) {
+    if (lambda == null && function instanceof ToLongFunction) {
+      require(!(function instanceof Function));
+      return call(type, "applyAsLong", "(Ljava/lang/Object;)J", List.of(type, row));
+    } else if (lambda == null) {
       return call(type, "apply", "(Ljava/lang/Object;)Ljava/lang/Object;", List.of(type, row));
     }
     boolean capturesNothing = type.getDeclaredFields().length == 0;

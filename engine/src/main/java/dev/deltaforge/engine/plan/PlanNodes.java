@@ -29,6 +29,12 @@ final class PlanNodes {
     return operators.size() - 1;
   }
 
+  /** Replaces an operator by one that also sends straight to one more channel. */
+  void replace(int sender, Operator operator, int channel) {
+    operators.set(sender, operator);
+    outputs.set(sender, outputs.get(sender).andStraightTo(channel));
+  }
+
   Operator operator(int channel) {
     return operators.get(channel);
   }

@@ -32,6 +32,7 @@ final class Planner {
 
   private final PlanNodes planNodes = new PlanNodes();
   private final Map<String, Flow<?>> inputs = new HashMap<>();
+  private final Map<String, StepBuilder> tables = new HashMap<>();
   private final Map<Node<?>, Flow<?>> flows = new IdentityHashMap<>();
 
   /** Those that have operators, each after the steps that feed it. */
@@ -39,6 +40,7 @@ final class Planner {
 
   @SuppressWarnings("unchecked") // A class literal has no type arguments.
   private Planner(Graph graph) {
+    TotalsRules totals = new TotalsRules(graph);
     strategies =
         List.of(
             strategy("change detection", Input.class, InputRule::plan),
@@ -50,8 +52,8 @@ final class Planner {
             forReducer("ordered reducer", Reducer.Ordered.class, ReducerRules::ordered),
             forReducer("mergeable reducer", Reducer.Mergeable.class, ReducerRules::mergeable),
             strategy("arbitrary reducer", Node.ReduceWhole.class, ReducerRules::arbitrary),
-            new PlanRule("totals as table", new TotalsRules(graph)::planAsTable),
-            strategy("totals", Node.Totals.class, TotalsRules::plan),
+            new PlanRule("totals as table", totals::planAsTable),
+            strategy("totals", Node.Totals.class, totals::plan),
             strategy("join with skew buckets", Node.Join.class, JoinRule::plan),
             strategy("semi join with skew buckets", Node.SemiJoin.class, JoinRule::planSemi),
             strategy("zip", Node.Zip.class, ZipRule::plan),
@@ -60,9 +62,11 @@ final class Planner {
 
   static Plan plan(Graph graph) {
     Planner planner = new Planner(graph);
-    graph.inputs().forEach(input -> planner.inputs.put(input.name(), planner.planStep(input)));
+    graph
+        .inputs()
+        .forEach(input -> planner.inputs.put(input.name(), planner.planStep(input).output()));
     graph.borrowed().forEach(planner::planStep);
-    graph.tables().forEach(planner::planStep);
+    graph.tables().forEach(planner::stepOf);
     return planner.finish();
   }
 
@@ -71,12 +75,20 @@ final class Planner {
     if (node instanceof Node.Source<?> source) {
       return (Flow<T>) inputs.get(source.input().name());
     } else if (!flows.containsKey(node)) {
-      flows.put(node, planStep(node));
+      flows.put(node, planStep(node).output());
     }
     return (Flow<T>) flows.get(node);
   }
 
-  private Flow<?> planStep(Object declaration) {
+  /** Plans a table, if this is the first to ask. */
+  StepBuilder stepOf(Graph.Table<?> table) {
+    if (!tables.containsKey(table.name())) {
+      tables.put(table.name(), planStep(table));
+    }
+    return tables.get(table.name());
+  }
+
+  private StepBuilder planStep(Object declaration) {
     StepBuilder step = new StepBuilder(declaration, this, planNodes);
     applyStrategy(step);
     ROUTING.forEach(step::apply);
@@ -84,7 +96,7 @@ final class Planner {
     if (!step.channels().isEmpty()) {
       steps.add(step);
     }
-    return step.output();
+    return step;
   }
 
   private void applyStrategy(StepBuilder step) {

@@ -13,6 +13,8 @@ import java.util.function.Function;
 
 /** Recognizes the job's functions whose encoded result can be cut from the bytes of their row. */
 final class Projections {
+  static final int NO_FIELD = -1;
+
   private final FieldTracer tracer = new FieldTracer();
   private final List<Column> columns = new ArrayList<>();
   private final Shape.Struct row;
@@ -29,6 +31,31 @@ final class Projections {
       return Optional.of(new Projection(row, List.copyOf(found.columns)));
     } catch (Opaque | LinkageError e) {
       return Optional.empty();
+    }
+  }
+
+  /**
+   * Returns the index of the row's field that has the bytes of a function's result, or {@link
+   * #NO_FIELD}.
+   *
+   * @param toRow makes the row from the function's argument, unless that is the row
+   */
+  static int fieldOf(Object function, Optional<Object> toRow, Shape.Struct row, Shape result) {
+    Projections found = new Projections(row);
+    try {
+      Object field = found.tracer.resultOf(function);
+      require(field instanceof FieldTracer.Field);
+      if (toRow.isPresent()) {
+        Object made = found.tracer.resultOf(toRow.get());
+        require(made instanceof FieldTracer.Instance);
+        List<Object> fields = found.tracer.componentsOf((FieldTracer.Instance) made);
+        require(fields.contains(field));
+        field = new FieldTracer.Field(fields.indexOf(field));
+      }
+      found.add(field, result, false);
+      return found.columns.get(0).isInverted() ? NO_FIELD : found.columns.get(0).index();
+    } catch (Opaque | LinkageError e) {
+      return NO_FIELD;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.plan;
 
+import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.operator.Coordinator;
@@ -28,8 +29,11 @@ final class StepBuilder {
 
   /** Lets a rule work on the step, and returns what that returns. The notes get its name. */
   boolean apply(PlanRule next) {
+    PlanRule outer = rule;
     rule = next;
-    return next.body().test(this);
+    boolean result = next.body().test(this);
+    rule = outer;
+    return result;
   }
 
   /** Returns an {@code Input}, a borrowed {@code InputLayout}, a {@code Node} or a table. */
@@ -46,6 +50,11 @@ final class StepBuilder {
   /** Returns the flow of a node above it, and plans that node if this is the first to ask. */
   <T> Flow<T> flowOf(Node<T> node) {
     return planner.flowOf(node);
+  }
+
+  /** Returns the channel of a table's writer, and plans the table if this is the first to ask. */
+  int writerOf(Graph.Table<?> table) {
+    return planner.stepOf(table).channels().get(0);
   }
 
   /** Returns the name, numbered if another operator has it. */

@@ -9,14 +9,19 @@ import dev.deltaforge.engine.operator.reduce.Totals;
 import dev.deltaforge.engine.operator.reduce.Totals.Subtotal;
 import dev.deltaforge.store.model.Table;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Plans totals, which count and sum by key, and save only their results. */
 final class TotalsRules {
   /** The first table that publishes each of the totals. */
   private final Map<Node<?>, Graph.Table<?>> tables = new IdentityHashMap<>();
 
+  private final List<Graph.Table<?>> allTables;
+
   TotalsRules(Graph graph) {
+    allTables = graph.tables();
     for (Graph.Table<?> table : graph.tables()) {
       if (table.rows() instanceof Node.Totals<?, ?, ?> totals && totals.keyFields() > 0) {
         tables.putIfAbsent(totals, table);
@@ -46,8 +51,7 @@ final class TotalsRules {
     return false;
   }
 
-  private static void planAsTable(
-      StepBuilder step, Node.Totals<?, ?, ?> totals, Graph.Table<?> table) {
+  private void planAsTable(StepBuilder step, Node.Totals<?, ?, ?> totals, Graph.Table<?> table) {
     String name = step.uniqueName(totals.name());
     Shape key = totals.groups().keys().shape();
     Shape first = totals.keyFields() == 1 ? key : table.firstField();
@@ -79,22 +83,28 @@ final class TotalsRules {
   }
 
   /** Saves the results in a set of their own. */
-  static void plan(StepBuilder step, Node.Totals<?, ?, ?> totals) {
+  void plan(StepBuilder step, Node.Totals<?, ?, ?> totals) {
     String name = step.uniqueName(totals.name());
     add(step, totals, name, Operator.setOf(name), totals.groups().keys().shape());
     step.applied("'%s' counts and sums, so it saves only its results, one row for each key.", name);
   }
 
   /** Adds the operator, whose rows are partitioned by the {@code leading} fields of their key. */
-  private static <K, S, T> Totals<T> add(
+  private <K, S, T> Totals<T> add(
       StepBuilder step, Node.Totals<K, S, T> totals, String name, String set, Shape leading) {
     Shape key = totals.groups().keys().shape();
     Subtotal.Format format = new Subtotal.Format(key, totals.values().size());
     Flow<T> rows = step.output();
     Totals<T> operator =
         new Totals<>(name, set, format, leading, totals.rows(), rows, rows.topKFilters());
-    step.feed(
-        totals.groups(), ChannelSinks.subtotal(name, totals.values()), step.add(operator, rows));
+    Optional<SharedSortRule> shared = SharedSortRule.find(totals, allTables);
+    if (shared.isPresent()) {
+      int writer = step.writerOf(shared.get().table());
+      shared.get().connect(step, writer, step.add(operator, rows));
+    } else {
+      step.feed(
+          totals.groups(), ChannelSinks.subtotal(name, totals.values()), step.add(operator, rows));
+    }
     return operator;
   }
 }

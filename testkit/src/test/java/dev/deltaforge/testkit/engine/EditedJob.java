@@ -54,7 +54,9 @@ public final class EditedJob implements Job {
     BASIC,
     WITH_SEMI_JOINS,
     /** Only the {@link RandomAggregates}. */
-    COMPOSED
+    COMPOSED,
+    /** Totals that mostly share the sort of a table. */
+    SHARING
   }
 
   /**
@@ -77,6 +79,11 @@ public final class EditedJob implements Job {
       return seed % 3 == 0
           ? withSemiJoins()
           : new Draft(one, other, seed, knob, published, Kinds.COMPOSED);
+    }
+
+    /** Has every other step share a sort. */
+    Draft oftenSharing() {
+      return new Draft(one, other, seed, knob, published, seed % 2 == 0 ? Kinds.SHARING : kinds);
     }
 
     /** Otherwise the job's own class publishes the step, and no module changes if it stops. */
@@ -243,6 +250,13 @@ public final class EditedJob implements Job {
     int knob = draft.knob;
     if (draft.kinds == Kinds.COMPOSED) {
       return RandomAggregates.step(name, random, one, other, knob);
+    } else if (draft.kinds == Kinds.SHARING) {
+      if (knob % 4 > 0) {
+        pipeline.output(name + "_items", one, "id");
+      }
+      return one.groupBy(Long.class, new RandomTotals.IdOf())
+          .totals(name + " totals", RandomTotals.ById.class, new RandomTotals.Amount())
+          .map(Item.class, total -> RandomJob.itemOf(total.id() / knob, total));
     }
     int width = 1 << random.nextInt(5);
     Groups<Long, Item> groups = grouped(one, width);

@@ -132,7 +132,7 @@ class PlanRulesTest {
         assertThat(step.main().operator().label()).contains(step.name());
         assertThat(step.notes()).allSatisfy(note -> assertThat(note.reason()).endsWith("."));
         assertThat(applied.contains("top-k pushdown")).isEqualTo(hasCutoffs(plan, step));
-        assertThat(applied.contains("run in sender's task"))
+        assertThat(applied.contains("run in sender's task") || applied.contains("shared sort"))
             .isEqualTo(!step.isInput() && sharesATaskWithASender(plan, step.main()));
       }
     }
@@ -152,6 +152,7 @@ class PlanRulesTest {
             "table",
             "skew path",
             "top-k pushdown",
+            "shared sort",
             "run in sender's task");
   }
 

@@ -43,6 +43,7 @@ import java.util.jar.JarOutputStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -117,6 +118,15 @@ class RandomEditsTest {
   @MethodSource("composedSeeds")
   void soDoesEveryVersionOfTheComposedSteps(long seed, @TempDir Path folder) throws IOException {
     checkEdits(seed, folder, Draft::mostlyComposed, new HashSet<>());
+  }
+
+  @Test
+  void soDoesEveryVersionWhoseTotalsShareASort(@TempDir Path folder) throws IOException {
+    Set<String> seen = new HashSet<>();
+    for (long seed = 0; seed < Math.max(6, fewerSeeds().count()); seed++) {
+      checkEdits(seed, Files.createDirectory(folder.resolve("" + seed)), Draft::oftenSharing, seen);
+    }
+    assertThat(seen).contains("replay table");
   }
 
   private static void checkEdits(

@@ -88,6 +88,9 @@ class RandomPipelinesTest {
     }
     assertThat(sentLists).isTrue();
     assertThat(reasons).anyMatch(reason -> reason.contains("without being decoded"));
+    assertThat(reasons)
+        .anyMatch(reason -> reason.startsWith("The table 'shared_tagged' has the key"))
+        .anyMatch(reason -> reason.contains("the values of 'shared ids'"));
   }
 
   @Test

@@ -11,11 +11,12 @@ import dev.deltaforge.testkit.engine.RandomJob.Item;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * A {@link RandomJob}, and over some of its steps totals with ordered reducers behind them. That is
  * the shape to which the planner applies top-k pushdown, if the totals are published. One more of
- * its totals gets several rows from each item.
+ * its totals gets several rows from each item, and the last may share the sort of a table.
  */
 record RandomTotals(long seed) implements Job {
   record Cell(long row, long column) {}
@@ -71,6 +72,69 @@ record RandomTotals(long seed) implements Job {
       }
     }
     fanOut(pipeline, steps.get(random.nextInt(steps.size())), random);
+    shareSort(pipeline, "shared", steps.get(random.nextInt(steps.size())), random.nextInt(8));
+  }
+
+  record Tagged(String tag, long amount, long id) {}
+
+  record ById(long id, long count, long amount) {}
+
+  record ByTag(String tag, long count, long ids, long amount) {}
+
+  record TagCount(String tag, long count) {}
+
+  record ToTagged() implements Function<Item, Tagged> {
+    @Override
+    public Tagged apply(Item item) {
+      return new Tagged(item.tag(), item.amount(), item.id());
+    }
+  }
+
+  record TagOf() implements Function<Item, String> {
+    @Override
+    public String apply(Item item) {
+      return item.tag();
+    }
+  }
+
+  record IdOf() implements Function<Item, Long> {
+    @Override
+    public Long apply(Item item) {
+      return item.id();
+    }
+  }
+
+  record Id() implements ToLongFunction<Item> {
+    @Override
+    public long applyAsLong(Item item) {
+      return item.id();
+    }
+  }
+
+  record Amount() implements ToLongFunction<Item> {
+    @Override
+    public long applyAsLong(Item item) {
+      return item.amount();
+    }
+  }
+
+  /** Adds totals, and by the bits of {@code tables} the tables whose sorts they can share. */
+  static void shareSort(Pipeline pipeline, String name, Rows<Item> items, int tables) {
+    Groups<String, Item> byTag = items.groupBy(String.class, new TagOf());
+    Rows<ByTag> sums = byTag.totals(name + " sums", ByTag.class, new Id(), new Amount());
+    pipeline.output(
+        name + "_sums", (tables & 4) == 0 ? sums : sums.filter(it -> it.count > 1), "tag");
+    pipeline.output(name + "_counts", byTag.totals(name + " counts", TagCount.class), "tag");
+    if ((tables & 1) == 0) {
+      pipeline.output(name + "_tagged", items.map(Tagged.class, new ToTagged()), "tag");
+    }
+    if ((tables & 2) == 0) {
+      pipeline.output(name + "_items", items, "id");
+    }
+    pipeline.output(
+        name + "_ids",
+        items.groupBy(Long.class, new IdOf()).totals(name + " ids", ById.class, new Amount()),
+        "id");
   }
 
   /** Publishes totals to which each item gives several rows of one first field. */
