@@ -53,7 +53,7 @@ final class OwnerLookup implements FingerprintLookup {
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES + Character.BYTES;
   private static final int PROBE_BYTES = Character.BYTES + 2 * Long.BYTES;
 
-  private record Call(List<Integer> places, CompletableFuture<BitSet> answer) {}
+  private record Call(String url, List<Integer> places, CompletableFuture<byte[]> answer) {}
 
   private final FingerprintLookup withoutOwners;
   private final int partitions;
@@ -106,11 +106,13 @@ final class OwnerLookup implements FingerprintLookup {
     if (urls.isEmpty()) {
       return withoutOwners.find(version, input, probes);
     }
-    BitSet found = new BitSet();
-    if (!isWorthAsking()) {
-      return found;
+    // The thread may be running a job's checks, and no thread that it starts must inherit that job.
+    try (var unused = ContextLoader.set(OwnerLookup.class.getClassLoader())) {
+      return isWorthAsking() ? answersTo(ask(urls, version, input, probes), probes) : new BitSet();
     }
+  }
 
+  private List<Call> ask(List<String> urls, long version, String input, List<Probe> probes) {
     Map<String, List<Integer>> byOwner = new HashMap<>();
     for (int i = 0; i < probes.size(); i++) {
       byOwner.computeIfAbsent(ownerOf(probes.get(i), urls), any -> new ArrayList<>()).add(i);
@@ -123,15 +125,29 @@ final class OwnerLookup implements FingerprintLookup {
           if (bytesOf(all, probes) >= LEAST_BYTES_OF_A_CALL && late.getIfPresent(url) == null) {
             for (int from = 0; from < all.size(); from += most) {
               List<Integer> places = all.subList(from, Math.min(all.size(), from + most));
-              calls.add(new Call(places, ask(url, encode(version, name, places, probes))));
+              calls.add(
+                  new Call(url, places, call.apply(url, encode(version, name, places, probes))));
             }
           }
         });
+    return calls;
+  }
 
+  private BitSet answersTo(List<Call> calls, List<Probe> probes) {
+    CompletableFuture.allOf(calls.stream().map(Call::answer).toArray(CompletableFuture[]::new))
+        .exceptionally(failure -> null)
+        .completeOnTimeout(null, patience.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+
+    BitSet found = new BitSet();
     long askedBytes = 0;
     for (Call asked : calls) {
       askedBytes += bytesOf(asked.places, probes);
-      asked.answer.join().stream().forEach(i -> found.set(asked.places.get(i)));
+      if (asked.answer.cancel(false) || asked.answer.isCompletedExceptionally()) {
+        noteLate(asked.url);
+      } else {
+        BitSet.valueOf(asked.answer.join()).stream().forEach(i -> found.set(asked.places.get(i)));
+      }
     }
     if (askedBytes > 0) {
       note(found.stream().mapToLong(i -> probes.get(i).bytes()).sum(), askedBytes);
@@ -177,21 +193,6 @@ final class OwnerLookup implements FingerprintLookup {
       bytes += probes.get(place).bytes();
     }
     return bytes;
-  }
-
-  private CompletableFuture<BitSet> ask(String url, byte[] question) {
-    // The thread may be running a job's checks, and no thread of the client must inherit that job.
-    try (var unused = ContextLoader.set(OwnerLookup.class.getClassLoader())) {
-      CompletableFuture<byte[]> sent = call.apply(url, question);
-      return sent.thenApply(BitSet::valueOf)
-          .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
-          .exceptionally(
-              failure -> {
-                sent.cancel(true);
-                noteLate(url);
-                return new BitSet();
-              });
-    }
   }
 
   private String ownerOf(Probe probe, List<String> urls) {
