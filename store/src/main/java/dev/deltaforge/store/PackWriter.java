@@ -10,8 +10,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -21,19 +23,22 @@ import java.util.concurrent.TimeUnit;
  * core-ms and a bucket a request, whatever its size. Thread-safe.
  *
  * <p>A lone upload is written at once. While a write is under way, later uploads gather until any
- * write ends, or their pack is full.
+ * write ends, or their pack is full. They also wait for uploads that are being parsed.
  */
 final class PackWriter {
   /** HDFS takes this much in one piece, and a run prefetches it whole. */
   private static final int MOST_BYTES = 2 * HeldFile.MOST_BYTES;
 
-  /** A write that hangs holds up the next pack for no longer. */
+  /** A write that hangs, or a steady stream of uploads, holds up a pack for no longer. */
   private static final Duration LONGEST_GATHERING = Duration.ofMillis(200);
 
   private final Storage storage;
   private final Duration longestGathering;
   private Pack gathering;
   private int writes;
+
+  /** The uploads that have arrived whole, and are being parsed. */
+  private final Set<String> expected = new HashSet<>();
 
   PackWriter(Storage storage) {
     this(storage, LONGEST_GATHERING);
@@ -42,6 +47,18 @@ final class PackWriter {
   PackWriter(Storage storage, Duration longestGathering) {
     this.storage = storage;
     this.longestGathering = longestGathering;
+  }
+
+  /** Has packs wait for an upload, until it is written or {@linkplain #stopExpecting given up}. */
+  synchronized void expect(String upload) {
+    expected.add(upload);
+  }
+
+  synchronized void stopExpecting(String upload) {
+    expected.remove(upload);
+    if (gathering != null && writes == 0 && expected.isEmpty()) {
+      gathering.due.complete(null);
+    }
   }
 
   /** Returns where an upload's parts lie, once they are durable. There must be at least one. */
@@ -53,6 +70,7 @@ final class PackWriter {
       pack = packWithRoomFor(file.heldBytes());
       place = pack.members.size();
       pack.members.add(member);
+      stopExpecting(upload);
     }
     if (place == 0) {
       pack.due.completeOnTimeout(null, longestGathering.toMillis(), TimeUnit.MILLISECONDS).join();
@@ -76,9 +94,6 @@ final class PackWriter {
     if (gathering == null) {
       gathering = new Pack();
     }
-    if (writes == 0) {
-      gathering.due.complete(null);
-    }
     gathering.bytes += bytes;
     return gathering;
   }
@@ -93,7 +108,7 @@ final class PackWriter {
     } finally {
       synchronized (this) {
         writes--;
-        if (gathering != null) {
+        if (gathering != null && expected.isEmpty()) {
           gathering.due.complete(null);
         }
       }

@@ -39,6 +39,18 @@ public final class UploadFile {
     return file.heldBytes();
   }
 
+  /**
+   * Says that the file will be finished in a moment, so that other uploads wait to share a pack.
+   */
+  public void expect() {
+    packs.expect(upload);
+  }
+
+  /** Must follow {@link #expect}, whatever has become of the file. */
+  public void stopExpecting() {
+    packs.stopExpecting(upload);
+  }
+
   /** Makes the finished file durable, and returns where its parts lie now. */
   public List<Part> pack(List<Part> parts) {
     if (!file.isHeld() || parts.isEmpty()) {

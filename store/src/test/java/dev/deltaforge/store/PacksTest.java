@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -48,20 +49,38 @@ class PacksTest {
       var file = new UploadFile(store.storage(), packs, outlooks.get(id).upload());
       Segment word = Fixtures.write(file.files(), file.path(), id);
       Thread writer =
-          new Thread(
+          startUntilItWaits(
               () ->
                   batches.put(
                       id, Fixtures.batch(id, file.pack(List.of(new Part(word, word, 1))).get(0))));
       writers.add(writer);
-      writer.start();
-      while (writer.getState() != Thread.State.WAITING) {
-        Thread.sleep(1);
-      }
     }
     release.complete(null);
     for (Thread writer : writers) {
       writer.join();
     }
+  }
+
+  @Test
+  void aPackWaitsForTheUploadsThatAreBeingParsed() throws InterruptedException {
+    var packs = new PackWriter(store.storage(), Duration.ofDays(1));
+    List<UploadFile> files =
+        Stream.of("first", "second", "refused")
+            .map(id -> new UploadFile(store.storage(), packs, store.outlook(id).upload()))
+            .toList();
+    files.forEach(UploadFile::expect);
+
+    List<Thread> writers = new ArrayList<>();
+    for (UploadFile file : files.subList(0, 2)) {
+      Segment word = Fixtures.write(file.files(), file.path(), "word");
+      writers.add(startUntilItWaits(() -> file.pack(List.of(new Part(word, word, 1)))));
+    }
+    files.get(2).stopExpecting();
+    for (Thread writer : writers) {
+      writer.join();
+    }
+
+    assertThat(members(store)).containsExactly(1, 2, 3);
   }
 
   @Test
@@ -115,6 +134,15 @@ class PacksTest {
 
     assertThat(runAndClean(restored)).containsExactly("b", "a", "c", "d");
     assertThat(members(restored)).isEmpty();
+  }
+
+  private static Thread startUntilItWaits(Runnable work) throws InterruptedException {
+    Thread thread = new Thread(work);
+    thread.start();
+    while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+      Thread.sleep(1);
+    }
+    return thread;
   }
 
   private void accept(String id) {

@@ -10,6 +10,7 @@ import dev.deltaforge.formats.marker.Marking;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.stream.HeapLimits;
 import dev.deltaforge.formats.stream.StreamCompression;
+import dev.deltaforge.formats.stream.UploadReadAhead;
 import dev.deltaforge.formats.stream.UploadWait;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
@@ -148,27 +149,30 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) {
 
   private StagedBatch write(
       BatchIngestion ingestion, KeyedStream sent, UploadWait uploadWait, UploadFile file) {
-    Supplier<StagedBatch> stored =
-        ingest
-            .admission()
-            .receive(
-                sent,
-                uploadWait,
-                bytes -> {
-                  StagedBatch parsed =
-                      ingest.receive(
-                          ingestion,
-                          sent,
-                          bytes,
-                          Optional.of(file),
-                          ingest.markingOf(ingestion, /* isWholeBatch= */ true));
-                  if (file.heldBytes() <= TINY_BYTES) {
-                    return () -> store(ingestion, parsed, file);
-                  }
-                  StagedBatch inTurn = store(ingestion, parsed, file);
-                  return () -> inTurn;
-                });
-    return stored.get();
+    try {
+      return ingest
+          .admission()
+          .receive(sent, uploadWait, bytes -> parse(ingestion, sent, bytes, file))
+          .get();
+    } finally {
+      file.stopExpecting();
+    }
+  }
+
+  /** Returns what is left to do after the upload's turn. */
+  private Supplier<StagedBatch> parse(
+      BatchIngestion ingestion, KeyedStream sent, UploadReadAhead bytes, UploadFile file) {
+    // Tiny uploads may come so fast that one is always being parsed.
+    if (bytes.isComplete() && bytes.gathered() > TINY_BYTES) {
+      file.expect();
+    }
+    Marking marking = ingest.markingOf(ingestion, /* isWholeBatch= */ true);
+    StagedBatch parsed = ingest.receive(ingestion, sent, bytes, Optional.of(file), marking);
+    if (file.heldBytes() <= TINY_BYTES) {
+      return () -> store(ingestion, parsed, file);
+    }
+    StagedBatch inTurn = store(ingestion, parsed, file);
+    return () -> inTurn;
   }
 
   /** A batch that is never accepted keeps its pack for a day, so a doubtful one shares none. */
