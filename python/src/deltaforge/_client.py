@@ -65,6 +65,7 @@ class Client:
         self._servers = Failover([Server(url, self._token, tls) for url in each], retry_seconds)
         self._ingest: Row = {"urls": []}
         self._ingest_due = 0.0
+        self._seconds: dict[str, float] = {}
         self._local_uploads = threading.Semaphore(MOST_LOCAL_UPLOADS)
         self._highest_seen = 0
         self._highest_seen_lock = threading.Lock()
@@ -204,7 +205,9 @@ class Client:
 
         local = [url for url in listed["urls"] if url.partition("//")[2].rpartition(":")[0] in _own_names()]
         stays = bool(local) and self._local_uploads.acquire(blocking=False)
-        url = random.choice(local if stays else listed["urls"])
+        # Of two random processes, the one that was quicker last time. So a slow machine gets less.
+        url = min(random.choices(local if stays else listed["urls"], k=2), key=lambda it: self._seconds.get(it, 0))
+        begun = time.monotonic()
         body = io.BytesIO()
         try:
             with contextlib.closing(Server(url, self._token, self._tls)) as worker:
@@ -216,6 +219,7 @@ class Client:
             if refusal.code in ("BAD_USAGE", "BAD_INPUT", "ID_REUSED"):
                 raise
         finally:
+            self._seconds[url] = time.monotonic() - begun
             if stays:
                 self._local_uploads.release()
         self._ingest = {**listed, "urls": [other for other in listed["urls"] if other != url]}
