@@ -12,6 +12,7 @@ import dev.deltaforge.benchmarks.compare.ChurnCommand;
 import dev.deltaforge.benchmarks.compare.CompareCommand;
 import dev.deltaforge.benchmarks.compare.DailyCommand;
 import dev.deltaforge.benchmarks.compare.ReadsCommand;
+import dev.deltaforge.benchmarks.compare.RefreshesCommand;
 import dev.deltaforge.benchmarks.compare.S3Command;
 import dev.deltaforge.benchmarks.growth.GrowthCommand;
 import picocli.CommandLine;
@@ -27,6 +28,7 @@ public final class Main {
             .addSubcommand(new BaselineCommand())
             .addSubcommand(new DuckDbCommand())
             .addSubcommand(new DailyCommand())
+            .addSubcommand(new RefreshesCommand())
             .addSubcommand(new GrowthCommand())
             .addSubcommand(new ChurnCommand())
             .addSubcommand(new AutoCommand())

@@ -67,6 +67,14 @@ class BenchmarkIT {
         .contains("| rerun | duckdb |");
   }
 
+  /** The command fails unless both servers and the rerun have the same tables. */
+  @Test
+  void eachKindOfRefreshGetsAShare(@TempDir Path folder) throws IOException, InterruptedException {
+    String options =
+        "refreshes --pages 500 --loads tick:50x2,day --against ../.. --duckdb --cores 2 --heap 1g";
+    assertThat(run(options, folder)).contains("tick:50x2: share ", "day: share ", "duckdb: ");
+  }
+
   /** The command fails unless every read at rest gets its key's row. */
   @Test
   void keysAreReadBesideRuns(@TempDir Path folder) throws IOException, InterruptedException {

@@ -1,0 +1,144 @@
+package dev.deltaforge.benchmarks.compare;
+
+import dev.deltaforge.benchmarks.baseline.Rerun;
+import dev.deltaforge.benchmarks.harness.DataFolders;
+import dev.deltaforge.benchmarks.harness.Machine;
+import dev.deltaforge.benchmarks.harness.ServerDriver;
+import dev.deltaforge.benchmarks.harness.Workload;
+import dev.deltaforge.benchmarks.harness.Workload.Step;
+import dev.deltaforge.benchmarks.meter.Cost;
+import dev.deltaforge.benchmarks.meter.Meter;
+import dev.deltaforge.corpus.Compression;
+import dev.deltaforge.corpus.Load;
+import dev.deltaforge.zset.Digest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * Compares what two builds pay for each kind of refresh. Both servers are up at once on the same
+ * cores and take each batch in turn, so a change in the machine's speed strikes them alike.
+ */
+@Command(
+    name = "refreshes",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    description = "Measure ticks, days and recrawls as shares of another checkout's.")
+public final class RefreshesCommand implements Callable<Integer> {
+  private static final int FILES = 8;
+
+  @Mixin final Setup setup = new Setup();
+
+  @Option(
+      names = "--against",
+      paramLabel = "FOLDER",
+      required = true,
+      description = "Another checkout or distribution.")
+  Path against;
+
+  @Option(
+      names = "--loads",
+      description = "As for `generate`. Each item gets a line, so repeat a load to warm up.")
+  String loads = "tickx48,tickx48,dayx2,dayx6,recrawl,recrawlx3";
+
+  @Option(names = "--duckdb", description = "Also time DuckDB's warm rerun of the final crawl.")
+  boolean duckdb;
+
+  private record Running(Path store, Meter meter, ServerDriver driver, List<Cost> costs) {
+    double meanCoreS() {
+      return costs.stream().mapToDouble(Cost::coreS).average().orElseThrow();
+    }
+
+    String summary() {
+      return Report.format(
+          "%.3f core-s, %.2f s, %d MB of memory, %d MB of disk",
+          meanCoreS(),
+          costs.stream().mapToDouble(Cost::wallS).average().orElseThrow(),
+          costs.get(costs.size() - 1).peakBytes() / 1_000_000,
+          DataFolders.size(store.toFile()) / 1_000_000);
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path logs = setup.newFolder();
+    Path scratch = logs.resolve("data");
+    Machine machine = setup.announce(logs);
+    List<Machine> builds = List.of(machine.running(against), machine);
+    try {
+      Workload workload = setup.workload(loads, scratch, FILES, Compression.GZ);
+      Map<String, Digest> tables = serve(builds, workload.writeSteps(0).iterator(), scratch);
+      if (duckdb) {
+        Path crawl = workload.writeFinalCrawl();
+        Rerun rerun = machine.rerun("duckdb", crawl, scratch.resolve("duckdb"), "--direct");
+        ServerDriver.check(rerun.digests().equals(tables), "DuckDB's tables differ from ours.");
+        System.out.println(Report.format("duckdb: %.1f core-s", rerun.costs().get(0).coreS()));
+      }
+    } finally {
+      DataFolders.delete(scratch);
+    }
+    return 0;
+  }
+
+  /** Takes a new store of each build through all loads, and returns the last version's digests. */
+  private Map<String, Digest> serve(List<Machine> builds, Iterator<Step> steps, Path scratch)
+      throws IOException, InterruptedException {
+    List<Machine.Server> processes = new ArrayList<>();
+    List<Running> servers = new ArrayList<>();
+    try {
+      for (Machine build : builds) {
+        Path store = scratch.resolve("store-" + servers.size());
+        Machine.Server server = build.serve(store, List.of());
+        processes.add(server);
+        Meter meter = server.meter();
+        ServerDriver driver = new ServerDriver(server.url(), meter, "auto");
+        servers.add(new Running(store, meter, driver, new ArrayList<>()));
+      }
+      Running theirs = servers.get(0);
+      Running ours = servers.get(1);
+      publish(steps.next(), servers);
+      report("build", theirs, ours);
+      for (String load : loads.split(",", -1)) {
+        Load.parse(load).forEach(batch -> publish(steps.next(), servers));
+        report(load, theirs, ours);
+      }
+      ours.driver.verify();
+      return ours.driver.digests();
+    } finally {
+      processes.forEach(Machine.Server::close);
+    }
+  }
+
+  /** A server is charged all that it has used since the batch before, its clean-up included. */
+  private static void publish(Step step, List<Running> servers) {
+    double[] waitsS = servers.stream().mapToDouble(server -> server.driver.send(step)).toArray();
+    servers.forEach(server -> DataFolders.awaitCleanUp(server.store));
+    List<Cost> costs = Meter.sinceLastRest(servers.stream().map(Running::meter).toList(), waitsS);
+    for (int i = 0; i < servers.size(); i++) {
+      servers.get(i).costs.add(costs.get(i));
+    }
+    ServerDriver.check(
+        servers.stream().map(server -> server.driver.digests()).distinct().count() == 1,
+        "The servers' tables differ after a %s.",
+        step.load());
+    Collections.reverse(servers);
+  }
+
+  private static void report(String load, Running theirs, Running ours) {
+    System.out.println(
+        Report.format(
+            "%s: share %.2f; old %s; new %s",
+            load, ours.meanCoreS() / theirs.meanCoreS(), theirs.summary(), ours.summary()));
+    theirs.costs.clear();
+    ours.costs.clear();
+  }
+}
