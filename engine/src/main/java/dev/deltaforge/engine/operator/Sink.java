@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.operator;
 
+import java.util.function.Predicate;
 import java.util.List;
 
 /** Takes rows as objects, on their way from an operator through the job's maps to a channel. */
@@ -36,5 +37,13 @@ public interface Sink<T> {
   @FunctionalInterface
   interface Factory<T> {
     Sink<T> open(OperatorContext context);
+
+    /**
+     * As {@link #open}. If all rows go to one call of one map, then only those of its results go on
+     * that pass the gate. Otherwise the gate is never asked.
+     */
+    default Sink<T> openWithGate(OperatorContext context, Predicate<Object> gate) {
+      return open(context);
+    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.plan;
 
+import java.util.function.Predicate;
+import java.util.function.BiFunction;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.operator.CallbackGuard;
 import dev.deltaforge.engine.operator.OperatorContext;
@@ -24,6 +26,9 @@ final class Flow<T> implements Sink.Factory<T> {
   private final List<TopKFilter<T>> topKFilters = new ArrayList<>();
   private boolean servesTopKFilters;
   private boolean carriesAttempts;
+
+  /** Opens the map that was added last, with a gate for its results; or is null. */
+  private BiFunction<OperatorContext, Predicate<Object>, Sink<T>> gatedMap;
 
   private record Branch<T>(Sink.Factory<T> consumer, Flow<?> next) {}
 
@@ -50,6 +55,20 @@ final class Flow<T> implements Sink.Factory<T> {
   <R> void throughMap(Node.FlatMap<T, R> map, Flow<R> next) {
     next.carriesAttempts = (Object) map.function() instanceof Node.Attempt.Maker;
     into(context -> mapInto(map, next, next.open(context)), next);
+    if (!next.carriesAttempts) {
+      gatedMap = (context, gate) -> mapInto(map, next, behind(gate, next.open(context)));
+    }
+  }
+
+  private static <R> Sink<R> behind(Predicate<Object> gate, Sink<R> results) {
+    if (results.lanes().size() > 1) {
+      return results;
+    }
+    return (row, weight) -> {
+      if (gate.test(row)) {
+        results.accept(row, weight);
+      }
+    };
   }
 
   private static <T, R> Sink<T> mapInto(Node.FlatMap<T, R> map, Flow<R> next, Sink<R> results) {
@@ -122,11 +141,23 @@ final class Flow<T> implements Sink.Factory<T> {
     return context.openOnce(this, () -> connect(context));
   }
 
+  @Override
+  public Sink<T> openWithGate(OperatorContext context, Predicate<Object> gate) {
+    boolean isOneMap = gatedMap != null && consumers.size() == 1;
+    return isOneMap && isNeeded(consumers.get(0), context)
+        ? gatedMap.apply(context, gate)
+        : open(context);
+  }
+
+  private static boolean isNeeded(Branch<?> branch, OperatorContext context) {
+    return branch.next.leadsOn() && context.scope().needsRowsFor(branch.next::channels);
+  }
+
   private Sink<T> connect(OperatorContext context) {
     // This recurses for each map in a row, and a stream would take twice the stack.
     List<Sink<T>> sinks = new ArrayList<>();
     for (Branch<T> branch : consumers) {
-      if (branch.next.leadsOn() && context.scope().needsRowsFor(branch.next::channels)) {
+      if (isNeeded(branch, context)) {
         sinks.add(branch.consumer.open(context));
       }
     }

@@ -17,11 +17,12 @@ public final class Extraction implements JobModule<Counts> {
 
   @Override
   public Counts define(Pipeline pipeline) {
-    // Stage 1: extract.
+    // Stage 1: extract. A page goes no further than the first map if that gives what it did before.
     Rows<Page> crawl =
         pipeline
             .input(Input.of("crawl", Fetched.class, "url").checkingKeys(Extraction::checkUrl))
-            .map(Page.class, fetched -> Page.parse(fetched.url(), fetched.html()));
+            .map(Page.Parsed.class, fetched -> Page.Parsed.of(fetched.url(), fetched.html()))
+.map(Page.class, Page.Parsed::page);
     return Counts.of(pipeline, crawl);
   }
 

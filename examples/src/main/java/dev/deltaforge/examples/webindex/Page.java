@@ -19,8 +19,19 @@ public record Page(String domain, List<String> terms, List<Link> links) {
 
   /** Reads the page at {@code url}, which must have a normal form. */
   public static Page parse(String url, String html) {
-    String source = Surrogates.mend(url);
-    return of(source, Html.read(html, source));
+    return Parsed.of(url, html).page();
+  }
+
+  /** A page's text and anchors. A new token in a script or in a comment leaves them the same. */
+  record Parsed(String source, Html read) {
+    static Parsed of(String url, String html) {
+      String source = Surrogates.mend(url);
+      return new Parsed(source, Html.read(html, source));
+    }
+
+    Page page() {
+      return Page.of(source, read);
+    }
   }
 
   static Page of(String source, Html read) {

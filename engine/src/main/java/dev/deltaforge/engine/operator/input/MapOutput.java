@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.operator.input;
 
+import java.util.Optional;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.RowWriter;
@@ -97,6 +98,12 @@ final class MapOutput implements RowOutput {
       holdsAll = false;
       passOn(channel, via, row, weight);
     }
+  }
+
+  /** Takes the record to have the output that this row of the fingerprints describes. */
+  void assume(RowWriter fingerprintRow) {
+    hash = OutputHash.outputHash(fingerprintRow);
+    rows = OutputHash.grow(fingerprintRow.bytes()[fingerprintRow.length() - 1]);
   }
 
   /** Drops what is held, and every row from now on. */
@@ -227,6 +234,7 @@ final class MapOutput implements RowOutput {
    * All that is saved of a record's mapping, at the end of its row of the fingerprints: a hash of
    * its output (8 bytes), then its size and its number of rows. The {@link ChangeDetector} reads
    * these rows for every line, so each size takes one byte, as a logarithm that is right within 6%.
+   * Before those, a row may have the hash for the {@link EarlyCutoff} (8 bytes).
    */
   static final class OutputHash {
     private static final int SIZES = 2;
@@ -243,6 +251,13 @@ final class MapOutput implements RowOutput {
     static long outputHash(RowWriter fingerprintRow) {
       return ByteBuffer.wrap(fingerprintRow.bytes())
           .getLong(fingerprintRow.length() - SIZES - Long.BYTES);
+    }
+
+    /** Returns the hash for the {@link EarlyCutoff}, given where the row's fingerprint ends. */
+    static Optional<Long> resultHash(RowWriter fingerprintRow, int start) {
+      return fingerprintRow.length() == start + 2 * Long.BYTES + SIZES
+          ? Optional.of(ByteBuffer.wrap(fingerprintRow.bytes()).getLong(start))
+          : Optional.empty();
     }
 
     static InputVolume volume(Cursor fingerprintRow) {

@@ -43,7 +43,7 @@ import java.util.function.Supplier;
  * Applies the real changes to the kept input, and maps them: the new record with weight +1, the old
  * with -1. What a record mapped to is not saved, only an {@link OutputHash}, which the old record
  * must give again. If the new record gives the same hash, nothing is sent and the old one is not
- * even mapped. A full run maps every record that is left, and retracts nothing.
+ * even mapped; the {@link EarlyCutoff} may know that after the first map. A full run maps every record that is left, and retracts nothing.
  *
  * @param codec none for an input that only another job declares, whose records are stored and never
  *     decoded
@@ -164,6 +164,7 @@ public record Mapper<T>(
     private final OperatorContext context;
     private final InputChange result;
     private final MapOutput made;
+    private final EarlyCutoff cutoff;
     private final FailedRecords failed = new FailedRecords(input(), name(), key);
     private final InputStore kept;
     private final Bases.Reader bases;
@@ -190,7 +191,8 @@ public record Mapper<T>(
       boolean dry = InputConfig.of(context).sampleEvery() > 0;
       made = new MapOutput(dry ? RowOutput.NOWHERE : context.output(), context);
       context.divertTo(made);
-      lanes = output.open(context).lanes();
+      cutoff = new EarlyCutoff(context);
+      lanes = output.openWithGate(context, cutoff::passes).lanes();
       kept = new InputStore(context, source, InputConfig.of(context).store());
       bases = InputConfig.of(context).bases().open(context.reader());
       fingerprints = context.saved(SetNames.fingerprints(input()));
@@ -238,6 +240,7 @@ public record Mapper<T>(
             if (kept.tryRead(fingerprint, oldRecord) && codec.isPresent()) {
               RowWriter fields = kept.fieldsOf(oldRecord, fingerprint.key().length());
               made.beginTrial();
+              cutoff.passAll();
               decodeInto(lanes, in, fields, 1);
               if (made.hash() != OutputHash.outputHash(savedFingerprint)) {
                 throw OperatorFailures.mapsDifferently();
@@ -294,6 +297,10 @@ public record Mapper<T>(
       }
       InputVolume volume = new InputVolume(record.length(), made.rows());
       fingerprintRow.writeBytes(record.bytes(), 0, rest);
+      // A result may hold things that no row depends on, so the old one need not come out the same.
+      Optional<Long> resultHash =
+          weight < 0 ? OutputHash.resultHash(savedFingerprint, rest) : cutoff.hash();
+      resultHash.ifPresent(hash -> fingerprintRow.writeFixed(hash, Long.BYTES));
       OutputHash.write(fingerprintRow, made.hash(), volume);
       return volume;
     }
@@ -306,7 +313,8 @@ public record Mapper<T>(
     private boolean runMapsChecked(RowWriter record, int keyEnd, int weight) {
       boolean isSuspect = followsException;
       boolean isMapped = runMaps(record, keyEnd, weight);
-      followsException = monitor.takeCollected();
+      // A record that was cut off has not tried the later maps.
+      followsException = monitor.takeCollected() || (isSuspect && cutoff.hasDropped());
       if (!isSuspect || followsException || !failed.isEmpty() || trials++ >= MOST_TRIALS) {
         return isMapped;
       }
@@ -326,7 +334,12 @@ public record Mapper<T>(
       failed.enter(record, keyEnd, weight < 0);
       currentFields = fields;
       try {
-        decodeInto(lanes, in, fields, weight);
+        if (weight < 0) {
+          cutoff.passAll();
+          decodeInto(lanes, in, fields, weight);
+        } else {
+          mapNew(fields, OutputHash.resultHash(savedFingerprint, keyEnd + PartLayout.FINGERPRINT));
+        }
         failed.leave();
         return true;
       } catch (Throwable e) {
@@ -335,8 +348,18 @@ public record Mapper<T>(
         if (!failed.blame(e, afresh)) {
           throw e;
         }
-        lanes = output.open(context).lanes();
+        lanes = output.openWithGate(context, cutoff::passes).lanes();
         return false;
+      }
+    }
+
+    private void mapNew(RowWriter fields, Optional<Long> savedResult) {
+      cutoff.begin(fields.length(), savedResult);
+      decodeInto(lanes, in, fields, 1);
+      if (cutoff.hasDropped() && cutoff.hash().isPresent()) {
+        made.assume(savedFingerprint);
+      } else if (cutoff.hasDropped()) {
+        mapNew(fields, Optional.empty());
       }
     }
 

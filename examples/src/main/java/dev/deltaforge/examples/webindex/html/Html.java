@@ -12,6 +12,10 @@ import org.jsoup.nodes.Document;
  * @param anchors its {@code a[href]} elements, in order
  */
 public record Html(String text, List<Anchor> anchors) {
+  public Html {
+    anchors = List.copyOf(anchors);
+  }
+
   /**
    * An {@code a[href]} element.
    *
