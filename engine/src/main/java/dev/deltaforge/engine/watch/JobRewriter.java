@@ -96,6 +96,10 @@ public final class JobRewriter {
    * it is checked in each turn. A loop of plain arithmetic stays as it is.
    */
   private static final class AllocationChecks extends MethodVisitor {
+    /** These allocate nothing, and a check would cost a parser more than they do. */
+    private static final Set<String> READS_OF_STRINGS =
+        Set.of("charAt", "codePointAt", "length", "indexOf", "startsWith");
+
     private final Map<Label, Integer> callsBefore = new HashMap<>();
     private int calls;
 
@@ -120,7 +124,7 @@ public final class JobRewriter {
     @Override
     public void visitMethodInsn(
         int opcode, String owner, String name, String descriptor, boolean isInterface) {
-      calls++;
+      calls += owner.equals("java/lang/String") && READS_OF_STRINGS.contains(name) ? 0 : 1;
       super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
     }
 

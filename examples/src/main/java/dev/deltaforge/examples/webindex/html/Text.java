@@ -106,7 +106,8 @@ final class Text {
         if (c == SOFT_HYPHEN || c == ZERO_WIDTH_SPACE) {
           continue;
         }
-        c = c == NO_BREAK_SPACE || Characters.isSpace(c) ? ' ' : c;
+        // A call here would have the engine check the heap at every character.
+        c = c == NO_BREAK_SPACE || c == '\n' || c == '\t' || c == '\r' || c == '\f' ? ' ' : c;
       }
       chars[kept] = c;
       // This adds 1 unless both are spaces. A branch would be mispredicted at every word.
