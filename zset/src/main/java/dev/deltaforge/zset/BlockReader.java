@@ -118,6 +118,18 @@ final class BlockReader {
     }
   }
 
+  void takeBuffersOf(BlockReader other) {
+    rows = other.rows;
+    window = other.window;
+    other.rows = new byte[0];
+    other.window = new byte[0];
+    other.windowSize = 0;
+  }
+
+  long bufferBytes() {
+    return (long) rows.length + window.length;
+  }
+
   byte[] rows() {
     return rows;
   }

@@ -106,6 +106,18 @@ public final class SegmentCursor extends Cursor {
     return at < blockEnd;
   }
 
+  /** Must be called before the cursor first moves. The other cursor is left with no rows. */
+  void takeBuffersOf(SegmentCursor other) {
+    row = other.row;
+    other.row = new byte[0];
+    other.state = State.AFTER;
+    blocks.takeBuffersOf(other.blocks);
+  }
+
+  long bufferBytes() {
+    return row.length + blocks.bufferBytes();
+  }
+
   /** Moves back before the first row. */
   public void rewind() {
     state = State.BEFORE;

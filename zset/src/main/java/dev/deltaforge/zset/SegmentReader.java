@@ -18,6 +18,7 @@ import java.util.concurrent.Semaphore;
 public final class SegmentReader implements AutoCloseable {
   private static final int SMALL_SEGMENT = 8 << 10;
 
+  private static final int MOST_SPARE_BYTES = 3 << 20;
   private static final int OWN_FILES = 4;
   private static final int MOST_FILES = 512;
 
@@ -30,6 +31,7 @@ public final class SegmentReader implements AutoCloseable {
   private final BlockCache cache;
   private final Map<String, OpenFile> open =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private SegmentCursor spare;
   private int borrowed;
   private long bytesRead;
   private int mostBufferBytes = Integer.MAX_VALUE;
@@ -96,7 +98,17 @@ public final class SegmentReader implements AutoCloseable {
 
   /** Returns a cursor for lookups, which reads single blocks of all but the smallest segments. */
   public SegmentCursor probe(Segment segment) {
-    return new SegmentCursor(new BlockReader(this, segment, SMALL_SEGMENT));
+    SegmentCursor cursor = new SegmentCursor(new BlockReader(this, segment, SMALL_SEGMENT));
+    if (spare != null) {
+      cursor.takeBuffersOf(spare);
+      spare = null;
+    }
+    return cursor;
+  }
+
+  /** Takes a cursor that will not be used again, whose buffers the next {@link #probe} may get. */
+  public void recycle(SegmentCursor cursor) {
+    spare = cursor.bufferBytes() <= MOST_SPARE_BYTES ? cursor : null;
   }
 
   SegmentCursor cachedProbe(Segment segment) {

@@ -21,7 +21,7 @@ public final class RowWriter {
    */
   private static final int RAW = 0x02;
 
-  private static final int LONG_VALUE = 1 << 20;
+  private static final int LONG_VALUE = 4 << 10;
 
   private byte[] bytes = new byte[256];
   private int length;
@@ -177,7 +177,7 @@ public final class RowWriter {
   void reserve(int more) {
     if (more > bytes.length - length) {
       int needed = Math.addExact(length, more);
-      // The few bytes that end a very long value should not have it copied to a still larger array.
+      // The few bytes that end a long value should not have it copied to a still larger array.
       int ample = more > LONG_VALUE ? needed + 256 : 0;
       bytes = Arrays.copyOf(bytes, Math.max(Math.max(needed, ample), length + length / 2));
     }

@@ -111,6 +111,7 @@ public final class BodyReader implements AutoCloseable {
 
   @Override
   public void close() {
+    reader.recycle(rows);
     if (original != null) {
       original.close();
     }

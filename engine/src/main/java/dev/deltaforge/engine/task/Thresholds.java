@@ -209,7 +209,7 @@ public record Thresholds(
   public record Differences(int leastBaseBytes, double mostShare) implements Serializable {
     public static final Differences DEFAULT = new Differences(4 << 10, 0.125);
 
-    /** Beside the new body, a task holds its base and the copy that checks the difference. */
+    /** Beside the new body, a task holds its base and an index of that. */
     private static final int MOST_BODY_BYTES = 4 << 20;
 
     /** A compaction holds a row of each segment. */

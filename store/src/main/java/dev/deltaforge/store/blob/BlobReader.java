@@ -68,7 +68,7 @@ public final class BlobReader {
     if (pointer.patch() == null) {
       record.writeBytes(raw, 0, pointer.rawSize());
     } else {
-      BodyDiff.apply(raw, row, headEnd, pointer.differenceEnd(length), record);
+      BodyDiff.apply(raw, row, headEnd, pointer.differenceEnd(length), record::writeBytes);
     }
     if (Digest.hashOf(record.bytes(), record.length()) != pointer.recordHash()) {
       throw naming(row, damaged(pointer, "is not the one that was written for its record"));

@@ -26,23 +26,52 @@ final class BodyDiff {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private final RowWriter rebuilt = new RowWriter();
 
   /** By hash, the offset of the base's first block that has it. Any other entry is just a miss. */
   private int[] blocks = {};
 
   private int hashBits;
 
+  /** Takes a body piece by piece. */
+  interface Pieces {
+    void add(byte[] bytes, int from, int to);
+  }
+
+  /** Compares the pieces with a body, without a copy. */
+  private static final class Comparison implements Pieces {
+    private final byte[] body;
+    private final int end;
+    private int at;
+    private boolean differs;
+
+    Comparison(byte[] body, int start, int end) {
+      this.body = body;
+      this.at = start;
+      this.end = end;
+    }
+
+    @Override
+    public void add(byte[] bytes, int from, int to) {
+      int next = Math.min(end, at + to - from);
+      differs |= !Arrays.equals(bytes, from, to, body, at, next);
+      at = next;
+    }
+
+    boolean isEqual() {
+      return !differs && at == end;
+    }
+  }
+
   /**
-   * Appends to {@code out} the body that the difference from {@code start} to {@code end} gives.
+   * Gives {@code out} the body that the difference from {@code start} to {@code end} gives.
    */
-  static void apply(byte[] base, byte[] difference, int start, int end, RowWriter out) {
+  static void apply(byte[] base, byte[] difference, int start, int end, Pieces out) {
     RowReader in = new RowReader().reset(difference, start);
     while (in.position() < end) {
       int offset = (int) in.readLong();
-      out.writeBytes(base, offset, offset + (int) in.readLong());
+      out.add(base, offset, offset + (int) in.readLong());
       int added = (int) in.readLong();
-      out.writeBytes(difference, in.position(), in.position() + added);
+      out.add(difference, in.position(), in.position() + added);
       in.reset(difference, in.position() + added);
     }
   }
@@ -79,8 +108,9 @@ final class BodyDiff {
         return false;
       }
     }
-    apply(base, out.bytes(), outStart, out.length(), rebuilt.truncate(0));
-    if (!Arrays.equals(rebuilt.bytes(), 0, rebuilt.length(), body, start, end)) {
+    Comparison rebuilt = new Comparison(body, start, end);
+    apply(base, out.bytes(), outStart, out.length(), rebuilt);
+    if (!rebuilt.isEqual()) {
       throw new IllegalStateException("A difference does not give back the body it was made for.");
     }
     return true;
