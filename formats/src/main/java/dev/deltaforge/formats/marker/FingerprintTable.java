@@ -21,6 +21,7 @@ import java.util.stream.LongStream;
  */
 final class FingerprintTable {
   private static final double LOAD_FACTOR = 0.7;
+  private static final int LONGS_A_CACHE_LINE = 8;
 
   private final long[] slots;
 
@@ -87,6 +88,12 @@ final class FingerprintTable {
       }
     }
     return weight;
+  }
+
+  /** Reads from where a search would start, and returns a number of no meaning. */
+  long touch(long firstHalf) {
+    int home = homeOf(firstHalf);
+    return slots[home] + slots[Math.min(home + LONGS_A_CACHE_LINE, slots.length - 1)];
   }
 
   private void add(long firstHalf, long weighedHalf) {
