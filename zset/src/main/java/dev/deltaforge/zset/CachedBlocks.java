@@ -14,8 +14,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Decompressed blocks of one segment, each with its {@link SkipTable}, laid end to end on pages. A reader gets a copy, made under
- * this object's lock, so the pages can go to another segment as soon as they are dropped.
+ * Decompressed blocks of one segment, each with its {@link SkipTable}, laid end to end on pages. A
+ * reader gets a copy, made under this object's lock, so the pages can go to another segment as soon
+ * as they are dropped.
  *
  * <p>A block is kept when it is read for the second time. So a process that makes a single run
  * fills no memory, and neither do scattered lookups in a large segment.
@@ -55,7 +56,10 @@ final class CachedBlocks extends BlockCache.Entry {
     return size;
   }
 
-  /** Notes that a block was read from the file, into an array with room for its table. Returns false if the cache has no room for more. */
+  /**
+   * Notes that a block was read from the file, into an array with room for its table. Returns false
+   * if the cache has no room for more.
+   */
   boolean offer(int chunk, int blocksInChunk, int block, byte[] rows, int size) {
     if (SkipTable.sizeWithTable(size) > LARGEST_BLOCK) {
       return true;

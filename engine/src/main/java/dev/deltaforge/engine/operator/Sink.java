@@ -1,7 +1,7 @@
 package dev.deltaforge.engine.operator;
 
-import java.util.function.Predicate;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Takes rows as objects, on their way from an operator through the job's maps to a channel. */
 @FunctionalInterface

@@ -1,7 +1,5 @@
 package dev.deltaforge.engine.plan;
 
-import java.util.function.Predicate;
-import java.util.function.BiFunction;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.operator.CallbackGuard;
 import dev.deltaforge.engine.operator.OperatorContext;
@@ -16,7 +14,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Where the rows of one node go: on through maps, and in the end into channels. */
 final class Flow<T> implements Sink.Factory<T> {

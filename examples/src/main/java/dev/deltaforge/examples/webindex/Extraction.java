@@ -22,7 +22,7 @@ public final class Extraction implements JobModule<Counts> {
         pipeline
             .input(Input.of("crawl", Fetched.class, "url").checkingKeys(Extraction::checkUrl))
             .map(Page.Parsed.class, fetched -> Page.Parsed.of(fetched.url(), fetched.html()))
-.map(Page.class, Page.Parsed::page);
+            .map(Page.class, Page.Parsed::page);
     return Counts.of(pipeline, crawl);
   }
 

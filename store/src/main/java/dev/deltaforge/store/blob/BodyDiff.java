@@ -26,7 +26,6 @@ final class BodyDiff {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-
   /** By hash, the offset of the base's first block that has it. Any other entry is just a miss. */
   private int[] blocks = {};
 
@@ -62,9 +61,7 @@ final class BodyDiff {
     }
   }
 
-  /**
-   * Gives {@code out} the body that the difference from {@code start} to {@code end} gives.
-   */
+  /** Gives {@code out} the body that the difference from {@code start} to {@code end} gives. */
   static void apply(byte[] base, byte[] difference, int start, int end, Pieces out) {
     RowReader in = new RowReader().reset(difference, start);
     while (in.position() < end) {

@@ -59,7 +59,7 @@ class BodyDiffTest {
       return Optional.empty();
     }
     RowWriter rebuilt = new RowWriter();
-    BodyDiff.apply(base, row.bytes(), HEAD, row.length(), rebuilt);
+    BodyDiff.apply(base, row.bytes(), HEAD, row.length(), rebuilt::writeBytes);
     assertThat(rebuilt.toArray()).isEqualTo(body);
     return Optional.of(row.length() - HEAD);
   }

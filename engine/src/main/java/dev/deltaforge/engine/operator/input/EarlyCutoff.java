@@ -53,10 +53,10 @@ final class EarlyCutoff {
   /** Takes a result of the first map, and returns whether the later maps are to get it. */
   boolean passes(Object result) {
     if (results++ == 0 && imageLimit > 0) {
-    first =
-        images
-            .of(result, imageLimit)
-            .map(image -> secretHash.hashBytesToLong(image.array(), 0, image.limit()));
+      first =
+          images
+              .of(result, imageLimit)
+              .map(image -> secretHash.hashBytesToLong(image.array(), 0, image.limit()));
     }
     return !hasDropped();
   }

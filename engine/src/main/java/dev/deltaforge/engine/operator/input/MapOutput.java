@@ -1,6 +1,5 @@
 package dev.deltaforge.engine.operator.input;
 
-import java.util.Optional;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.RowWriter;
@@ -13,6 +12,7 @@ import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * Receives and hashes the rows that a record maps to. It can buffer them, so that it can drop them

@@ -43,7 +43,8 @@ import java.util.function.Supplier;
  * Applies the real changes to the kept input, and maps them: the new record with weight +1, the old
  * with -1. What a record mapped to is not saved, only an {@link OutputHash}, which the old record
  * must give again. If the new record gives the same hash, nothing is sent and the old one is not
- * even mapped; the {@link EarlyCutoff} may know that after the first map. A full run maps every record that is left, and retracts nothing.
+ * even mapped; the {@link EarlyCutoff} may know that after the first map. A full run maps every
+ * record that is left, and retracts nothing.
  *
  * @param codec none for an input that only another job declares, whose records are stored and never
  *     decoded
