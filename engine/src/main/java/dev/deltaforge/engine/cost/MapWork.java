@@ -41,6 +41,13 @@ public record MapWork(InputVolume old, InputVolume fresh, long mappedBytes, long
             Math.abs(allOld.rows() - all.fresh.rows()), Math.round(changed * all.changedRows)));
   }
 
+  /** Returns about how many of the mapped bytes belong to records whose rows have changed. */
+  public long effectiveBytes() {
+    // An old record is left unmapped only if the new one, of about its size, has the same rows.
+    long unmappedBytes = old.bytes() + fresh.bytes() - mappedBytes;
+    return Math.max(0, mappedBytes - unmappedBytes);
+  }
+
   /** Returns what the kept input will be after it. */
   public InputVolume appliedTo(InputVolume kept) {
     return kept.minus(old).plus(fresh);

@@ -97,9 +97,13 @@ final class StageScheduler implements AutoCloseable {
   RunResult apply(ModeChoice choice, FanOutGuard guard, PendingInput pending, Runnable afterMaps) {
     fanOut = choice.isFull() ? null : guard;
     workBytes = Math.max(source.found().work.mappedBytes(), guard.foundBytes());
-    tasks = tasks.following(choice, workBytes);
+    TaskBuilder unsized = tasks;
+    tasks = unsized.following(choice, workBytes);
     run(Role.MAPS_RECORDS);
     afterMaps.run();
+    // If few records gave other rows than before, the later stages write as few files as a small run.
+    workBytes = Math.max(Math.min(workBytes, totals.mapped().effectiveBytes()), guard.foundBytes());
+    tasks = unsized.following(choice, workBytes);
     run(Role.PROPAGATES);
     auditing(() -> Audit.checkDeferredWrites(totals.additions()));
     State start =
