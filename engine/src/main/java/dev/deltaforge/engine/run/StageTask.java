@@ -33,6 +33,7 @@ import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.io.FileIO;
 import java.io.Serializable;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,7 @@ record StageTask(
     Map<Integer, Replay> replays,
     RowLimit limit)
     implements Task<StageTask.TaskResult> {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   StageTask(
       int stage,
@@ -247,7 +249,7 @@ record StageTask(
   }
 
   private static long cpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return THREADS.getCurrentThreadCpuTime();
   }
 
   /**

@@ -27,6 +27,7 @@ import java.lang.module.ModuleDescriptor;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -75,6 +76,9 @@ record Deployment(
   private static final ObjectMapper JSON = new ObjectMapper(Json.anyNames());
   private static final Pattern OUR_JAR =
       Pattern.compile("deltaforge-[a-z]+-(\\d[\\w.]*(-\\w+)?)\\.jar");
+
+  /** Each upload and each run asks for the same record several times. */
+  private static volatile Map.Entry<byte[], Deployment> lastParsed;
 
   Deployment {
     files = Objects.requireNonNullElse(files, Map.of());
@@ -353,8 +357,14 @@ record Deployment(
   }
 
   private static Deployment parse(byte[] json) {
+    Map.Entry<byte[], Deployment> last = lastParsed;
+    if (last != null && Arrays.equals(last.getKey(), json)) {
+      return last.getValue();
+    }
     try {
-      return JSON.readValue(json, Deployment.class);
+      Deployment parsed = JSON.readValue(json, Deployment.class);
+      lastParsed = Map.entry(json.clone(), parsed);
+      return parsed;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
