@@ -14,7 +14,6 @@ final class BlockReader {
   private final Segment segment;
   private final int atOnce;
   private byte[] rows = {};
-  private boolean hasSkipTable;
 
   // Either is null if the cache has no room for it.
   private final CachedIndexes cachedIndexes;
@@ -93,19 +92,18 @@ final class BlockReader {
    * the file takes in the blocks up to {@code last}.
    */
   int readRows(BlockIndex root, int n, BlockIndex chunk, int block, int last) {
-    int cachedSize = cachedBlocks == null ? 0 : cachedBlocks.copy(n, block, rows);
-    if (cachedSize > rows.length) {
-      makeRoom(cachedSize);
-      cachedSize = cachedBlocks.copy(n, block, rows);
+    int rawSize = cachedBlocks == null ? 0 : cachedBlocks.copy(n, block, rows);
+    if (rawSize > rows.length) {
+      makeRoom(rawSize);
+      rawSize = cachedBlocks.copy(n, block, rows);
     }
-    hasSkipTable = cachedSize > 0;
-    if (hasSkipTable) {
-      return SkipTable.rawSize(cachedSize);
+    if (rawSize > 0) {
+      return rawSize;
     }
     int size = chunk.bytes(block);
     int ahead = (int) (chunk.offset(block) - chunk.offset(last)) + chunk.bytes(last);
     int at = load(root.offset(n) - chunk.offset(block), size, ahead);
-    int rawSize = Blocks.rawSize(window, at, size);
+    rawSize = Blocks.rawSize(window, at, size);
     makeRoom(rawSize);
     Blocks.unpack(window, at, size, rows);
     if (cachedBlocks != null && !cacheIsFull) {
@@ -115,14 +113,9 @@ final class BlockReader {
   }
 
   private void makeRoom(int rawSize) {
-    if (SkipTable.sizeWithTable(rawSize) > rows.length) {
-      rows = new byte[SkipTable.sizeWithTable(reader.allow(rawSize)) + rawSize / 12];
+    if (rawSize > rows.length) {
+      rows = new byte[reader.allow(rawSize) + rawSize / 8];
     }
-  }
-
-  /** Returns whether a {@link SkipTable} follows the {@link #rows}. */
-  boolean hasSkipTable() {
-    return hasSkipTable;
   }
 
   void takeBuffersOf(BlockReader other) {

@@ -14,9 +14,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Decompressed blocks of one segment, each with its {@link SkipTable}, laid end to end on pages. A
- * reader gets a copy, made under this object's lock, so the pages can go to another segment as soon
- * as they are dropped.
+ * Decompressed blocks of one segment, laid end to end on pages. A reader gets a copy, made under
+ * this object's lock, so the pages can go to another segment as soon as they are dropped.
  *
  * <p>A block is kept when it is read for the second time. So a process that makes a single run
  * fills no memory, and neither do scattered lookups in a large segment.
@@ -56,12 +55,9 @@ final class CachedBlocks extends BlockCache.Entry {
     return size;
   }
 
-  /**
-   * Notes that a block was read from the file, into an array with room for its table. Returns false
-   * if the cache has no room for more.
-   */
+  /** Notes that a block was read from the file. Returns false if the cache has no room for more. */
   boolean offer(int chunk, int blocksInChunk, int block, byte[] rows, int size) {
-    if (SkipTable.sizeWithTable(size) > LARGEST_BLOCK) {
+    if (size > LARGEST_BLOCK) {
       return true;
     }
     if (!knows(chunk)) {
@@ -95,8 +91,7 @@ final class CachedBlocks extends BlockCache.Entry {
   }
 
   /** Returns false if it takes another page. */
-  private synchronized boolean tryToNote(int chunk, int block, byte[] rows, int rawSize) {
-    int size = SkipTable.sizeWithTable(rawSize);
+  private synchronized boolean tryToNote(int chunk, int block, byte[] rows, int size) {
     long[] slots = slotsByChunk.get(chunk);
     if (slots == null || slots[block] > 0) {
       // The entry was dropped, or another thread came first.
@@ -107,7 +102,6 @@ final class CachedBlocks extends BlockCache.Entry {
     } else if (end + size > (long) pages.size() * PAGE_BYTES) {
       return false;
     }
-    SkipTable.append(rows, rawSize);
     long start = end;
     for (int done = 0, part; done < size; done += part, end += part) {
       part = Math.min(size - done, PAGE_BYTES - inPage(end));

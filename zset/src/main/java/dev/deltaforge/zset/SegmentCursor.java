@@ -92,26 +92,18 @@ public final class SegmentCursor extends Cursor {
     int wanted = matched < targetLength ? target[matched] & 0xFF : -1;
     int at = in.position;
     while (at < blockEnd) {
-      int end = blockEnd;
-      if (blocks.hasSkipTable()) {
-        at = SkipTable.skip(bytes, blockEnd, at, SkipTable.rank(matched, wanted));
-        end = Math.min(end, SkipTable.endOfStride(at));
+      int kept = bytes[at];
+      int size = bytes[at + 1];
+      if ((kept | size) < 0
+          || bytes[at + 2 + size] < 0
+          || kept < matched
+          || (kept == matched && (bytes[at + 2] & 0xFF) >= wanted)) {
+        break;
       }
-      while (at < end) {
-        int kept = bytes[at];
-        int size = bytes[at + 1];
-        if ((kept | size) < 0
-            || bytes[at + 2 + size] < 0
-            || kept < matched
-            || (kept == matched && (bytes[at + 2] & 0xFF) >= wanted)) {
-          in.position = at;
-          return true;
-        }
-        at += size + 3;
-      }
+      at += size + 3;
     }
     in.position = at;
-    return false;
+    return at < blockEnd;
   }
 
   /** Must be called before the cursor first moves. The other cursor is left with no rows. */
