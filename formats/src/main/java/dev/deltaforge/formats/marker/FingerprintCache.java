@@ -55,9 +55,6 @@ public final class FingerprintCache implements FingerprintLookup {
 
   private final AtomicLong credit = new AtomicLong(FIRST_CREDIT);
 
-  @SuppressWarnings("UnusedVariable") // Without it the compiler would drop the prefetching.
-  private long prefetched;
-
   // These are guarded by this.
   private long creditedNanos = System.nanoTime();
   private long usedBytes;
@@ -142,33 +139,13 @@ public final class FingerprintCache implements FingerprintLookup {
   public BitSet find(FingerprintRange range, List<Probe> probes) {
     BitSet found = new BitSet();
     View view = viewOf(range);
-    if (view == null) {
-      return found;
-    }
-    long bytes = 0;
-    long touched = 0;
-    for (Probe probe : probes) {
-      bytes += probe.bytes();
-      touched += prefetch(view, probe);
-    }
-    prefetched = touched;
-    if (credit.get() < MOST_CREDIT) {
-      credit.addAndGet(bytes);
-    }
-    for (int i = 0; i < probes.size(); i++) {
+    for (int i = 0; view != null && i < probes.size(); i++) {
+      if (credit.get() < MOST_CREDIT) {
+        credit.addAndGet(probes.get(i).bytes());
+      }
       found.set(i, has(view, range.input(), probes.get(i)));
     }
     return found;
-  }
-
-  /** No branch depends on these reads, so the processor waits for many of them at once. */
-  private static long prefetch(View view, Probe probe) {
-    long touched = 0;
-    for (Slot slot : view.slotsOf(probe.partition())) {
-      FingerprintTable table = slot.table;
-      touched += table == null ? 0 : table.touch(probe.firstHalf());
-    }
-    return touched;
   }
 
   private boolean has(View view, String input, Probe probe) {

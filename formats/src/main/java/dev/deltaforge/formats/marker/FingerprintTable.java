@@ -20,10 +20,18 @@ import java.util.stream.LongStream;
  * which is never 0. Immutable.
  */
 final class FingerprintTable {
-  private static final double LOAD_FACTOR = 0.7;
-  private static final int LONGS_A_CACHE_LINE = 8;
+  private static final double LOAD_FACTOR = 0.75;
+
+  /** The filter takes a byte for each slot, and lets about one absent fingerprint in 60 pass. */
+  private static final int SLOTS_A_FILTER_WORD = 8;
 
   private final long[] slots;
+
+  /**
+   * A Bloom filter that has all bits of a fingerprint in one word. Nearly every lookup misses in
+   * all segments but one, and a miss is the longest search of the slots.
+   */
+  private final long[] filter;
 
   /** The rows of a segment from one of its partitions to another, inclusive. */
   record Source(Segment segment, int first, int last) {
@@ -34,7 +42,7 @@ final class FingerprintTable {
 
     /** Returns about how large their table is. */
     long tableBytes() {
-      return PartLayout.FINGERPRINT * slotsFor(entries());
+      return (PartLayout.FINGERPRINT + Long.BYTES / SLOTS_A_FILTER_WORD) * slotsFor(entries());
     }
 
     private long entries() {
@@ -70,6 +78,7 @@ final class FingerprintTable {
     }
 
     slots = new long[Math.toIntExact(2 * slotsFor(count))];
+    filter = new long[slots.length / 2 / SLOTS_A_FILTER_WORD + 1];
     for (PrimitiveIterator.OfLong halves = read.build().iterator(); halves.hasNext(); ) {
       add(halves.nextLong(), halves.nextLong());
     }
@@ -81,6 +90,9 @@ final class FingerprintTable {
 
   /** Returns the sum of the weights of the rows that have this fingerprint. */
   int weightOf(long firstHalf, long secondHalf) {
+    if ((bitsOf(firstHalf) & ~filter[wordOf(firstHalf)]) != 0) {
+      return 0;
+    }
     int weight = 0;
     for (int at = homeOf(firstHalf); slots[at + 1] != 0; at = after(at)) {
       if (slots[at] == firstHalf && (slots[at + 1] ^ secondHalf) >>> Byte.SIZE == 0) {
@@ -90,19 +102,24 @@ final class FingerprintTable {
     return weight;
   }
 
-  /** Reads from where a search would start, and returns a number of no meaning. */
-  long touch(long firstHalf) {
-    int home = homeOf(firstHalf);
-    return slots[home] + slots[Math.min(home + LONGS_A_CACHE_LINE, slots.length - 1)];
-  }
-
   private void add(long firstHalf, long weighedHalf) {
+    filter[wordOf(firstHalf)] |= bitsOf(firstHalf);
     int at = homeOf(firstHalf);
     while (slots[at + 1] != 0) {
       at = after(at);
     }
     slots[at] = firstHalf;
     slots[at + 1] = weighedHalf;
+  }
+
+  private int wordOf(long firstHalf) {
+    return homeOf(firstHalf) / 2 / SLOTS_A_FILTER_WORD;
+  }
+
+  /** A shift uses only the lowest six bits of its distance. */
+  private static long bitsOf(long firstHalf) {
+    int low = (int) firstHalf;
+    return 1L << low | 1L << (low >>> 6) | 1L << (low >>> 12) | 1L << (low >>> 18);
   }
 
   private int homeOf(long firstHalf) {

@@ -35,7 +35,7 @@ import java.util.function.Supplier;
 /**
  * Writes one part, as {@link PartLayout} lays it out. For one thread.
  *
- * <p>A line waits until it is known whether it becomes a marker. That is soon, unless the answer
+ * <p>A line waits until it is known whether it becomes a marker. That is at once, unless the answer
  * comes from another process, or decides whether the source is kept as it came.
  */
 final class PartWriter {
@@ -45,10 +45,6 @@ final class PartWriter {
 
   private static final int SMALL_BYTES = 1 << 20;
   private static final int SMALL_LINES = 4096;
-
-  // Short lines are looked up in groups, so that their cache misses overlap.
-  private static final int GROUP_LINES = 16;
-  private static final int GROUP_BYTES = 32 << 10;
 
   private final SegmentFile file;
 
@@ -174,14 +170,10 @@ final class PartWriter {
     waitingBytes += bytes;
     boolean gains =
         (keeper != null && !marking.equals(Marking.NONE))
-            || (!probes.isEmpty() && (isSmallGroup() || marking.isRemote()));
+            || (!probes.isEmpty() && marking.isRemote());
     if (!gains || waitingBytes >= MOST_WAITING_BYTES || waiting == MOST_WAITING_LINES) {
       flush(chunk);
     }
-  }
-
-  private boolean isSmallGroup() {
-    return waiting < GROUP_LINES && waitingBytes < GROUP_BYTES;
   }
 
   /** Leaves that line out of the part, and counts it only as {@link ParsedFile#offered}. */
@@ -210,12 +202,12 @@ final class PartWriter {
     for (int i = 0; i < waiting; i++) {
       Line line = buffered.get(i);
       write(line, original == null && line.probe >= 0 && found.get(line.probe), chunk);
-      if (line.row.bytes().length > (i == 0 ? FieldChunker.LARGE_RECORD : GROUP_BYTES)) {
+      if (line.row.bytes().length > FieldChunker.LARGE_RECORD) {
         // The one part of an archive outlives the turn of a long line.
         line.row = new RowWriter();
       }
     }
-    buffered.subList(Math.min(GROUP_LINES, buffered.size()), buffered.size()).clear();
+    buffered.subList(1, buffered.size()).clear();
     probes.clear();
     waiting = 0;
     waitingBytes = 0;
