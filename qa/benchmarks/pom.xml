@@ -46,6 +46,11 @@
       <groupId>org.duckdb</groupId>
       <artifactId>duckdb_jdbc</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.trino.tpch</groupId>
+      <artifactId>tpch</artifactId>
+      <version>1.2</version>
+    </dependency>
     <!-- After the examples, so that their Guava wins over Spark's. -->
     <dependency>
       <groupId>org.apache.spark</groupId>

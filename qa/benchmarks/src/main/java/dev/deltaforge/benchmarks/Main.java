@@ -15,6 +15,7 @@ import dev.deltaforge.benchmarks.compare.ReadsCommand;
 import dev.deltaforge.benchmarks.compare.RefreshesCommand;
 import dev.deltaforge.benchmarks.compare.S3Command;
 import dev.deltaforge.benchmarks.growth.GrowthCommand;
+import dev.deltaforge.benchmarks.tpch.TpchCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.ParseResult;
 
@@ -39,6 +40,7 @@ public final class Main {
             .addSubcommand(new TicksCommand())
             .addSubcommand(new SustainedCommand())
             .addSubcommand(new CommitCommand())
+            .addSubcommand(new TpchCommand())
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setUsageHelpWidth(100)
             .setExecutionExceptionHandler(Main::explain)

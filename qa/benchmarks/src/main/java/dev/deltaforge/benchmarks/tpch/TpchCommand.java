@@ -1,0 +1,144 @@
+package dev.deltaforge.benchmarks.tpch;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.benchmarks.harness.DataFolders;
+import dev.deltaforge.benchmarks.harness.Machine;
+import dev.deltaforge.benchmarks.harness.ServerDriver;
+import dev.deltaforge.benchmarks.meter.Cost;
+import dev.deltaforge.benchmarks.meter.Meter;
+import dev.deltaforge.client.Client;
+import dev.deltaforge.client.NewBatch;
+import dev.deltaforge.client.Query;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Builds and refreshes {@link TpchJob} on a new server, and holds each version against DuckDB. */
+@Command(
+    name = "tpch",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    description = "Measure six queries of TPC-H: a build from Parquet, and refreshes.")
+public final class TpchCommand implements Callable<Integer> {
+  @Option(names = "--scale", description = "TPC-H's scale factor. 1 is 8.7 million rows.")
+  double scale = 1;
+
+  @Option(names = "--refreshes", description = "Each replaces 0.1%% of the orders.")
+  int refreshes = 20;
+
+  @Option(names = "--rounds", description = "How often each checkout is measured, in turns.")
+  int rounds = 1;
+
+  @Option(names = "--seed", description = "Picks the orders of each refresh.")
+  long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+  @Option(names = "--cores")
+  int cores = 8;
+
+  @Option(names = "--heap")
+  String heap = "8g";
+
+  @Option(names = "--work", paramLabel = "FOLDER", description = "For the data and the logs.")
+  Path work = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(names = "--of", paramLabel = "CHECKOUT", split = ",", description = "What to measure.")
+  List<Path> checkouts = List.of(Path.of(System.getProperty("benchmark.root", ".")));
+
+  /** The files of one version by input, and DuckDB's answers to the queries. */
+  private record Load(Map<String, List<Path>> files, List<List<String>> answers) {}
+
+  private Path logs;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    logs = Files.createTempDirectory(Files.createDirectories(work.toAbsolutePath()), "deltaforge-benchmark-");
+    System.err.printf("Seed %d. Logs, with the report of each run: %s%n", seed, logs);
+    System.out.println("checkout,build_s,build_core_s,of_which_upload,refresh_s,refresh_core_s");
+    Machine here = new Machine(cores, heap, logs.resolve("processes.log"));
+    try {
+      List<Load> loads = prepare();
+      for (int round = 0; round < rounds; round++) {
+        for (Path checkout : checkouts) {
+          measure(checkout.toString(), here.running(checkout), loads);
+        }
+      }
+    } finally {
+      DataFolders.delete(logs.resolve("data"));
+    }
+    return 0;
+  }
+
+  /** Also prints the cost of DuckDB's second run over the files of the build. */
+  private List<Load> prepare() throws IOException, SQLException {
+    try (TpchData data = new TpchData(logs.resolve("data"), scale, seed)) {
+      List<Load> loads = new ArrayList<>(List.of(new Load(data.build(), answersOf(data))));
+      Meter meter = new Meter(ProcessHandle.current());
+      meter.awaitRest();
+      Cost rerun = meter.measure(() -> answersOf(data));
+      System.out.printf(Locale.ROOT, "duckdb,%.2f,%.2f,,,%n", rerun.wallS(), rerun.coreS());
+      while (loads.size() <= refreshes) {
+        loads.add(new Load(data.refresh(), answersOf(data)));
+      }
+      return loads;
+    }
+  }
+
+  private static List<List<String>> answersOf(TpchData data) {
+    return Stream.of(TpchQuery.values()).map(data::answer).toList();
+  }
+
+  /** Prints the build's cost and the mean of the refreshes, each until the server is at rest. */
+  private void measure(String name, Machine machine, List<Load> loads) throws IOException, InterruptedException {
+    Path store = logs.resolve("data/store");
+    List<String> job = List.of("--pipeline", TpchJob.class.getName(), "--jar", machine.ownJar().toString());
+    List<Cost> uploads = new ArrayList<>();
+    List<Cost> costs = new ArrayList<>();
+    List<String> runs = new ArrayList<>();
+    try (Machine.Server server = machine.serve(store, job)) {
+      Client client = Client.connect(server.url());
+      Meter meter = server.meter();
+      meter.awaitRest();
+      for (Load load : loads) {
+        Runnable upload = () -> load.files.forEach((input, files) -> client.submit(NewBatch.of(input), files));
+        costs.add(meter.measure(() -> {
+          uploads.add(server.meter().during(upload));
+          runs.add(client.run("auto").toString());
+        }));
+        check(client, load);
+      }
+    }
+    DataFolders.delete(store);
+    Files.write(logs.resolve("runs.jsonl"), runs, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    Cost build = costs.remove(0);
+    System.out.printf(Locale.ROOT, "%s,%.2f,%.2f,%.2f,%.3f,%.3f%n", name, build.wallS(), build.coreS(), uploads.get(0).coreS(),
+        costs.stream().mapToDouble(Cost::wallS).average().orElse(0),
+        costs.stream().mapToDouble(Cost::coreS).average().orElse(0));
+  }
+
+  private static void check(Client client, Load load) {
+    for (TpchQuery query : TpchQuery.values()) {
+      List<String> rows = new ArrayList<>();
+      for (JsonNode row : client.rows(Query.of(query.name().toLowerCase(Locale.ROOT)).withLimit(1000)).rows()) {
+        StringJoiner values = new StringJoiner("|");
+        row.forEach(value -> values.add(value.asText()));
+        rows.add(values.toString());
+      }
+      rows.sort(null);
+      List<String> expected = load.answers.get(query.ordinal());
+      ServerDriver.check(rows.equals(expected), "%s gave %s, and DuckDB %s.", query, rows, expected);
+    }
+  }
+}
