@@ -3,6 +3,7 @@ package dev.deltaforge.formats.convert;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.schema.InputSchema;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The columns that an input reads from one file of Parquet or CSV. A column that the file lacks may
@@ -20,6 +22,10 @@ public final class Columns {
   private final Shape.Struct wanted;
   private final List<String> key;
   private final String deleteMarker;
+
+  /** The names that a line's reader looks for, whether or not the record declares them. */
+  private final List<String> special;
+
   private final PartitionFolders folders;
   private final Consumer<String> warnings;
   private final Map<Shape.Field, String> fromFolders = new LinkedHashMap<>();
@@ -33,6 +39,9 @@ public final class Columns {
       Input<?> input, InputSchema schema, List<String> folderNames, Consumer<String> warnings) {
     this.warnings = warnings;
     deleteMarker = input.deleteMarker();
+    special =
+        Stream.concat(Stream.of(deleteMarker, Stamp.ARCHIVE_DATE), input.orderField().stream())
+            .toList();
     List<String> declared = schema.current().names();
     key = declared.subList(0, schema.keyFields());
     List<Shape.Field> fields = new ArrayList<>(schema.current().fields());
@@ -70,6 +79,16 @@ public final class Columns {
                     ? it.name().equals(column)
                     : it.name().equalsIgnoreCase(column))
         .findFirst();
+  }
+
+  /** Returns the number of the field that a column alone fills, and nothing else; otherwise -1. */
+  int soleFieldOf(String column, List<String> all) {
+    List<String> fields = wanted.names().stream().filter(column::equalsIgnoreCase).toList();
+    boolean isSole =
+        fields.size() == 1
+            && all.stream().filter(column::equalsIgnoreCase).count() == 1
+            && special.stream().noneMatch(column::equalsIgnoreCase);
+    return isSole ? wanted.names().indexOf(fields.get(0)) : -1;
   }
 
   /** Takes the names of the file's columns, before its first row is written. */

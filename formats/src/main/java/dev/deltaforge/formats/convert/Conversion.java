@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import dev.deltaforge.formats.json.EncodedFields;
 import dev.deltaforge.formats.stream.BulkStream;
 import dev.deltaforge.formats.stream.FieldChunker;
 import dev.deltaforge.formats.stream.HeapLimits;
@@ -18,6 +19,9 @@ abstract class Conversion extends BulkStream implements LineChunker.Converted {
       new JsonFactoryBuilder().rootValueSeparator((String) null).build();
 
   private static final ByteBuffer NO_LINE = ByteBuffer.allocate(0);
+
+  /** Takes the fields of the current row that need not be JSON. */
+  final EncodedFields encoded = new EncodedFields();
 
   private final ByteArrayBuilder made = new ByteArrayBuilder();
   private JsonGenerator json;
@@ -51,6 +55,11 @@ abstract class Conversion extends BulkStream implements LineChunker.Converted {
   }
 
   @Override
+  public final int bytesIntoLine() {
+    return line.position();
+  }
+
+  @Override
   protected final int readSome(byte[] into, int offset, int length) throws IOException {
     if (!line.hasRemaining() && !makeLine()) {
       return -1;
@@ -77,6 +86,7 @@ abstract class Conversion extends BulkStream implements LineChunker.Converted {
               });
     }
     rowBytes = 0;
+    encoded.clear();
     try {
       if (!convertNext(json)) {
         return false;
@@ -84,8 +94,12 @@ abstract class Conversion extends BulkStream implements LineChunker.Converted {
     } catch (RuntimeException e) {
       throw Corruption.of(e);
     }
-    json.writeRaw('\n');
     json.flush();
+    if (made.size() > 0) {
+      charge(2L * encoded.bytes().length());
+      made.write(encoded.bytes().bytes(), 0, encoded.bytes().length());
+    }
+    made.write('\n');
     line = ByteBuffer.wrap(made.toByteArray());
     made.reset();
     return true;

@@ -1,6 +1,7 @@
 package dev.deltaforge.formats.convert;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.formats.stream.HeapLimits;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -36,6 +38,9 @@ import org.apache.parquet.schema.Type;
 /**
  * Reads some columns of a Parquet file, holding one page of each. The library decodes the pages,
  * but we find them: its own file reader cannot be loaded without Hadoop.
+ *
+ * <p>Each column that has its field's type is a {@link ParquetColumn}. Only the others, which are
+ * nested or must be converted, are assembled into a row and written as JSON.
  */
 public final class ParquetLines extends Conversion {
   private static final int MAGIC = 0x31524150;
@@ -55,7 +60,11 @@ public final class ParquetLines extends Conversion {
   private MessageType columns;
   private ParquetValues values;
   private Iterator<RowGroup> groups;
+  private final List<ParquetColumn> flat = new ArrayList<>();
+
+  /** Assembles the other columns, or is null if there are none. */
   private RecordReader<Group> rows;
+
   private GroupRecordConverter builder;
   private long rowsLeft;
   private Runnable reserved;
@@ -108,13 +117,18 @@ public final class ParquetLines extends Conversion {
       start(groups.next());
     }
     rowsLeft--;
-    rows.read();
     out.writeStartObject();
-    values.writeColumns(builder.getCurrentRecord(), declared.wanted(), out);
+    for (ParquetColumn column : flat) {
+      column.writeNext(values, out);
+    }
+    if (rows != null) {
+      rows.read();
+      values.writeColumns(builder.getCurrentRecord(), declared.wanted(), out);
+      // This lets go of the row.
+      builder.getRootConverter().start();
+    }
     declared.writeFolders(out);
     out.writeEndObject();
-    // This lets go of the row.
-    builder.getRootConverter().start();
     return true;
   }
 
@@ -130,7 +144,7 @@ public final class ParquetLines extends Conversion {
     reserved = reserve.apply(footerBytes);
     readFooter();
     declared.begin(columns.getFields().stream().map(Type::getName).toList());
-    long readerBytes = 0;
+    long readerBytes = 3L * ParquetColumn.MOST_ENCODED_BYTES;
     for (ColumnDescriptor column : columns.getColumns()) {
       long depth = column.getPath().length;
       readerBytes += COLUMN_BYTES + 32 * depth * depth * (1 + column.getMaxRepetitionLevel());
@@ -162,6 +176,7 @@ public final class ParquetLines extends Conversion {
   private void release() {
     groups = null;
     columns = null;
+    flat.clear();
     rows = null;
     if (reserved != null) {
       reserved.run();
@@ -320,6 +335,7 @@ public final class ParquetLines extends Conversion {
   private void start(RowGroup group) {
     rowsLeft = group.getNum_rows();
     rows = null;
+    flat.clear();
     if (rowsLeft == 0) {
       return;
     }
@@ -336,9 +352,27 @@ public final class ParquetLines extends Conversion {
             return group.getNum_rows();
           }
         };
-    builder = new GroupRecordConverter(columns);
+    List<String> names = columns.getFields().stream().map(Type::getName).toList();
+    List<Type> others = new ArrayList<>();
+    for (Type column : columns.getFields()) {
+      int field = declared.soleFieldOf(column.getName(), names);
+      Shape shape = field < 0 ? null : declared.wanted().fields().get(field).shape();
+      if (shape != null && ParquetColumn.fits(column, shape)) {
+        ColumnDescriptor path = columns.getColumnDescription(new String[] {column.getName()});
+        flat.add(new ParquetColumn(path, pages.getPageReader(path), field, shape, this));
+      } else {
+        others.add(column);
+      }
+    }
+    if (!others.isEmpty()) {
+      assemble(new MessageType(columns.getName(), others), pages);
+    }
+  }
+
+  private void assemble(MessageType others, PageReadStore pages) {
+    builder = new GroupRecordConverter(others);
     GroupConverter counting =
-        new CountingConverter(columns, builder.getRootConverter(), this::charge);
+        new CountingConverter(others, builder.getRootConverter(), this::charge);
     RecordMaterializer<Group> counted =
         new RecordMaterializer<>() {
           @Override
@@ -351,6 +385,6 @@ public final class ParquetLines extends Conversion {
             return counting;
           }
         };
-    rows = new ColumnIOFactory().getColumnIO(columns).getRecordReader(pages, counted);
+    rows = new ColumnIOFactory().getColumnIO(others).getRecordReader(pages, counted);
   }
 }

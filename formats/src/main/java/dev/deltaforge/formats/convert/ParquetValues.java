@@ -194,14 +194,9 @@ final class ParquetValues {
         writeInteger(isUnsigned(meaning) ? Integer.toUnsignedLong(value) : value, meaning, out);
       }
       case INT64 -> writeInteger(group.getLong(field, i), meaning, out);
-      case BINARY, FIXED_LEN_BYTE_ARRAY -> {
-        if (wanted == Shape.Scalar.BYTES) {
-          out.writeBinary(group.getBinary(field, i).getBytesUnsafe());
-        } else {
-          writeBytes(group.getBinary(field, i), meaning, out);
-        }
-      }
-      case INT96 -> writeInstant(instantOf(group.getInt96(field, i)), hasJulianInt96, out);
+      case BINARY, FIXED_LEN_BYTE_ARRAY ->
+          writeBytes(group.getBinary(field, i), meaning, wanted, out);
+      case INT96 -> out.writeString(instantOf(group.getInt96(field, i)).toString());
     }
   }
 
@@ -239,15 +234,17 @@ final class ParquetValues {
   }
 
   /** Reads the timestamp that Spark writes by default: nanoseconds, and then a Julian day. */
-  private static Instant instantOf(Binary int96) {
+  Instant instantOf(Binary int96) throws IOException {
     ByteBuffer parts = ByteBuffer.wrap(int96.getBytesUnsafe()).order(ByteOrder.LITTLE_ENDIAN);
     long nanos = parts.getLong();
     Instant time =
         Instant.EPOCH.plus(parts.getInt() - JULIAN_DAY_OF_1970, ChronoUnit.DAYS).plusNanos(nanos);
     // Spark counts microseconds from Julian day 0 in a long, which wraps after the year 287,564.
-    return time.isBefore(Instant.EPOCH.minus(HALF_OF_ALL_MICROS))
-        ? time.plus(HALF_OF_ALL_MICROS.multipliedBy(2))
-        : time;
+    return checked(
+        time.isBefore(Instant.EPOCH.minus(HALF_OF_ALL_MICROS))
+            ? time.plus(HALF_OF_ALL_MICROS.multipliedBy(2))
+            : time,
+        hasJulianInt96);
   }
 
   private static Shape fieldOf(Shape record, String name) {
@@ -295,23 +292,43 @@ final class ParquetValues {
     if (meaning instanceof DecimalLogicalTypeAnnotation decimal) {
       out.writeNumber(BigDecimal.valueOf(value, decimal.getScale()));
     } else if (meaning instanceof DateLogicalTypeAnnotation) {
-      LocalDate date = LocalDate.ofEpochDay(value);
-      checkCalendar(hasJulianDates && date.isBefore(FIRST_GREGORIAN_DAY));
-      out.writeString(date.toString());
+      out.writeString(dateOf(value).toString());
     } else if (meaning instanceof TimestampLogicalTypeAnnotation timestamp) {
-      ChronoUnit unit = ChronoUnit.valueOf(timestamp.getUnit().name());
-      // Spark never shifts a timestamp without a zone.
-      writeInstant(
-          Instant.EPOCH.plus(value, unit), hasJulianDates && timestamp.isAdjustedToUTC(), out);
+      out.writeString(instantOf(value, timestamp).toString());
     } else {
       out.writeNumber(isUnsigned(meaning) ? Long.toUnsignedString(value) : Long.toString(value));
     }
   }
 
-  private static void writeInstant(Instant time, boolean isJulian, JsonGenerator out)
+  LocalDate dateOf(long day) throws IOException {
+    LocalDate date = LocalDate.ofEpochDay(day);
+    checkCalendar(hasJulianDates && date.isBefore(FIRST_GREGORIAN_DAY));
+    return date;
+  }
+
+  Instant instantOf(long value, TimestampLogicalTypeAnnotation timestamp) throws IOException {
+    ChronoUnit unit = ChronoUnit.valueOf(timestamp.getUnit().name());
+    // Spark never shifts a timestamp without a zone.
+    return checked(Instant.EPOCH.plus(value, unit), hasJulianDates && timestamp.isAdjustedToUTC());
+  }
+
+  static BigDecimal decimalOf(byte[] bytes, DecimalLogicalTypeAnnotation decimal)
       throws IOException {
+    BigInteger digits = new BigInteger(bytes);
+    if (digits.bitLength() > LONGEST_DECIMAL_BITS) {
+      throw new IOException("it has a decimal of over 1000 digits");
+    }
+    return new BigDecimal(digits, decimal.getScale());
+  }
+
+  static UUID uuidOf(Binary value) {
+    ByteBuffer halves = ByteBuffer.wrap(value.getBytesUnsafe());
+    return new UUID(halves.getLong(), halves.getLong());
+  }
+
+  private static Instant checked(Instant time, boolean isJulian) throws IOException {
     checkCalendar(isJulian && time.isBefore(FIRST_SAME_INSTANT));
-    out.writeString(time.toString());
+    return time;
   }
 
   private static void checkCalendar(boolean wouldShift) throws IOException {
@@ -324,18 +341,15 @@ final class ParquetValues {
   }
 
   /** Text passes as bytes, so that bad UTF-8 is caught where that of every other format is. */
-  private void writeBytes(Binary value, LogicalTypeAnnotation meaning, JsonGenerator out)
+  void writeBytes(Binary value, LogicalTypeAnnotation meaning, Shape wanted, JsonGenerator out)
       throws IOException {
     byte[] bytes = value.getBytesUnsafe();
-    if (meaning instanceof DecimalLogicalTypeAnnotation decimal) {
-      BigInteger digits = new BigInteger(bytes);
-      if (digits.bitLength() > LONGEST_DECIMAL_BITS) {
-        throw new IOException("it has a decimal of over 1000 digits");
-      }
-      out.writeNumber(new BigDecimal(digits, decimal.getScale()));
+    if (wanted == Shape.Scalar.BYTES) {
+      out.writeBinary(bytes);
+    } else if (meaning instanceof DecimalLogicalTypeAnnotation decimal) {
+      out.writeNumber(decimalOf(bytes, decimal));
     } else if (meaning instanceof UUIDLogicalTypeAnnotation) {
-      ByteBuffer halves = ByteBuffer.wrap(bytes);
-      out.writeString(new UUID(halves.getLong(), halves.getLong()).toString());
+      out.writeString(uuidOf(value).toString());
     } else if (meaning instanceof Float16LogicalTypeAnnotation) {
       out.writeNumber(float16(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getShort()));
     } else if (isStrict

@@ -21,6 +21,7 @@ public final class LineReader extends RecordReader {
   private final byte[] bytes;
   private int start;
   private LineReader again;
+  private boolean hasEncodedFields;
 
   /** Reads the first {@code length} bytes, the last of which is a line feed. */
   public LineReader(Input<?> input, InputSchema schema, byte[] bytes, int length) {
@@ -43,6 +44,12 @@ public final class LineReader extends RecordReader {
     end = length;
   }
 
+  /** Says whether each line has {@link EncodedFields}. */
+  public LineReader withEncodedFields(boolean has) {
+    hasEncodedFields = has;
+    return this;
+  }
+
   @Override
   public void readAsWritten(Input<?> input) {
     in.matchesAnyCase = !Strictness.isMarked(input, CaseSensitive.class);
@@ -63,7 +70,7 @@ public final class LineReader extends RecordReader {
   /** As {@link #writeRest}, for an upsert that it has read before, and that starts here. */
   public void writeRestAgain(int lineStart, RowWriter out) {
     if (again == null) {
-      again = ofUpserts(bodies, bytes, end, rules());
+      again = ofUpserts(bodies, bytes, end, rules()).withEncodedFields(hasEncodedFields);
     }
     again.in.position = lineStart;
     again.next();
@@ -130,6 +137,9 @@ public final class LineReader extends RecordReader {
         in.longString.forget();
       }
       object.read(in);
+      if (hasEncodedFields) {
+        EncodedFields.read(in, object);
+      }
       if (!in.take('\n')) {
         throw in.expected(
             bytes[in.position - 1] == '\r'

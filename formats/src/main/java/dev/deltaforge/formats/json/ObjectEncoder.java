@@ -131,6 +131,12 @@ final class ObjectEncoder implements Encoder {
     }
   }
 
+  /** Gives a field that the last object lacks a value that is encoded already. */
+  void fill(int field, byte[] encoded, int from, int to) {
+    fields[field].present = true;
+    fields[field].value.truncate(0).writeBytes(encoded, from, to);
+  }
+
   /** Returns what the delete marker of the last object said. */
   Flag flag() {
     if (marker == null || !marker.present) {

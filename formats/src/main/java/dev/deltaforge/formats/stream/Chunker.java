@@ -107,15 +107,17 @@ public abstract sealed class Chunker<S extends Closeable> implements Closeable
     /** JSON Lines, each with its line feed. */
     public static final class Lines extends Chunk {
       private final long start;
+      private final boolean isConverted;
 
-      Lines(BufferPool.Loan loan, long start, int length) {
+      Lines(BufferPool.Loan loan, long start, int length, boolean isConverted) {
         super(loan, length);
+        this.isConverted = isConverted;
         this.start = start;
       }
 
       @Override
       public RecordReader reader(Input<?> input, InputSchema schema) {
-        return new LineReader(input, schema, bytes(), length());
+        return new LineReader(input, schema, bytes(), length()).withEncodedFields(isConverted);
       }
 
       /** Returns the array, which is padded after the lines as their reader requires. */

@@ -1,5 +1,6 @@
 package dev.deltaforge.formats.stream;
 
+import dev.deltaforge.formats.json.EncodedFields;
 import dev.deltaforge.formats.json.LineReader;
 import dev.deltaforge.formats.stream.BufferPool.Borrower;
 import dev.deltaforge.formats.stream.Chunker.Chunk;
@@ -22,10 +23,19 @@ public final class LineChunker extends Chunker<InputStream> {
 
   private BufferPool.Loan filling;
 
-  /** A stream of lines that it makes itself, from a source that has arrived whole. */
+  /** The source, if it is of that kind; otherwise null. */
+  private Converted converted;
+
+  /**
+   * A stream of lines that it makes itself, from a source that has arrived whole. Each has {@link
+   * EncodedFields}, which may hold any byte.
+   */
   public interface Converted {
     /** Takes what it must run, during a read, before a line takes much memory. */
     void onLargeLine(Runnable outgrow);
+
+    /** Returns how many bytes have been read since the end of a line. */
+    int bytesIntoLine();
   }
 
   public LineChunker(Opener<InputStream> opener, BufferPool buffers) {
@@ -38,7 +48,8 @@ public final class LineChunker extends Chunker<InputStream> {
 
   @Override
   public void prepare(LongConsumer gather) throws IOException {
-    if (source() instanceof Converted converted) {
+    if (source() instanceof Converted lines) {
+      converted = lines;
       converted.onLargeLine(() -> filling.outgrow());
     } else if (isLong) {
       // Or else a slow client would hold the turn for as long as it takes to send the line.
@@ -53,7 +64,7 @@ public final class LineChunker extends Chunker<InputStream> {
     try {
       System.arraycopy(carried, 0, loan.bytes, 0, carried.length);
       length = carried.length;
-      Chunk chunk = new Chunk.Lines(loan, position, fill(loan));
+      Chunk chunk = new Chunk.Lines(loan, position, fill(loan), converted != null);
       if (loan.hasOutgrown()) {
         loan.hold(chunk.length(), borrower);
       }
@@ -71,7 +82,7 @@ public final class LineChunker extends Chunker<InputStream> {
       for (int bulk = loan.bytes.length / 4 * 3; length < bulk && !ended; ) {
         read(loan, Math.min(BULK_READ, bulk - length));
       }
-      boolean mayGrow = isLong || source() instanceof Converted;
+      boolean mayGrow = isLong || converted != null;
       isLong = false;
       while (!ended) {
         if (!mayGrow && !hasRoom(loan, TAIL_READ)) {
@@ -130,6 +141,9 @@ public final class LineChunker extends Chunker<InputStream> {
   }
 
   private int endOfLastLine(byte[] bytes, int from) {
+    if (converted != null) {
+      return Math.max(from, length - converted.bytesIntoLine());
+    }
     int end = length;
     while (end > from && bytes[end - 1] != '\n') {
       end--;

@@ -64,7 +64,9 @@ public final class TpchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
-    logs = Files.createTempDirectory(Files.createDirectories(work.toAbsolutePath()), "deltaforge-benchmark-");
+    logs =
+        Files.createTempDirectory(
+            Files.createDirectories(work.toAbsolutePath()), "deltaforge-benchmark-");
     System.err.printf("Seed %d. Logs, with the report of each run: %s%n", seed, logs);
     System.out.println("checkout,build_s,build_core_s,of_which_upload,refresh_s,refresh_core_s");
     Machine here = new Machine(cores, heap, logs.resolve("processes.log"));
@@ -101,9 +103,11 @@ public final class TpchCommand implements Callable<Integer> {
   }
 
   /** Prints the build's cost and the mean of the refreshes, each until the server is at rest. */
-  private void measure(String name, Machine machine, List<Load> loads) throws IOException, InterruptedException {
+  private void measure(String name, Machine machine, List<Load> loads)
+      throws IOException, InterruptedException {
     Path store = logs.resolve("data/store");
-    List<String> job = List.of("--pipeline", TpchJob.class.getName(), "--jar", machine.ownJar().toString());
+    List<String> job =
+        List.of("--pipeline", TpchJob.class.getName(), "--jar", machine.ownJar().toString());
     List<Cost> uploads = new ArrayList<>();
     List<Cost> costs = new ArrayList<>();
     List<String> runs = new ArrayList<>();
@@ -112,18 +116,28 @@ public final class TpchCommand implements Callable<Integer> {
       Meter meter = server.meter();
       meter.awaitRest();
       for (Load load : loads) {
-        Runnable upload = () -> load.files.forEach((input, files) -> client.submit(NewBatch.of(input), files));
-        costs.add(meter.measure(() -> {
-          uploads.add(server.meter().during(upload));
-          runs.add(client.run("auto").toString());
-        }));
+        Runnable upload =
+            () -> load.files.forEach((input, files) -> client.submit(NewBatch.of(input), files));
+        costs.add(
+            meter.measure(
+                () -> {
+                  uploads.add(server.meter().during(upload));
+                  runs.add(client.run("auto").toString());
+                }));
         check(client, load);
       }
     }
     DataFolders.delete(store);
-    Files.write(logs.resolve("runs.jsonl"), runs, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    Files.write(
+        logs.resolve("runs.jsonl"), runs, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     Cost build = costs.remove(0);
-    System.out.printf(Locale.ROOT, "%s,%.2f,%.2f,%.2f,%.3f,%.3f%n", name, build.wallS(), build.coreS(), uploads.get(0).coreS(),
+    System.out.printf(
+        Locale.ROOT,
+        "%s,%.2f,%.2f,%.2f,%.3f,%.3f%n",
+        name,
+        build.wallS(),
+        build.coreS(),
+        uploads.get(0).coreS(),
         costs.stream().mapToDouble(Cost::wallS).average().orElse(0),
         costs.stream().mapToDouble(Cost::coreS).average().orElse(0));
   }
@@ -131,14 +145,16 @@ public final class TpchCommand implements Callable<Integer> {
   private static void check(Client client, Load load) {
     for (TpchQuery query : TpchQuery.values()) {
       List<String> rows = new ArrayList<>();
-      for (JsonNode row : client.rows(Query.of(query.name().toLowerCase(Locale.ROOT)).withLimit(1000)).rows()) {
+      for (JsonNode row :
+          client.rows(Query.of(query.name().toLowerCase(Locale.ROOT)).withLimit(1000)).rows()) {
         StringJoiner values = new StringJoiner("|");
         row.forEach(value -> values.add(value.asText()));
         rows.add(values.toString());
       }
       rows.sort(null);
       List<String> expected = load.answers.get(query.ordinal());
-      ServerDriver.check(rows.equals(expected), "%s gave %s, and DuckDB %s.", query, rows, expected);
+      ServerDriver.check(
+          rows.equals(expected), "%s gave %s, and DuckDB %s.", query, rows, expected);
     }
   }
 }

@@ -25,24 +25,25 @@ import java.util.TreeMap;
  */
 final class TpchData implements AutoCloseable {
   private static final Map<String, String> COLUMNS =
-      new TreeMap<>(Map.of(
-          "lineitem",
-          """
+      new TreeMap<>(
+          Map.of(
+              "lineitem",
+              """
           orderkey BIGINT, partkey BIGINT, suppkey BIGINT, linenumber INT, quantity MONEY, price MONEY,
           discount MONEY, tax MONEY, returnflag TEXT, linestatus TEXT, shipdate DATE, commitdate DATE,
           receiptdate DATE, shipinstruct TEXT, shipmode TEXT""",
-          "orders",
-          """
+              "orders",
+              """
           orderkey BIGINT, custkey BIGINT, status TEXT, total MONEY, orderdate DATE, priority TEXT,
           clerk TEXT, shippriority INT""",
-          "customer",
-          "custkey BIGINT, name TEXT, address TEXT, nationkey BIGINT, phone TEXT, balance MONEY, segment TEXT",
-          "part",
-          "partkey BIGINT, name TEXT, maker TEXT, brand TEXT, kind TEXT, size INT, box TEXT, price MONEY",
-          "supplier",
-          "suppkey BIGINT, name TEXT, address TEXT, nationkey BIGINT, phone TEXT, balance MONEY",
-          "partsupp",
-          "partkey BIGINT, suppkey BIGINT, available INT, cost MONEY"));
+              "customer",
+              "custkey BIGINT, name TEXT, address TEXT, nationkey BIGINT, phone TEXT, balance MONEY, segment TEXT",
+              "part",
+              "partkey BIGINT, name TEXT, maker TEXT, brand TEXT, kind TEXT, size INT, box TEXT, price MONEY",
+              "supplier",
+              "suppkey BIGINT, name TEXT, address TEXT, nationkey BIGINT, phone TEXT, balance MONEY",
+              "partsupp",
+              "partkey BIGINT, suppkey BIGINT, available INT, cost MONEY"));
 
   private static final List<String> REFRESHED = List.of("lineitem", "orders");
 
@@ -62,7 +63,9 @@ final class TpchData implements AutoCloseable {
           out.append(row.toLine()).append('\n');
         }
       }
-      execute("CREATE TABLE all_%s (%s, remark TEXT, nothing_more TEXT)".formatted(table, COLUMNS.get(table)));
+      execute(
+          "CREATE TABLE all_%s (%s, remark TEXT, nothing_more TEXT)"
+              .formatted(table, COLUMNS.get(table)));
       execute("COPY all_%s FROM '%s' (DELIMITER '|', HEADER false)".formatted(table, text));
       Files.delete(text);
     }
@@ -84,7 +87,9 @@ final class TpchData implements AutoCloseable {
     Map<String, List<Path>> files = new TreeMap<>();
     lacking++;
     for (String table : REFRESHED) {
-      String rows = "SELECT *, %2$s = %3$d AS deleted FROM all_%1$s WHERE %2$s IN (%3$d - 1, %3$d)".formatted(table, group, lacking);
+      String rows =
+          "SELECT *, %2$s = %3$d AS deleted FROM all_%1$s WHERE %2$s IN (%3$d - 1, %3$d)"
+              .formatted(table, group, lacking);
       files.put(table, List.of(write(table + "-" + lacking, rows)));
       execute("CREATE OR REPLACE VIEW %s AS %s".formatted(table, currentRows(table)));
     }
@@ -110,7 +115,9 @@ final class TpchData implements AutoCloseable {
   }
 
   private String currentRows(String table) {
-    return "FROM all_" + table + (REFRESHED.contains(table) ? " WHERE " + group + " <> " + lacking : "");
+    return "FROM all_"
+        + table
+        + (REFRESHED.contains(table) ? " WHERE " + group + " <> " + lacking : "");
   }
 
   private Path write(String name, String rows) {
