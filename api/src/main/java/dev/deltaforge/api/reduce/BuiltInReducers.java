@@ -7,6 +7,16 @@ import java.util.function.Function;
 public final class BuiltInReducers {
   private BuiltInReducers() {}
 
+  /** Returns a new reader of the reducer's values, if it is a built-in sum of longs or decimals. */
+  public static Optional<FixedPoint> fixedPointOf(Reducer.Invertible<?, ?, ?> reducer) {
+    boolean isDecimal = reducer instanceof ScaledSum;
+    Reducer<?, ?> plain = reducer instanceof ScaledSum<?, ?, ?> scaled ? scaled.plain() : reducer;
+    Object addition = isDecimal ? Reducers.ADD_DECIMALS : Reducers.ADD_LONGS;
+    return plain instanceof InvertibleOf<?, ?, ?> ours && ours.plus() == addition
+        ? Optional.of(new FixedPoint(isDecimal))
+        : Optional.empty();
+  }
+
   /** Returns the function that gives a row's value, unless the reducer is a job's own. */
   public static Optional<Function<?, ?>> valueFunctionOf(Reducer.Ordered<?, ?, ?> reducer) {
     return reducer instanceof OrderedOf<?, ?, ?> ours

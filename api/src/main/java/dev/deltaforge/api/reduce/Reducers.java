@@ -18,6 +18,10 @@ public final class Reducers {
   private static final Codec<Long> LONGS = Codec.of(Long.class);
   private static final Codec<Double> DOUBLES = Codec.of(Double.class);
 
+  // By these, BuiltInReducers knows the sums that need no reducer to be added.
+  static final BinaryOperator<Long> ADD_LONGS = Long::sum;
+  static final BinaryOperator<BigDecimal> ADD_DECIMALS = BigDecimal::add;
+
   private Reducers() {}
 
   /** Counts rows. */
@@ -27,14 +31,13 @@ public final class Reducers {
 
   /** Sums 64-bit integers, wrapping around as Java's do. */
   public static <T> Reducer.Invertible<T, ?, Long> sum(ToLongFunction<? super T> value) {
-    return invertible(Long.class, value::applyAsLong, 0L, Long::sum, sum -> -sum);
+    return invertible(Long.class, value::applyAsLong, 0L, ADD_LONGS, sum -> -sum);
   }
 
   /** Sums decimals exactly, as money needs. A sum has the largest scale among its live rows. */
   public static <T> Reducer.Invertible<T, ?, BigDecimal> decimalSum(
       Function<? super T, BigDecimal> value) {
-    return invertible(
-        BigDecimal.class, value, BigDecimal.ZERO, BigDecimal::add, BigDecimal::negate);
+    return invertible(BigDecimal.class, value, BigDecimal.ZERO, ADD_DECIMALS, BigDecimal::negate);
   }
 
   /** Sums finite doubles with no rounding but the last, so that order cannot matter. */
@@ -61,7 +64,7 @@ public final class Reducers {
         LONGS,
         value::applyAsLong,
         0L,
-        Long::sum,
+        ADD_LONGS,
         sum -> -sum,
         Codec.of(Tally.class),
         (sum, rows) -> new Tally(rows, sum));

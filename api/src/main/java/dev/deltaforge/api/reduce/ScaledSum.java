@@ -1,6 +1,8 @@
 package dev.deltaforge.api.reduce;
 
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.codec.Shape;
 import java.math.BigDecimal;
@@ -44,9 +46,34 @@ final class ScaledSum<T, V, R> implements Reducer.Invertible<T, ScaledSum.Sum<V>
                     new Shape.Field("counts", COUNTS.shape()))),
             (out, sum) -> {
               numbers.write(out, sum.value());
-              COUNTS.write(out, sum.counts());
+              writeCounts(out, sum.counts());
             },
             in -> new Sum<>(plainValues.read(in), COUNTS.read(in)));
+  }
+
+  Invertible<T, V, R> plain() {
+    return plain;
+  }
+
+  /** Appends what {@link #COUNTS} would, in a fraction of the time. */
+  static void writeCounts(RowWriter out, List<Count> counts) {
+    for (int i = 0; i < counts.size(); i++) {
+      Count count = counts.get(i);
+      out.writeBoolean(true);
+      out.writeLong(count.field);
+      out.writeLong(count.scale);
+      out.writeLong(count.rows);
+    }
+    out.writeBoolean(false);
+  }
+
+  /** Reads the start of the counts of a single decimal, and returns its scale or else 0. */
+  static int readOnlyScale(RowReader counts) {
+    if (!counts.readBoolean()) {
+      return 0;
+    }
+    counts.readLong();
+    return (int) counts.readLong();
   }
 
   @Override

@@ -16,6 +16,9 @@ public final class InputChange implements Serializable {
   public long deleted;
   public long updated;
 
+  /** From a mapper, how many inserts of a bulk load were replaced or deleted by a later line. */
+  public long superseded;
+
   /** Whether a marker needs its body, because its key has changed since its basis. */
   public boolean needsBases;
 

@@ -147,12 +147,16 @@ public record PendingInput(
    *
    * @param marks the quarantines and releases of each key, by the key's bytes in hexadecimal
    * @param orders how the input was ordered, from each part on at which that changed
+   * @param mayHaveStamps false if no line has a {@link Stamp}
    */
   public record PendingOperations(
-      List<Snapshot> snapshots, Map<String, List<Mark>> marks, NavigableMap<Integer, Order> orders)
+      List<Snapshot> snapshots,
+      Map<String, List<Mark>> marks,
+      NavigableMap<Integer, Order> orders,
+      boolean mayHaveStamps)
       implements Serializable {
     public static final PendingOperations EMPTY =
-        new PendingOperations(List.of(), Map.of(), Collections.emptyNavigableMap());
+        new PendingOperations(List.of(), Map.of(), Collections.emptyNavigableMap(), false);
 
     /** Something that takes effect between two parts. */
     public sealed interface Event extends Serializable {
@@ -222,7 +226,11 @@ public record PendingInput(
         }
         parts += batch.parts().size();
       }
-      return new PendingOperations(snapshots, marks, orders);
+      return new PendingOperations(
+          snapshots,
+          marks,
+          orders,
+          batches.stream().map(Batch::content).anyMatch(OrderMark::mayHaveStamps));
     }
 
     /** Returns how many parts come before the last snapshot, which supersedes them. */

@@ -58,6 +58,11 @@ public interface Operator {
     return Optional.empty();
   }
 
+  /** As {@link Channel#newHashAggregate}. */
+  default Optional<Channel.HashAggregate> newHashAggregate(int mostKeys) {
+    return Optional.empty();
+  }
+
   // Saved state.
 
   /**

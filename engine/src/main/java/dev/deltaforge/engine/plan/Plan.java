@@ -42,6 +42,11 @@ public record Plan(List<PlanNode> planNodes, List<PlannedStep> steps) {
     }
 
     @Override
+    public Optional<HashAggregate> newHashAggregate(int mostKeys) {
+      return operator.newHashAggregate(mostKeys);
+    }
+
+    @Override
     public Cursor combine(Cursor rows) {
       return operator.combine(rows);
     }

@@ -1,11 +1,13 @@
 package dev.deltaforge.engine.shuffle;
 
+import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Digest;
 import java.io.Serializable;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.function.ObjLongConsumer;
 
 /** The shuffle's input to one step, which any number of tasks may send rows to. */
 public interface Channel {
@@ -25,6 +27,18 @@ public interface Channel {
 
   /** The leading fields that the rows of a list share, and those by which rows can be combined. */
   record ListKey(Shape prefix, Shape whole) {}
+
+  /** Returns a table for one sender, if rows can be combined before they are sorted. */
+  Optional<HashAggregate> newHashAggregate(int mostKeys);
+
+  /** Combines the rows of some keys as they come. */
+  interface HashAggregate {
+    /** Returns whether it has taken the row. */
+    boolean offer(byte[] row, int length, long weight);
+
+    /** Empties it. Each row comes with the number that it replaces, and is empty if they cancel. */
+    void drain(ObjLongConsumer<RowWriter> rows);
+  }
 
   /** How rows get from a task to a step. */
   enum Kind {

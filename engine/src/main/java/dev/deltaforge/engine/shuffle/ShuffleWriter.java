@@ -35,8 +35,12 @@ public final class ShuffleWriter {
   private final ShuffleReader reader;
   private final long budget;
   private final int blockBytes;
+  private final int hashedKeys;
   private final Thresholds.Lists listThresholds;
   private final SortBuffer[] buffers;
+
+  /** Has null for a channel without one. */
+  private final Channel.HashAggregate[] tables;
 
   // Both have null for a channel that takes no lists.
   private final ListPacker[] packers;
@@ -63,12 +67,14 @@ public final class ShuffleWriter {
     this.channels = channels;
     this.shards = shards;
     this.blockBytes = spills.blockBytes();
+    this.hashedKeys = thresholds.narrow().hashedKeys();
     long usual = spills.sortBufferBytes();
     this.budget =
         Math.min(
             Math.max(usual, usual / SHARDS_OF_USUAL_BUFFER * shards.count()),
             context.memoryBytes() / 4);
     this.buffers = new SortBuffer[channels.size()];
+    this.tables = new Channel.HashAggregate[channels.size()];
     this.packers = new ListPacker[channels.size()];
     this.lists = new SortBuffer[channels.size()];
   }
@@ -83,6 +89,9 @@ public final class ShuffleWriter {
     if (buffers[channel] == null) {
       open(channel);
     }
+    if (tables[channel] != null && tables[channel].offer(row, length, weight)) {
+      return;
+    }
     if (packers[channel] == null || !packsLists || !packers[channel].offer(row, length, weight)) {
       bufferedBytes += buffers[channel].add(row, length, weight);
     }
@@ -93,6 +102,7 @@ public final class ShuffleWriter {
 
   private void open(int channel) {
     buffers[channel] = new SortBuffer(shards.partitions());
+    tables[channel] = channels.get(channel).newHashAggregate(hashedKeys).orElse(null);
     Channel.ListKey key = channels.get(channel).listKey().orElse(null);
     if (key != null && channels.get(channel).kindFrom(stage) == Kind.SHUFFLE) {
       SortBuffer buffer = new SortBuffer(shards.partitions());
@@ -125,6 +135,9 @@ public final class ShuffleWriter {
   /** Sends what it holds for one channel. */
   public void flush(int channel) {
     SortBuffer rows = buffers[channel];
+    if (tables[channel] != null) {
+      tables[channel].drain(rows::addCombined);
+    }
     if (rows != null) {
       Cursor combined = channels.get(channel).combine(rows.drain(sorter));
       sent.merge(

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.shuffle;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.Words;
@@ -142,6 +143,19 @@ final class SortBuffer {
   /** Returns whether every row that it was ever given is of one of these partitions. */
   boolean isWithin(int first, int last) {
     return first <= lowestPartition && highestPartition <= last;
+  }
+
+  /**
+   * Adds a row from a {@link Channel.HashAggregate}, and counts it as the rows that it replaces.
+   */
+  void addCombined(RowWriter row, long replaced) {
+    if (row.length() == 0) {
+      weightAdded += replaced;
+    } else {
+      add(row.bytes(), row.length(), 1);
+      weightAdded += replaced - 1;
+      weightDrained += replaced - 1;
+    }
   }
 
   double weightAdded() {

@@ -18,7 +18,8 @@ public record Thresholds(
     Compaction compaction,
     Blobs blobs,
     FanOut fanOut,
-    Lists lists)
+    Lists lists,
+    Narrow narrow)
     implements Serializable {
 
   public static final Thresholds DEFAULT =
@@ -30,7 +31,8 @@ public record Thresholds(
           Compaction.DEFAULT,
           Blobs.DEFAULT,
           FanOut.DEFAULT,
-          Lists.DEFAULT);
+          Lists.DEFAULT,
+          Narrow.DEFAULT);
 
   /**
    * The sizes that saved state depends on, which must stay the same until the next full run.
@@ -122,6 +124,17 @@ public record Thresholds(
       int sampleRows, int fewestRows, double mostRepeats, int listBytes, long sortBytes)
       implements Serializable {
     public static final Lists DEFAULT = new Lists(1 << 13, 6, 0.6, 16 << 10, 24 << 20);
+  }
+
+  /**
+   * When narrow rows take shorter paths.
+   *
+   * @param bulkRecordBytes an empty input is loaded in bulk if its lines are smaller than this on
+   *     average. Larger ones gain little, and all versions of a key would be shuffled
+   * @param hashedKeys a sender adds up the rows of this many keys in a hash table; a power of two
+   */
+  public record Narrow(int bulkRecordBytes, int hashedKeys) implements Serializable {
+    public static final Narrow DEFAULT = new Narrow(512, 1 << 12);
   }
 
   /**

@@ -23,7 +23,7 @@ record Repeat(Receipt first) {
    * Marks a receipt with the way in which files are read. A release that makes other records of the
    * same bytes takes another mark. Release 0.2 wrote {@code !}, and earlier ones nothing.
    */
-  private static final String READ_NOW = "!!";
+  private static final String READ_NOW = OrderMark.SINCE_FORMAT_6;
 
   /**
    * Returns what the log is to remember of these lines. If a job's checks skipped pages of a web

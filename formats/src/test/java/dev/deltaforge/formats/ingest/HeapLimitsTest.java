@@ -59,6 +59,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HeapLimitsTest extends SiteTest {
   record Post(String url, List<Long> tags) {}
 
+  /** Ends a line with one encoded field, the first, which is the text "a". */
+  private static final String URL_A = "\1\0\0\0\2a\0\n";
+
   private static final Input<Post> POST = Input.of("posts", Post.class, "url");
 
   private final BufferPool buffers =
@@ -90,7 +93,7 @@ class HeapLimitsTest extends SiteTest {
     Path file = fileOfOneUrl(pages.toByteArray(), 0);
 
     if (isSound) {
-      assertThat(linesOf(file)).isEqualTo("{\"url\":\"a\"}\n");
+      assertThat(linesOf(file)).isEqualTo("{}" + URL_A);
     } else {
       assertThatThrownBy(() -> linesOf(file)).hasMessageMatching("a (page|dictionary) is corrupt");
     }
@@ -106,7 +109,7 @@ class HeapLimitsTest extends SiteTest {
   void aRowThatIsTooLargeForTheHeapIsRefused() throws Exception {
     String row = "select 'a' as url, list_transform(range(%d), i -> 7::bigint) as tags";
 
-    assertThat(linesOf(parquet(row.formatted(1000)))).startsWith("{\"url\":\"a\",\"tags\":[7,7");
+    assertThat(linesOf(parquet(row.formatted(1000)))).startsWith("{\"tags\":[7,7").endsWith(URL_A);
     assertThatThrownBy(() -> linesOf(parquet(row.formatted(300_000))))
         .hasMessageContainingAll("a row of a Parquet file", "larger heap");
   }

@@ -91,6 +91,12 @@ class BenchmarkIT {
     assertThat(run("growth heap --scale 0.02 --cores 2", folder)).contains("| a join's small side");
   }
 
+  /** The command fails unless each version has DuckDB's answers. */
+  @Test
+  void tpchAgreesWithDuckDb(@TempDir Path folder) throws IOException, InterruptedException {
+    assertThat(run("tpch --scale 0.01 --refreshes 2 --cores 2 --heap 1g", folder)).contains("duckdb,");
+  }
+
   /** The command fails unless every mode has the tables of a full run after every batch. */
   @Test
   void theModesAgreeWhereAChangeFansOut(@TempDir Path folder)

@@ -15,6 +15,7 @@ final class AnyThresholds implements Supplier<Thresholds> {
   private final Random random;
   private final Random forBlobs;
   private final Random forLists;
+  private final Random forNarrow;
   private final Thresholds.Layout layout;
 
   /**
@@ -26,6 +27,7 @@ final class AnyThresholds implements Supplier<Thresholds> {
   AnyThresholds(long seed) {
     this.random = new Random(seed);
     this.forLists = new Random(41 * ~seed);
+    this.forNarrow = new Random(43 * ~seed);
     this.forBlobs = new Random(~seed);
     this.forDifferences = new Random(37 * ~seed);
     this.layout = new Thresholds.Layout(upTo(256), upTo(32));
@@ -69,7 +71,8 @@ final class AnyThresholds implements Supplier<Thresholds> {
             upTo(forLists, 3),
             2 * forLists.nextDouble(),
             upTo(forLists, 256),
-            upTo(forLists, 1 << 14)));
+            upTo(forLists, 1 << 14)),
+        new Thresholds.Narrow(512 * forNarrow.nextInt(2), 1 << forNarrow.nextInt(6)));
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.RunReport;
+import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
 import java.io.Serializable;
 import java.nio.file.Path;
@@ -127,6 +128,41 @@ class RandomPipelinesTest {
     byte[] first = new byte[1];
     block.read(0, first, 0, 1);
     return first[0] == Byte.MIN_VALUE;
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("fewSeeds")
+  void soDoesEveryVersionOfSumsThatWereLoadedInBulk(long seed, @TempDir Path folder) {
+    Random random = new Random(~seed * 0x9E3779B97F4A7C15L);
+    boolean isUsual = seed % 2 == 0;
+    try (JobDriver driver =
+        isUsual
+            ? Drivers.anyShape(new RandomSums(), folder, random, same -> same)
+            : Drivers.anyThresholds(new RandomSums(), folder, random)) {
+      for (int version = 1; version <= 4; version++) {
+        for (int batches = 1 + random.nextInt(3); batches > 0; batches--) {
+          List<Change> changes = new ArrayList<>();
+          while (changes.size() < 100) {
+            RandomSums.Term term = RandomSums.anyTerm(random);
+            changes.add(random.nextInt(4) == 0 ? Change.delete(term) : Change.upsert(term));
+          }
+          driver.submit("terms", changes);
+        }
+        RunReport report = driver.run(Mode.INCREMENTAL);
+
+        driver.checkAgainstRerun();
+        if (version == 1) {
+          assertThat(report.changedRecords()).isEqualTo(report.records());
+        }
+        if (isUsual) {
+          boolean comparedKeys =
+              report.stages().stream()
+                  .flatMap(stage -> stage.steps().stream())
+                  .anyMatch(step -> step.name().equals("scan terms") && step.rowsOut() > 0);
+          assertThat(comparedKeys).isEqualTo(version > 1);
+        }
+      }
+    }
   }
 
   static LongStream fewSeeds() {

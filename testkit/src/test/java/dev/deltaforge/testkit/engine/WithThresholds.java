@@ -28,7 +28,8 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
         Thresholds.Compaction.DEFAULT,
         Thresholds.Blobs.DEFAULT,
         Thresholds.FanOut.DEFAULT,
-        Thresholds.Lists.DEFAULT);
+        Thresholds.Lists.DEFAULT,
+        Thresholds.Narrow.DEFAULT);
   }
 
   /** Returns these thresholds, and the usual others. */
@@ -42,7 +43,8 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
         usual.compaction(),
         blobs,
         usual.fanOut(),
-        usual.lists());
+        usual.lists(),
+        usual.narrow());
   }
 
   static Thresholds nothingOverdue() {
@@ -55,7 +57,8 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
         new Thresholds.Compaction(16 << 20, 6, 10_000, 32 << 20, 32 << 20, 0.7, 0.1, 10_000),
         usual.blobs(),
         usual.fanOut(),
-        usual.lists());
+        usual.lists(),
+        usual.narrow());
   }
 
   static Thresholds of(Thresholds others, Thresholds.FanOut fanOut) {
@@ -67,7 +70,8 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
         others.compaction(),
         others.blobs(),
         fanOut,
-        others.lists());
+        others.lists(),
+        others.narrow());
   }
 
   @Override

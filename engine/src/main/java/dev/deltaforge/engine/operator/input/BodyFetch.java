@@ -55,6 +55,9 @@ public record BodyFetch(InputLayout input, Shape key, int mapper, int quarantine
   @Override
   public void run(Cursor requests, OperatorContext context) {
     InputConfig config = InputConfig.of(context);
+    if (config.isBulk()) {
+      config.parts().forEach((ordinal, part) -> BulkLoad.send(this, ordinal, part, context));
+    }
     InputChange found = InputChange.of(context);
     RowReader in = new RowReader();
     RowWriter record = new RowWriter();

@@ -64,6 +64,9 @@ public final class InputCoordinator
    */
   private final Map<String, Map<Integer, Part>> partsInPlace = new HashMap<>();
 
+  /** The inputs that take a {@link BulkLoad}. */
+  private final List<String> bulk;
+
   private final InputChange found = new InputChange();
   private final InputChange mapped = new InputChange();
 
@@ -73,6 +76,8 @@ public final class InputCoordinator
     this.pending = pending;
     pending.operations().forEach(this::assignParts);
     chooseInPlace();
+    bulk =
+        pending.parts().keySet().stream().filter(it -> BulkLoad.suits(it, pending, run)).toList();
     inputNames = inputs.stream().map(InputLayout::name).toList();
     stores = new InputStores(run, inputs, pending);
     salt = ByteBuffer.wrap(run.store().secret()).getLong();
@@ -106,6 +111,8 @@ public final class InputCoordinator
       if (!operationsOf(scan.input()).marks().isEmpty()) {
         busy.set(0);
       }
+    } else if (operator instanceof BodyFetch && bulk.contains(inputOf(operator))) {
+      partsByShard.keySet().forEach(busy::set);
     } else if ((operator instanceof ChangeDetector detector
             && pending.replaced().contains(detector.input()))
         || (operator instanceof Mapper && (full || pending.share().isPresent()))) {
@@ -137,6 +144,7 @@ public final class InputCoordinator
         parts.getOrDefault(input, Map.of()),
         findsKeys ? operationsOf(input) : null,
         pending.replaced().contains(input),
+        bulk.contains(input),
         findsKeys ? null : storeFor(operator, input, shard, full),
         operator instanceof ChangeDetector ? stores.orderFor(input, shard) : null,
         found.needsBases && operator.role().writes() ? stores.basesFor(input, shard) : Bases.NONE,
@@ -150,6 +158,7 @@ public final class InputCoordinator
   public void accept(Operator operator, List<Addition> written, InputChange result) {
     if (result != null) {
       (operator.role().writes() ? mapped : found).add(result);
+      found.inserted -= result.superseded;
     }
   }
 
@@ -274,6 +283,7 @@ public final class InputCoordinator
    *     are read in place
    * @param operations the pending snapshots, quarantines and releases. Null once the keys are found
    * @param replaced whether the pending parts are all that the input is now to hold
+   * @param isBulk whether they come as a {@link BulkLoad}
    * @param store what reads the input's records. Null until the keys are found
    * @param order what reads order values from records. Only the {@link ChangeDetector} has it
    * @param bases where the markers whose keys have changed find their bodies
@@ -287,6 +297,7 @@ public final class InputCoordinator
       Map<Integer, Part> parts,
       PendingOperations operations,
       boolean replaced,
+      boolean isBulk,
       InputStore.Config store,
       DeclaredOrder.Config order,
       Bases bases,
@@ -301,7 +312,7 @@ public final class InputCoordinator
 
     InputConfig sampling(int stride) {
       return new InputConfig(
-          parts, operations, replaced, store, order, bases, salt, stride, share, List.of());
+          parts, operations, replaced, isBulk, store, order, bases, salt, stride, share, List.of());
     }
   }
 }

@@ -112,7 +112,9 @@ public record Mapper<T>(
   @Override
   public void run(Cursor delta, OperatorContext context) {
     Pass pass = new Pass(context);
-    walk(new GroupCursor(delta, key), pass, context);
+    boolean isBulk = InputConfig.of(context).isBulk();
+    Cursor changes = isBulk ? new BulkLoad.LastLines(delta, key, pass.result) : delta;
+    walk(new GroupCursor(changes, key), pass, context);
     pass.failed.finish();
     context.declareChange(pass.kept.finish());
     // This comes last, so that rows which are only hashed cannot make a key hot for real ones.

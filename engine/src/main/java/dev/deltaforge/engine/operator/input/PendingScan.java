@@ -85,7 +85,9 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
     PendingOperations operations = InputConfig.of(context).operations();
     Map<Integer, Part> parts = InputConfig.of(context).parts();
     SmallUploads.prefetch(parts.values(), context.reader().files(), context.memoryBytes() / 8);
-    if (context.shardInput().shard() == 0) {
+    if (InputConfig.of(context).isBulk()) {
+      return;
+    } else if (context.shardInput().shard() == 0) {
       operations
           .marks()
           .keySet()
@@ -106,6 +108,13 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
         });
   }
 
+  /** Moves a cursor on a part's index to its next line, which has this number. */
+  static void advance(Cursor index, Part part, long number) {
+    if (!index.next()) {
+      throw new DamagedFileException(part.index().file(), "a part lacks its line " + number);
+    }
+  }
+
   private void sendBare(byte[] marked, OperatorContext context) {
     RowWriter out = OperatorContext.begin(new RowWriter());
     out.writeBytes(marked, 0, marked.length);
@@ -120,9 +129,7 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
     int here = context.shardInput().shards().first(context.shardInput().shard());
     SegmentCursor line = context.reader().cursor(part.index());
     for (long number = 0; number < part.lines(); number++) {
-      if (!line.next()) {
-        throw new DamagedFileException(part.index().file(), "a part lacks its line " + number);
-      }
+      advance(line, part, number);
       key.skip(in.reset(line.row(), keyStart));
       OperatorContext.begin(out).writeBytes(line.row(), keyStart, in.position());
       context.route(out, out.length());

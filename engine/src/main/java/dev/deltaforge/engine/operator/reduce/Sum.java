@@ -5,6 +5,7 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.Pair;
+import dev.deltaforge.api.reduce.BuiltInReducers;
 import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.engine.operator.GroupCursor;
 import dev.deltaforge.engine.operator.Operator;
@@ -12,6 +13,7 @@ import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.OperatorFailures;
 import dev.deltaforge.engine.operator.PrefetchingCursor.Lookups;
 import dev.deltaforge.engine.operator.Sink;
+import dev.deltaforge.engine.shuffle.Channel;
 import dev.deltaforge.engine.shuffle.Weights;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.zset.Cursor;
@@ -72,10 +74,16 @@ public record Sum<K, V, R>(
   }
 
   @Override
+  public Optional<Channel.HashAggregate> newHashAggregate(int mostKeys) {
+    return BuiltInReducers.fixedPointOf(reducer)
+        .map(it -> new SumTable(keys.shape(), it, mostKeys));
+  }
+
+  @Override
   public Cursor combine(Cursor rows) {
     GroupCursor group = new GroupCursor(rows, keys.shape());
     Total total = new Total(group);
-    return group.foldEachKey(row -> group.withKey(name, () -> total.reset().add(group).write(row)));
+    return group.foldEachKey(row -> group.withKey(name, () -> total.fold(row)));
   }
 
   /** The running total of the group's current key. */
@@ -110,14 +118,33 @@ public record Sum<K, V, R>(
 
     Total add(Cursor more) {
       while (more.next()) {
-        long count = in.reset(more.row(), group.key().length()).readLong();
-        rows = Weights.plus(rows, Weights.times(more.weight(), count));
-        sum = checked.add(sum, reducer.values().read(in), more.weight());
+        add(more.row(), more.weight());
       }
       if (hasArrays) {
         checkZero();
       }
       return this;
+    }
+
+    private void add(byte[] row, long weight) {
+      long count = in.reset(row, group.key().length()).readLong();
+      rows = Weights.plus(rows, Weights.times(weight, count));
+      sum = checked.add(sum, reducer.values().read(in), weight);
+    }
+
+    /** Writes one row for all of the key's. A key that has only one needs no arithmetic. */
+    void fold(RowWriter row) {
+      group.next();
+      long weight = group.weight();
+      row.truncate(0).writeBytes(group.row(), 0, group.length());
+      boolean hasSecond = group.next();
+      if (hasSecond || weight != 1) {
+        reset().add(row.bytes(), weight);
+        if (hasSecond) {
+          add(group.row(), group.weight());
+        }
+        add(group).write(row);
+      }
     }
 
     /** No array is unmodifiable, so a change to one can only be noticed afterwards. */

@@ -87,9 +87,7 @@ public final class TpchCommand implements Callable<Integer> {
   private List<Load> prepare() throws IOException, SQLException {
     try (TpchData data = new TpchData(logs.resolve("data"), scale, seed)) {
       List<Load> loads = new ArrayList<>(List.of(new Load(data.build(), answersOf(data))));
-      Meter meter = new Meter(ProcessHandle.current());
-      meter.awaitRest();
-      Cost rerun = meter.measure(() -> answersOf(data));
+      Cost rerun = new Meter(ProcessHandle.current()).during(() -> answersOf(data));
       System.out.printf(Locale.ROOT, "duckdb,%.2f,%.2f,,,%n", rerun.wallS(), rerun.coreS());
       while (loads.size() <= refreshes) {
         loads.add(new Load(data.refresh(), answersOf(data)));
