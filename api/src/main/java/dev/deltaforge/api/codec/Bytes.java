@@ -12,6 +12,11 @@ final class Bytes {
 
   private Bytes() {}
 
+  /** Returns eight bytes, of which the first is the highest. */
+  static long highFirstAt(byte[] bytes, int index) {
+    return Long.reverseBytes((long) LONGS.get(bytes, index));
+  }
+
   static int indexOf(byte[] bytes, int from, int to, int value) {
     return indexOfMasked(bytes, from, to, 0xFF, value);
   }

@@ -8,9 +8,12 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.UndeclaredThrowableException;
+import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -20,6 +23,18 @@ import java.util.Set;
 record RecordCodec<T>(Class<T> type, Shape.Struct shape, MethodHandle writer, MethodHandle reader)
     implements Codec<T> {
   private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
+
+  /** How the names end of the methods that write and read these types. */
+  private static final Map<Class<?>, String> DIRECT =
+      Map.of(
+          long.class,
+          "Long",
+          String.class,
+          "String",
+          BigDecimal.class,
+          "Decimal",
+          LocalDate.class,
+          "Date");
 
   static <T> RecordCodec<T> of(Class<T> type, Set<Class<?>> enclosing) {
     RecordComponent[] components = type.getRecordComponents();
@@ -94,7 +109,7 @@ record RecordCodec<T>(Class<T> type, Shape.Struct shape, MethodHandle writer, Me
     MethodHandle write =
         isDirect(type, codec)
             ? LOOKUP.findVirtual(
-                RowWriter.class, "write" + suffix(type), methodType(void.class, type))
+                RowWriter.class, "write" + DIRECT.get(type), methodType(void.class, type))
             : LOOKUP
                 .findVirtual(
                     Codec.class, "write", methodType(void.class, RowWriter.class, Object.class))
@@ -107,7 +122,7 @@ record RecordCodec<T>(Class<T> type, Shape.Struct shape, MethodHandle writer, Me
   private static MethodHandle readerOf(Class<?> type, Codec<?> codec)
       throws ReflectiveOperationException {
     return isDirect(type, codec)
-        ? LOOKUP.findVirtual(RowReader.class, "read" + suffix(type), methodType(type))
+        ? LOOKUP.findVirtual(RowReader.class, "read" + DIRECT.get(type), methodType(type))
         : LOOKUP
             .findVirtual(Codec.class, "read", methodType(Object.class, RowReader.class))
             .bindTo(codec)
@@ -130,10 +145,6 @@ record RecordCodec<T>(Class<T> type, Shape.Struct shape, MethodHandle writer, Me
 
   /** Returns whether the field skips its codec, and so its box, for the row's own method. */
   private static boolean isDirect(Class<?> type, Codec<?> codec) {
-    return codec.shape() instanceof Shape.Scalar && (type == long.class || type == String.class);
-  }
-
-  private static String suffix(Class<?> type) {
-    return type == long.class ? "Long" : "String";
+    return codec.shape() instanceof Shape.Scalar && DIRECT.containsKey(type);
   }
 }

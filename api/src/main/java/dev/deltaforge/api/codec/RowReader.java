@@ -51,8 +51,13 @@ public final class RowReader {
     return first < 0xF8 ? first - 0x08 : readFixed(first - 0xF7);
   }
 
-  /** Reads {@code size} bytes, high to low, unsigned. */
+  /** Reads up to eight bytes, high to low, unsigned. */
   public long readFixed(int size) {
+    if (size > 0 && position <= bytes.length - Long.BYTES) {
+      long word = Bytes.highFirstAt(bytes, position) ^ (byte) inversion;
+      position += size;
+      return word >>> (Long.SIZE - Byte.SIZE * size);
+    }
     long value = 0;
     for (int i = 0; i < size; i++) {
       value = value << 8 | readByte();

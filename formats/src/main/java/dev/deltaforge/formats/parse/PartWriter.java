@@ -293,8 +293,9 @@ final class PartWriter {
       computeFingerprint(line);
     }
     if (line.kind != Kind.TOUCH) {
-      offered = offered.then(row.bytes(), line.keyEnd);
+      boolean hasSkipped = offered.lines() > content.lines();
       content = content.then(row.bytes(), line.keyEnd);
+      offered = hasSkipped ? offered.then(row.bytes(), line.keyEnd) : content;
     }
     if (line.kind != Kind.UPSERT) {
       rawBytes += line.keyEnd - HEADER;

@@ -94,7 +94,8 @@ class BenchmarkIT {
   /** The command fails unless each version has DuckDB's answers. */
   @Test
   void tpchAgreesWithDuckDb(@TempDir Path folder) throws IOException, InterruptedException {
-    assertThat(run("tpch --scale 0.01 --refreshes 2 --cores 2 --heap 1g", folder)).contains("duckdb,");
+    assertThat(run("tpch --scale 0.01 --refreshes 2 --cores 2 --heap 1g", folder))
+        .contains("duckdb,");
   }
 
   /** The command fails unless every mode has the tables of a full run after every batch. */

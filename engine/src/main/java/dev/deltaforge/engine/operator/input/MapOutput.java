@@ -13,6 +13,7 @@ import dev.deltaforge.zset.Partitions;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Receives and hashes the rows that a record maps to. It can buffer them, so that it can drop them
@@ -239,6 +240,8 @@ final class MapOutput implements RowOutput {
   static final class OutputHash {
     private static final int SIZES = 2;
     private static final double STEPS_A_DOUBLING = 6;
+    private static final int[] SHRUNK =
+        IntStream.range(0, 512).map(OutputHash::logarithm).toArray();
 
     private OutputHash() {}
 
@@ -267,6 +270,10 @@ final class MapOutput implements RowOutput {
     }
 
     private static int shrink(long size) {
+      return size < SHRUNK.length ? SHRUNK[(int) size] : logarithm(size);
+    }
+
+    private static int logarithm(long size) {
       return (int)
           Math.round(STEPS_A_DOUBLING * StrictMath.log1p((double) size) / StrictMath.log(2));
     }

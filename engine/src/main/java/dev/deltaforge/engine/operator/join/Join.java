@@ -75,6 +75,7 @@ public record Join<T>(
     private final Buckets buckets;
     private final ZSetCursor savedStats;
     private final long costlyRows;
+    private final String rowSet = set();
     private final JoinTags.ControlRows notices = new JoinTags.ControlRows();
     private final Digest.Sum passedOn = new Digest.Sum();
     private final RowWriter controlRow = new RowWriter();
@@ -107,7 +108,7 @@ public record Join<T>(
       matcher.emit();
       long rowsRead = 0;
       for (JoinSide<?> side : matcher.sides()) {
-        side.saveTo(context.changes(set()));
+        side.saveTo(context.changes(rowSet));
         rowsRead += side.rowsRead();
       }
       return rowsRead;

@@ -8,7 +8,8 @@ import dev.deltaforge.engine.shuffle.Weights;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 
 /**
  * Pairs the two sides of one key after another. Both sides are streamed, and a pair's weight is the
@@ -73,15 +74,15 @@ final class JoinMatcher<L, R, T> implements Matcher {
 
   private void pairUp(Sink<T> sink) {
     left.forEachChanged(
-        l ->
+        (l, change) ->
             right.forEach(
-                l.change() > 0 ? right.after() : right.before(),
-                (r, weight) -> emitPair(l.value(), r, Weights.times(l.change(), weight), sink)));
+                change > 0 ? right.after() : right.before(),
+                (r, weight) -> emitPair(l.get(), r, Weights.times(change, weight), sink)));
     right.forEachChanged(
-        r ->
+        (r, change) ->
             left.forEach(
                 left.kept(),
-                (l, weight) -> emitPair(l, r.value(), Weights.times(weight, r.change()), sink)));
+                (l, weight) -> emitPair(l, r.get(), Weights.times(weight, change), sink)));
   }
 
   private void emitPair(L left, R right, long weight, Sink<T> sink) {
@@ -95,15 +96,15 @@ final class JoinMatcher<L, R, T> implements Matcher {
       BiFunction<Optional<A>, Optional<B>, T> pair,
       Sink<T> sink) {
     JoinSide.Presence matches = other.presence();
-    Consumer<JoinSide.Row<A>> emit =
-        row -> {
-          long weight = (matches.after() ? 0 : row.after()) - (matches.before() ? 0 : row.before());
+    ObjLongConsumer<Supplier<A>> emit =
+        (row, weight) -> {
           if (weight != 0) {
-            sink.accept(pair.apply(Optional.of(row.value()), Optional.empty()), weight);
+            sink.accept(pair.apply(Optional.of(row.get()), Optional.empty()), weight);
           }
         };
     if (matches.before() != matches.after()) {
-      side.forEach(emit);
+      side.forEach(
+          row -> emit.accept(row.values(), matches.before() ? row.after() : -row.before()));
     } else if (!matches.after()) {
       side.forEachChanged(emit);
     }

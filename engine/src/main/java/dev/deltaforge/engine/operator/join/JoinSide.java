@@ -8,7 +8,6 @@ import dev.deltaforge.engine.operator.BeforeAfterCursor;
 import dev.deltaforge.engine.operator.GroupCursor;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.OperatorFailures;
-import dev.deltaforge.engine.shuffle.SpooledRows;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.NegatedCursor;
@@ -22,29 +21,23 @@ final class JoinSide<V> {
   private final int tag;
   private final Codec<V> codec;
   private final GroupCursor group;
-  private final OperatorContext context;
   private final ZSetCursor saved;
   private final RowWriter prefix = new RowWriter();
   private final RowReader in = new RowReader();
   private final MatchingRows rowsBefore;
   private final MatchingRows rowsAfter;
   private final MatchingRows rowsKept;
-  private SpooledRows change;
+  private final ChangedRows change;
   private boolean groupHasRow;
   private long rowsRead;
   private Presence elsewhere = new Presence(false, false);
 
-  /** A row, with its weight before and after the run. It is valid until the next row is read. */
-  record Row<V>(Supplier<V> values, long before, long after) {
-    /** Returns an object that shares nothing mutable with those of earlier calls. */
-    V value() {
-      return values.get();
-    }
-
-    long change() {
-      return after - before;
-    }
-  }
+  /**
+   * A row, with its weight before and after the run. It is valid until the next row is read.
+   *
+   * @param values gives an object that shares nothing mutable with those of earlier calls
+   */
+  record Row<V>(Supplier<V> values, long before, long after) {}
 
   /** Whether the side has any row, before and after the run. */
   record Presence(boolean before, boolean after) {}
@@ -53,8 +46,8 @@ final class JoinSide<V> {
     this.tag = tag;
     this.codec = codec;
     this.group = group;
-    this.context = context;
     this.saved = context.saved(set);
+    change = new ChangedRows(context);
     rowsBefore = new MatchingRows(this::all, BeforeAfterCursor::before, context::spool);
     rowsAfter = new MatchingRows(this::all, BeforeAfterCursor::after, context::spool);
     rowsKept =
@@ -68,7 +61,7 @@ final class JoinSide<V> {
   boolean take(boolean onRow) {
     JoinTags.after(group.key(), tag, prefix);
     groupHasRow = onRow;
-    change = context.spool(new OwnRows());
+    change.fill(new OwnRows());
     rowsRead = 0;
     rowsBefore.reset();
     rowsAfter.reset();
@@ -97,7 +90,7 @@ final class JoinSide<V> {
 
   /** Makes the change the loss of all saved rows. */
   void loseAll() {
-    change = context.spool(new NegatedCursor(savedRows()));
+    change.fill(new NegatedCursor(savedRows()));
   }
 
   void saveTo(SetWriter writer) {
@@ -134,13 +127,16 @@ final class JoinSide<V> {
     }
   }
 
-  void forEachChanged(Consumer<Row<V>> action) {
+  /**
+   * Gives each changed row with its change. Only a retraction can take a row below zero, so no
+   * other is looked up.
+   */
+  void forEachChanged(ObjLongConsumer<Supplier<V>> action) {
     for (Cursor rows = change.cursor(); rows.next(); ) {
-      long before = saved.weightOf(rows.row(), rows.length());
-      if (before + rows.weight() < 0) {
+      if (rows.weight() < 0 && saved.weightOf(rows.row(), rows.length()) + rows.weight() < 0) {
         throw OperatorFailures.belowZero();
       }
-      action.accept(new Row<>(valuesOf(rows), before, before + rows.weight()));
+      action.accept(valuesOf(rows), rows.weight());
     }
   }
 
@@ -162,9 +158,21 @@ final class JoinSide<V> {
     return new BeforeAfterCursor(savedRows(), change.cursor());
   }
 
+  /** A row without a partner is never decoded, and an immutable one only once. */
   private Supplier<V> valuesOf(Cursor row) {
-    V value = decode(row);
-    return RowCopier.isImmutable(value) ? () -> value : () -> decode(row);
+    return new Supplier<>() {
+      private V immutable;
+
+      @Override
+      public V get() {
+        if (immutable != null) {
+          return immutable;
+        }
+        V value = decode(row);
+        immutable = RowCopier.isImmutable(value) ? value : null;
+        return value;
+      }
+    };
   }
 
   private V decode(Cursor row) {

@@ -7,6 +7,7 @@ import dev.deltaforge.engine.operator.GroupCursor;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.Sink;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Passes on the left rows of a key for as long as it has a partner or, in an anti join, has none.
@@ -53,10 +54,10 @@ final class SemiJoinMatcher<L> implements Matcher {
     boolean keptBefore = keeps(partners.before());
     boolean keptAfter = keeps(partners.after());
     if (keptBefore != keptAfter) {
-      left.forEach(row -> emit(row, keptAfter ? row.after() : -row.before()));
+      left.forEach(row -> emit(row.values(), keptAfter ? row.after() : -row.before()));
     } else {
       // Also if they are not kept, since this is what finds a row that falls below zero.
-      left.forEachChanged(row -> emit(row, keptAfter ? row.change() : 0));
+      left.forEachChanged((row, change) -> emit(row, keptAfter ? change : 0));
     }
     context.stats().cost(left.rowsRead(), group::keyText);
   }
@@ -71,9 +72,9 @@ final class SemiJoinMatcher<L> implements Matcher {
     return hasPartner == (keep == Node.Keep.MATCHED);
   }
 
-  private void emit(JoinSide.Row<L> row, long weight) {
+  private void emit(Supplier<L> row, long weight) {
     if (weight != 0) {
-      sink.accept(row.value(), weight);
+      sink.accept(row.get(), weight);
     }
   }
 }
