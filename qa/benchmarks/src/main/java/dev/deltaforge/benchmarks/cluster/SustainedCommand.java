@@ -13,6 +13,8 @@ import dev.deltaforge.benchmarks.harness.DataFolders;
 import dev.deltaforge.benchmarks.harness.ServerDriver;
 import dev.deltaforge.benchmarks.meter.Distribution;
 import dev.deltaforge.client.Client;
+import dev.deltaforge.faults.product.Daemon;
+import dev.deltaforge.faults.product.Shell;
 import dev.deltaforge.faults.product.StoreAccess;
 import dev.deltaforge.faults.strike.Signals;
 import java.io.IOException;
@@ -24,10 +26,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,6 +51,7 @@ public final class SustainedCommand implements Callable<Integer> {
   private static final int DEFAULT_KEEP = 48;
   private static final int USUAL_TICKS = 10;
   private static final int PERIODS = 6;
+  private static final List<String> OF_A_MACHINE = List.of("worker", "ingest");
 
   enum Case {
     /** The backlog and the disk must level off. */
@@ -76,6 +79,15 @@ public final class SustainedCommand implements Callable<Integer> {
   @Option(names = "--cache-percent", description = "All workers' caches, of a fresh store.")
   double cachePercent = 6;
 
+  @Option(names = "--uploads-a-tick", description = "For each worker. One has 250 pages.")
+  int uploadsATick = 1;
+
+  @Option(
+      names = "--pin-from",
+      paramLabel = "CPU",
+      description = "After the build, confine each worker with its ingest process to one CPU.")
+  Integer firstCpu;
+
   @Option(names = "--steady-minutes")
   double steadyMinutes = 30;
 
@@ -101,8 +113,15 @@ public final class SustainedCommand implements Callable<Integer> {
       client = Client.connect(String.join(",", cluster.start(DEFAULT_KEEP, caches)));
       ticks =
           new TickStream(
-              client, crawl, target.workers, rate * 1e6 * target.workers, this::diskBytes);
+              client,
+              crawl,
+              uploadsATick * target.workers,
+              rate * 1e6 * target.workers,
+              this::diskBytes);
       row("the build, s", ticks.publish(crawl.next(crawl.fetchesARound())));
+      if (firstCpu != null) {
+        OF_A_MACHINE.forEach(role -> pin(target.daemons(role)));
+      }
       for (Case each : cases) {
         measure(each);
       }
@@ -114,6 +133,15 @@ public final class SustainedCommand implements Callable<Integer> {
       DataFolders.delete(work);
     }
     return 0;
+  }
+
+  /** Otherwise a worker's compiler, and its second task, would run on cores that it has not. */
+  private void pin(List<Daemon> daemons) {
+    for (int i = 0; i < daemons.size(); i++) {
+      for (ProcessHandle process : daemons.get(i).processes()) {
+        Shell.attempt(Map.of(), "taskset", "-apc", firstCpu + i, process.pid()).output();
+      }
+    }
   }
 
   private void measure(Case which) {
@@ -155,15 +183,15 @@ public final class SustainedCommand implements Callable<Integer> {
     // The machine dies with uploads and a run under way.
     Target.awaitPublished(client, accepted + 1);
     var unused =
-        Signals.kill(
-            Stream.of("worker", "ingest").map(role -> target.daemons(role).get(0)).toList());
+        Signals.kill(OF_A_MACHINE.stream().map(role -> target.daemons(role).get(0)).toList());
     row("the backlog is published, s", drained.join());
     printWaits("draining", meanwhile.join());
     printWaits("afterwards", ticks.send("afterwards", count -> count < USUAL_TICKS));
   }
 
   private void deployment() {
-    double usualS = printWaits("usual", ticks.send("usual", count -> count < USUAL_TICKS));
+    double usualS =
+        printWaits("usual", ticks.send("usual", count -> count * uploadsATick < USUAL_TICKS));
     StoreAccess store = target.access();
     store.cli().json("deploy", store.location(), "--pipeline=webindex", "--jar=" + newParser());
     long start = System.nanoTime();
@@ -171,7 +199,8 @@ public final class SustainedCommand implements Callable<Integer> {
     CompletableFuture<Double> live = TickStream.inBackground(() -> awaitCutover(start));
     List<Tick> during =
         ticks.send(
-            "deploying", count -> !live.isDone() || count * target.workers < crawl.fetchesARound());
+            "deploying",
+            count -> !live.isDone() || count * ticks.uploadsATick() < crawl.fetchesARound());
     row("the new job is live, s", live.join());
     printWaits("deploying", during);
     row(
