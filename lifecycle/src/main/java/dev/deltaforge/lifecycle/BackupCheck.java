@@ -3,6 +3,7 @@ package dev.deltaforge.lifecycle;
 import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.input.BodyCheck;
 import dev.deltaforge.engine.input.InputStores;
+import dev.deltaforge.engine.shuffle.Shards;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -34,6 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class BackupCheck {
   private static final Logger LOG = LoggerFactory.getLogger(BackupCheck.class);
+  private static final int SHARDS = 2 * Runtime.getRuntime().availableProcessors();
 
   private final Store copy;
 
@@ -118,9 +120,16 @@ public final class BackupCheck {
     state.sets().values().forEach(segments::addAll);
     checked.sets().values().forEach(ofSet -> ofSet.forEach(segments::remove));
     segments.parallelStream().forEach(this::checkSegment);
-    IntStream.range(0, copy.partitions())
+    // Each shard opens its files once. A file may span thousands of partitions.
+    Shards shards = new Shards(Math.min(SHARDS, copy.partitions()), copy.partitions());
+    IntStream.range(0, shards.count())
         .parallel()
-        .forEach(partition -> reading(it -> BodyCheck.beyond(checked, state, partition, it)));
+        .forEach(
+            shard ->
+                reading(
+                    it ->
+                        BodyCheck.beyond(
+                            checked, state, shards.first(shard), shards.last(shard), it)));
   }
 
   private void checkSegment(Segment segment) {

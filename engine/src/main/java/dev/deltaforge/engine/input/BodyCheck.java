@@ -13,19 +13,22 @@ import dev.deltaforge.zset.SegmentReader;
 public final class BodyCheck {
   private BodyCheck() {}
 
-  /** Throws if a body is damaged that {@code state} has in a partition, and {@code checked} not. */
-  public static void beyond(State checked, State state, int partition, SegmentReader reader) {
+  /**
+   * Throws if a body is damaged that {@code state} has in these partitions, and {@code checked}
+   * not.
+   */
+  public static void beyond(State checked, State state, int first, int last, SegmentReader reader) {
     byte[] prefix = new byte[Partitions.PREFIX];
-    Partitions.set(prefix, partition);
     RowWriter record = new RowWriter();
     for (String set : state.blobs().keySet()) {
-      Cursor rows =
-          new Difference(reader, checked.segments(set), state.segments(set))
-              .select(prefix, prefix.length);
+      Difference added = new Difference(reader, checked.segments(set), state.segments(set));
       BlobReader bodies = new BlobReader(reader, state.blobFiles(set));
-      while (rows.next()) {
-        if (rows.weight() > 0 && BlobPointer.isIn(rows.row(), rows.length())) {
-          bodies.read(rows.row(), rows.length(), record);
+      for (int partition = first; partition <= last; partition++) {
+        Partitions.set(prefix, partition);
+        for (Cursor rows = added.select(prefix, prefix.length); rows.next(); ) {
+          if (rows.weight() > 0 && BlobPointer.isIn(rows.row(), rows.length())) {
+            bodies.read(rows.row(), rows.length(), record);
+          }
         }
       }
     }

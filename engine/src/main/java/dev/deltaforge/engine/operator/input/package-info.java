@@ -11,7 +11,8 @@
  *       order.
  * </ol>
  *
- * <p>So an unchanged line runs none of the job's code, and its body is never shuffled. A {@link BulkLoad} skips the first two steps. {@link
- * InputCoordinator} is the driver's part of all of them.
+ * <p>So an unchanged line runs none of the job's code, and its body is never shuffled. A {@link
+ * BulkLoad} skips the first two steps. {@link InputCoordinator} is the driver's part of all of
+ * them.
  */
 package dev.deltaforge.engine.operator.input;
