@@ -52,11 +52,6 @@ public record Plan(List<PlanNode> planNodes, List<PlannedStep> steps) {
     }
 
     @Override
-    public boolean isSortedByReceiver() {
-      return List.of(Operator.Kind.TABLE, Operator.Kind.ORDERED).contains(operator.kind());
-    }
-
-    @Override
     public Optional<ListKey> listKey() {
       return operator.listKey();
     }

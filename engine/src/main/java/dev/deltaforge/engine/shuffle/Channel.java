@@ -22,9 +22,6 @@ public interface Channel {
    */
   Cursor combine(Cursor rows);
 
-  /** Returns whether senders only partition its rows, which they could seldom combine. */
-  boolean isSortedByReceiver();
-
   /** Returns the key of its rows, if they may travel in lists. */
   Optional<ListKey> listKey();
 

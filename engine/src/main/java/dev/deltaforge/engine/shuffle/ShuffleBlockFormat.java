@@ -48,15 +48,6 @@ final class ShuffleBlockFormat {
       longestRow = Math.max(longestRow, rows.length());
     }
 
-    /** Appends a row to a block whose rows are in no order. */
-    void addUnsorted(byte[] row, int length, long weight) {
-      if (isEmpty()) {
-        out.writeFixed(0, HEADER);
-      }
-      Varints.writeRow(out, row, 0, length, 0, weight);
-      longestRow = Math.max(longestRow, length);
-    }
-
     boolean isEmpty() {
       return out.length() == 0;
     }

@@ -32,15 +32,11 @@ public final class ShuffleReader {
   /** Is added to a channel's number in the blocks that hold its lists. */
   static final int LISTS = 1 << 15;
 
-  /** The same for blocks whose rows are in no order. */
-  static final int UNSORTED = 1 << 14;
-
   private final Map<Integer, Deque<SortedRun>> sortedRuns = new HashMap<>();
   private final long budget;
   private final Spool spool;
   private final Thresholds.Spills spills;
   private final int shard;
-  private int partitions;
 
   /** One sorted run, as in an external sort, and the length of its longest row. */
   private record SortedRun(SpooledRows rows, int longestRow, boolean isSmall) {
@@ -64,9 +60,7 @@ public final class ShuffleReader {
 
   /** Returns whether a channel has rows. */
   public boolean has(int channel) {
-    return sortedRuns.containsKey(channel)
-        || sortedRuns.containsKey(channel + UNSORTED)
-        || sortedRuns.containsKey(channel + LISTS);
+    return sortedRuns.containsKey(channel) || sortedRuns.containsKey(channel + LISTS);
   }
 
   /** Returns a channel's rows, once, after they have passed through {@code readAhead}. */
@@ -92,28 +86,7 @@ public final class ShuffleReader {
   }
 
   Cursor open(int channel) {
-    Deque<SortedRun> unsorted = sortedRuns.remove(channel + UNSORTED);
-    if (unsorted == null) {
-      return open(channel, budget);
-    }
-    SortBuffer buffer = new SortBuffer(partitions);
-    RowSorter sorter = new RowSorter();
-    long bytes = 0;
-    for (SortedRun block : unsorted) {
-      for (Cursor rows = block.rows().cursor(); rows.next(); ) {
-        bytes += buffer.add(rows.row(), rows.length(), rows.weight());
-        if (bytes > budget / 2) {
-          sortedRuns
-              .computeIfAbsent(channel, none -> new ArrayDeque<>())
-              .add(spooled(buffer.drain(sorter)));
-          bytes = 0;
-        }
-      }
-    }
-    Cursor last = buffer.drain(sorter);
-    return sortedRuns.containsKey(channel)
-        ? MergingCursor.of(List.of(last, open(channel, budget / 2)))
-        : last;
+    return open(channel, budget);
   }
 
   private Cursor open(int channel, long memoryBytes) {
@@ -151,10 +124,6 @@ public final class ShuffleReader {
       taken = take(waiting, Integer.MAX_VALUE, memoryBytes);
     }
     return taken;
-  }
-
-  void setPartitions(int count) {
-    partitions = count;
   }
 
   int shard() {

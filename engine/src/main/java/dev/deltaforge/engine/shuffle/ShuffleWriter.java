@@ -46,7 +46,6 @@ public final class ShuffleWriter {
   private final ListPacker[] packers;
   private final SortBuffer[] lists;
 
-  private final Partitioner[] partitioners;
   private final RowSorter sorter = new RowSorter();
   private final ShuffleBlockWriter block = new ShuffleBlockWriter();
   private final Map<Integer, ChannelOutput> sent = new HashMap<>();
@@ -65,7 +64,6 @@ public final class ShuffleWriter {
     this.context = context;
     this.stage = stage;
     this.reader = reader;
-    reader.setPartitions(shards.partitions());
     this.channels = channels;
     this.shards = shards;
     this.blockBytes = spills.blockBytes();
@@ -77,7 +75,6 @@ public final class ShuffleWriter {
             context.memoryBytes() / 4);
     this.buffers = new SortBuffer[channels.size()];
     this.tables = new Channel.HashAggregate[channels.size()];
-    this.partitioners = new Partitioner[channels.size()];
     this.packers = new ListPacker[channels.size()];
     this.lists = new SortBuffer[channels.size()];
   }
@@ -95,12 +92,7 @@ public final class ShuffleWriter {
     if (tables[channel] != null && tables[channel].offer(row, length, weight)) {
       return;
     }
-    if (partitioners[channel] != null) {
-      partitioners[channel].add(row, length, weight);
-      bufferedBytes += length;
-    } else if (packers[channel] == null
-        || !packsLists
-        || !packers[channel].offer(row, length, weight)) {
+    if (packers[channel] == null || !packsLists || !packers[channel].offer(row, length, weight)) {
       bufferedBytes += buffers[channel].add(row, length, weight);
     }
     if (bufferedBytes > budget) {
@@ -111,10 +103,6 @@ public final class ShuffleWriter {
   private void open(int channel) {
     buffers[channel] = new SortBuffer(shards.partitions());
     tables[channel] = channels.get(channel).newHashAggregate(hashedKeys).orElse(null);
-    if (channels.get(channel).isSortedByReceiver()
-        && channels.get(channel).kindFrom(stage) == Kind.SHUFFLE) {
-      partitioners[channel] = new Partitioner(channel);
-    }
     Channel.ListKey key = channels.get(channel).listKey().orElse(null);
     if (key != null && channels.get(channel).kindFrom(stage) == Kind.SHUFFLE) {
       SortBuffer buffer = new SortBuffer(shards.partitions());
@@ -146,9 +134,6 @@ public final class ShuffleWriter {
 
   /** Sends what it holds for one channel. */
   public void flush(int channel) {
-    if (partitioners[channel] != null) {
-      partitioners[channel].flush();
-    }
     SortBuffer rows = buffers[channel];
     if (tables[channel] != null) {
       tables[channel].drain(rows::addCombined);
@@ -188,38 +173,6 @@ public final class ShuffleWriter {
           and the batches stay pending. A record's constructor must leave its own values as they are.""");
     }
     return stays;
-  }
-
-  /** Puts a channel's rows straight into blocks for their shards. */
-  private final class Partitioner {
-    private final int channel;
-    private final ShuffleBlockWriter[] blocks = new ShuffleBlockWriter[shards.count()];
-    private final Digest.Sum digest = new Digest.Sum();
-    private final BitSet reached = new BitSet();
-    private long grossWeight;
-
-    Partitioner(int channel) {
-      this.channel = channel;
-    }
-
-    void add(byte[] row, int length, long weight) {
-      int shard = shards.of(Partitions.of(row));
-      if (blocks[shard] == null) {
-        blocks[shard] = new ShuffleBlockWriter();
-        reached.set(shard);
-      }
-      blocks[shard].addUnsorted(row, length, weight);
-      digest.add(row, length, weight);
-      grossWeight = Weights.plus(grossWeight, Math.abs(weight));
-    }
-
-    void flush() {
-      int label = channel + ShuffleReader.UNSORTED;
-      for (int shard : reached.stream().filter(it -> !blocks[it].isEmpty()).toArray()) {
-        context.send(channels.get(channel).stage(), shard, blocks[shard].finish(label, shard));
-      }
-      sent.put(channel, new ChannelOutput(digest.digest(), grossWeight, reached));
-    }
   }
 
   /** Cuts sorted rows into blocks for their shards, and takes the audit's digest. */
