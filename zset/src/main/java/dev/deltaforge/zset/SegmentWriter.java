@@ -11,7 +11,6 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class SegmentWriter {
   static final int CHUNK_BYTES = 256 << 10;
 
-  private static final int MANY_ROWS = 48;
   private static final int LONG_PREFIX = 1 << 10;
   private static final int LONGEST_CHUNK_BYTES = 8 << 20;
 
@@ -90,8 +89,7 @@ public final class SegmentWriter {
    */
   private void endWhatIsFull(int sharedByNext) {
     long prefix = sharedByNext < LONG_PREFIX ? 0 : sharedByNext;
-    int fullBytes = blockRows < MANY_ROWS ? layout.blockBytes : layout.narrowBlockBytes();
-    if (chunk.length() - blockStart >= Math.max(fullBytes, 4 * prefix)) {
+    if (chunk.length() - blockStart >= Math.max(layout.blockBytes, 4 * prefix)) {
       endBlock();
       if (chunk.length() + longSeparatorBytes
           >= Math.max(CHUNK_BYTES, Math.min(64 * prefix, LONGEST_CHUNK_BYTES))) {
@@ -173,11 +171,6 @@ public final class SegmentWriter {
       this.interim = interim;
       this.blockBytes = blockBytes;
       this.compression = compression;
-    }
-
-    /** Returns the size for a block of many rows, of which a lookup wants only one. */
-    int narrowBlockBytes() {
-      return this == BULKY ? PROBED.blockBytes : blockBytes;
     }
 
     /**
