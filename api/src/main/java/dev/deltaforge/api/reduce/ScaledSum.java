@@ -89,14 +89,18 @@ final class ScaledSum<T, V, R> implements Reducer.Invertible<T, ScaledSum.Sum<V>
   @Override
   public Sum<V> valueOf(T row) {
     V value = plain.valueOf(row);
+    if (value instanceof BigDecimal only) {
+      return new Sum<>(value, countsOf(0, only));
+    }
     List<Count> counts = List.of();
     for (Scales.Found decimal : Scales.decimalsIn(plainValues, value)) {
-      if (decimal.value().scale() > 0) {
-        List<Count> one = List.of(new Count(decimal.field(), decimal.value().scale(), 1));
-        counts = counts.isEmpty() ? one : add(counts, one);
-      }
+      counts = add(counts, countsOf(decimal.field(), decimal.value()));
     }
     return new Sum<>(value, counts);
+  }
+
+  private static List<Count> countsOf(int field, BigDecimal one) {
+    return one.scale() > 0 ? List.of(new Count(field, one.scale(), 1)) : List.of();
   }
 
   @Override
