@@ -53,7 +53,7 @@ A local cluster of 4 workers took recrawls of 3,000 copies of 119 saved pages (`
 | each process's own cache | 35, 31, 32 | 8.8, 8.2, 7.8 | 0.16, 0.18, 0.13 |
 | forced to ask the owners | 49, 38, 34 | 19.6, 14.9, 13.5 | 0.19, 0.19, 0.14 |
 
-A call to an owner cost about 2 core-ms in those young processes. With 1,200 owners nearly every page needs a call of its own, which would then cost more CPU than its marker saves. A cheaper channel than HTTP is the next step.
+A call to an owner cost about 2 core-ms in those young processes. With 1,200 owners nearly every page needs a call of its own, which would then cost more CPU than its marker saves. [Owners are now always asked, by datagram](wide-ingest.md).
 
 ## What gained nothing
 
