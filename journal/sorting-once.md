@@ -23,7 +23,7 @@ Each line includes those above it. These are the core-seconds of one round, and 
 - **A shared sort** (`SharedSortRule`, about 200 lines). `page scores` is added up from the sorted rows of `inlinks`, so links are shuffled once for both. The planner proves from the bytecode that the table has the totals' key and values.
   Only totals share, and only with a table. Joins and reducers with one key still sort apart.
 - **Sorting at the receiver.** Senders only put the rows of tables and rankings into blocks for their shards. That moved the sort and did not shrink it, and unsorted blocks cannot leave out shared prefixes.
-  The code is in the commit "Sort tables and rankings at the receiver". We did not try it with thousands of senders.
+  The code is in `9ed1cfc3`, "Sort tables and rankings at the receiver". We did not try it with thousands of senders.
 
 | also tried | cold | warm |
 | --- | --- | --- |
