@@ -42,8 +42,8 @@ A retraction does not check this hash, since a result may hold something, such a
 | Parse the deployment and find the thread clock once | they were 0.9% of a web tick | kept |
 | Size the stages after the maps by the records whose rows changed | creating and syncing a run's files was 3% of a noisy tick; the gain was not measured alone | kept |
 | A Bloom filter before each table of fingerprints | those lookups were 5% of a small recrawl; the gain was not measured alone | kept |
-| Prefetch those tables for 16 lines at once | none: 5.1% of a small recrawl, against 5.2%. The long searches of a miss are the cost | removed; PREFETCH |
-| A table in each cached block, to skip 128 bytes of rows at once | 0.6% of a small tick or a day, for 100 lines | removed; SKIP |
+| Prefetch those tables for 16 lines at once | none: 5.1% of a small recrawl, against 5.2%. The long searches of a miss are the cost | removed; `3e703b7a1` |
+| A table in each cached block, to skip 128 bytes of rows at once | 0.6% of a small tick or a day, for 100 lines | removed; `127638316` |
 | Compile with the quick compiler sooner, and with the optimizing one four to eight times later | ticks 49 to 96 cost 0.93 on web pages and 0.97 on small ones. But noisy ticks cost 1.07, and cold builds 0.94, 1.06 and 1.07 | not committed |
 | A fan-in of 12, with blocks cached from their first read | none | not committed |
 
