@@ -1,0 +1,42 @@
+# Resident workers
+
+On 1,000 machines a tick's run took 5.2 s against a floor of 0.95. [Of that](thousand.md#freshness), 1.4 s lay in the stages beyond their slowest tasks, and the executors spent 78 core-seconds outside the tasks.
+A second way to run tasks was to stay only if it made the run 1.5 times faster on 125 machines or more.
+
+## The design
+
+A prototype restarted the whole run when a worker was lost, and had no answer to a missing link or a stuck task.
+
+| option | why, or why not |
+| --- | --- |
+| Restart the run on any trouble | A missing link fails every try, and a false suspicion on a busy network becomes a loop. Not built |
+| Fall back on Spark jobs | That code would be cold just when a fault had cost time already. Not built |
+| Acknowledge every push, and route around failures | More packets, and a lost worker still needs a mechanism of its own. Not built |
+| **Push without guarantees, keep a copy, and let the driver repair** | Chosen. One rule covers retries, speculation, dead relays, missing links, and killed or frozen workers |
+
+Blocks are named by the attempt that made them, so a worker that wakes can do no harm. Nothing is ended on suspicion, which can therefore come after one second.
+
+`PluginContext.hostname` throws in a real executor, though not in local mode, so the worker reads its host from its command line.
+At first one thread serialized every task, at 0.2 ms each. That would be 50 ms a stage with 250 shards, so each link now does its own.
+
+## New executors
+
+A killed worker added 1.4 to 2.1 s. But if the last victim's new executor had just taken its shard back, a kill added 4 s, since that executor's map took 2.3 s in place of 0.16.
+Speculation made it worse: the standby replica won the first stage and kept the shard, so the new executor was still cold in the next run.
+It now repeats its shard's tasks after a run, with writes discarded, before it gets any that count. The standby also rehearses again at once if a third of its executors are new.
+
+## Where a local tick's time goes
+
+These are medians of 30 ticks on 8 workers, on a busy machine.
+
+| | seconds |
+| --- | --- |
+| until the last upload is acknowledged | 0.81 |
+| the six stages' slowest tasks | 0.47 |
+| the stages beyond those | 0.11 |
+| the run outside its stages, mostly calls to the NameNode | 0.13 |
+| the pause before the run, its commit, and a follower's read | about 0.5 |
+
+The executors used 3.4 of the tick's 14.6 core-seconds, and the standby's executors under 0.1.
+
+The maps and the last stage each wait about 0.1 s for a synced file. The maps' file could go to the last stage as derived state does, but it holds record bodies, which rows name by their place. We did not try that.
