@@ -19,6 +19,16 @@ Blocks are named by the attempt that made them, so a worker that wakes can do no
 `PluginContext.hostname` throws in a real executor, though not in local mode, so the worker reads its host from its command line.
 At first one thread serialized every task, at 0.2 ms each. That would be 50 ms a stage with 250 shards, so each link now does its own.
 
+## On one machine
+
+The two ways took turns in one application, with 8 workers on a busy machine. These are the last ten ticks of each.
+
+| | Spark jobs | resident workers |
+| --- | --- | --- |
+| a tick's run, s: median and range | 1.01 (0.77 to 1.34) | 0.68 (0.51 to 1.28) |
+| its six stages beyond their slowest tasks | 0.44 | 0.12 |
+| each way's first run after the build | 1.79 | 1.03 |
+
 ## New executors
 
 A killed worker added 1.4 to 2.1 s. But if the last victim's new executor had just taken its shard back, a kill added 4 s, since that executor's map took 2.3 s in place of 0.16.
