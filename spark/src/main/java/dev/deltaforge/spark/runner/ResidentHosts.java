@@ -94,6 +94,10 @@ final class ResidentHosts {
     return spared;
   }
 
+  int shardsOn(Link link) {
+    return Collections.frequency(Arrays.asList(hosts), link);
+  }
+
   /** Notes where a shard's task has finished, since what it sent to its own shard lies there. */
   void finishedOn(int shard, Link link) {
     hosts[shard] = link;

@@ -199,7 +199,8 @@ final class ResidentScheduler {
             task.work,
             task.task,
             input,
-            pushes ? grid : null));
+            pushes ? grid : null,
+            hosts.shardsOn(attempt.link) > task.work.tasksPerHeap()));
   }
 
   /** Returns the sender's earliest output whose piece the attempt has or can be sent, or null. */

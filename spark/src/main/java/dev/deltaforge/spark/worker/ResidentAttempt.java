@@ -29,6 +29,8 @@ final class ResidentAttempt {
   /** Pushes are under way when a stage begins. One that takes longer has probably gone astray. */
   private static final Duration PATIENCE = Duration.ofMillis(300);
 
+  static final int SLOTS_OF_A_CORE = 2;
+
   private final Launch launch;
   private final Exchange exchange;
   private final Semaphore slots;
@@ -83,7 +85,8 @@ final class ResidentAttempt {
       input.forEach(piece -> lacking.clear((int) (piece.name().attempt() - workflow())));
       return new ResidentCalls.Lacks(workflow(), launch.attempt(), lacking);
     }
-    slots.acquire();
+    int taken = launch.sharesCore() ? 1 : SLOTS_OF_A_CORE;
+    slots.acquire(taken);
     Spool sent = ExecutorResources.current().spool();
     Outcome<?> outcome = null;
     try {
@@ -91,7 +94,7 @@ final class ResidentAttempt {
       return new ResidentCalls.Finished(workflow(), launch.attempt(), outcome);
     } finally {
       shield();
-      slots.release();
+      slots.release(taken);
       if (!(outcome instanceof Outcome.Kept)) {
         sent.close();
       }
@@ -110,14 +113,13 @@ final class ResidentAttempt {
     attempt.endIfKilled();
     expose();
     List<ShuffleBlock> bundles = input.stream().flatMap(it -> it.bundles().stream()).toList();
-    return launch
-        .work()
-        .run(
-            task,
-            bundles.stream().map(this::read).iterator(),
-            attempt,
-            sent,
-            (result, writer) -> keep(result, writer, sent));
+    StageWork work = launch.sharesCore() ? launch.work().withHalfTheMemory() : launch.work();
+    return work.run(
+        task,
+        bundles.stream().map(this::read).iterator(),
+        attempt,
+        sent,
+        (result, writer) -> keep(result, writer, sent));
   }
 
   /** An interrupt would close the file of the bundle's spool, which other attempts share. */

@@ -18,6 +18,7 @@ public final class ResidentCalls {
    *
    * @param senders the attempts whose pieces are its input, less {@code workflow}
    * @param grid where to push what it sends, or null if that is only to be kept
+   * @param sharesCore whether it runs beside another attempt on its core, with half of the memory
    */
   public record Launch(
       long workflow,
@@ -27,7 +28,8 @@ public final class ResidentCalls {
       StageWork work,
       Task<?> task,
       BitSet senders,
-      Grid grid)
+      Grid grid,
+      boolean sharesCore)
       implements Serializable {}
 
   /** Ends an attempt that nobody waits for. */

@@ -123,7 +123,7 @@ final class ResidentWorker implements Link.Receiver, AutoCloseable {
 
   private void start(Launch launch, Exchange exchange, Link from) {
     if (slots == null) {
-      slots = new Semaphore(launch.work().tasksPerHeap(), true);
+      slots = new Semaphore(ResidentAttempt.SLOTS_OF_A_CORE * launch.work().tasksPerHeap(), true);
     }
     ResidentAttempt attempt = new ResidentAttempt(launch, exchange, slots, from);
     attempts.put(launch.attempt(), attempt);

@@ -33,6 +33,10 @@ public record StageWork(
     implements Serializable {
   private record Ran<R>(R result, BundleWriter writer) {}
 
+  StageWork withHalfTheMemory() {
+    return new StageWork(id, job, shards, sendsTo, 2 * tasksPerHeap, reads, route, faults);
+  }
+
   /** Returns the same work, for tasks that only warm an executor up. */
   public StageWork discardingWrites() {
     return new StageWork(

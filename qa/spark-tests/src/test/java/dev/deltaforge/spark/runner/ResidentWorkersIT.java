@@ -106,6 +106,11 @@ class ResidentWorkersIT {
     Standalone.signal("STOP", victim);
     try {
       assertThat(processes()).doesNotContain(victim);
+      // The substitute divides its heap between two shards.
+      var tasks = IntStream.range(0, WORKERS).mapToObj(SharesOfHeap::new).toList();
+      try (Workflow workflow = open()) {
+        assertThat(workflow.run(new Stage<>(0, "look", List.of(), tasks))).contains(8L);
+      }
     } finally {
       Standalone.signal("CONT", victim);
     }
@@ -214,6 +219,13 @@ class ResidentWorkersIT {
         file.finish();
       }
       return process;
+    }
+  }
+
+  private record SharesOfHeap(int shard) implements Task<Long> {
+    @Override
+    public Long run(TaskContext context) {
+      return Runtime.getRuntime().maxMemory() / context.memoryBytes();
     }
   }
 
