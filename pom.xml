@@ -27,6 +27,7 @@
     <module>connect-kafka</module>
     <module>connect-postgres</module>
     <module>connect-opensearch</module>
+    <module>connect-iceberg</module>
     <module>server</module>
     <module>spark</module>
     <module>spark-standalone</module>
@@ -57,6 +58,7 @@
     <spark.version>4.3.0</spark.version>
     <hadoop.version>3.5.0</hadoop.version>
     <aws.version>2.59.7</aws.version>
+    <iceberg.version>1.12.0</iceberg.version>
     <kafka.version>4.4.0</kafka.version>
     <opensearch.version>2.19.7</opensearch.version>
     <!-- How many JVMs share a module's *Test classes, and its *IT classes. -->
@@ -188,6 +190,11 @@
         <version>4.2.13.Final</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>com.github.ben-manes.caffeine</groupId>
+        <artifactId>caffeine</artifactId>
+        <version>3.2.3</version>
       </dependency>
       <dependency>
         <groupId>commons-io</groupId>

@@ -21,6 +21,7 @@
     <module>opt-kafka</module>
     <module>opt-postgres</module>
     <module>opt-opensearch</module>
+    <module>opt-iceberg</module>
     <module>spark</module>
     <module>kubernetes</module>
     <module>shaded</module>

@@ -100,6 +100,11 @@
       <artifactId>deltaforge-connect-postgres</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-connect-iceberg</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 
   <build>
@@ -174,6 +179,12 @@
                 <relocation><pattern>org.locationtech.</pattern><shadedPattern>${shade}.org.locationtech.</shadedPattern></relocation>
                 <relocation><pattern>org.objectweb.</pattern><shadedPattern>${shade}.org.objectweb.</shadedPattern></relocation>
                 <relocation><pattern>org.apache.kafka.</pattern><shadedPattern>${shade}.org.apache.kafka.</shadedPattern></relocation>
+                <relocation><pattern>org.apache.iceberg.</pattern><shadedPattern>${shade}.org.apache.iceberg.</shadedPattern></relocation>
+                <relocation><pattern>org.apache.avro.</pattern><shadedPattern>${shade}.org.apache.avro.</shadedPattern></relocation>
+                <relocation><pattern>org.apache.commons.compress.</pattern><shadedPattern>${shade}.org.apache.commons.compress.</shadedPattern></relocation>
+                <relocation><pattern>org.apache.commons.lang3.</pattern><shadedPattern>${shade}.org.apache.commons.lang3.</shadedPattern></relocation>
+                <relocation><pattern>org.roaringbitmap.</pattern><shadedPattern>${shade}.org.roaringbitmap.</shadedPattern></relocation>
+                <relocation><pattern>dev.failsafe.</pattern><shadedPattern>${shade}.dev.failsafe.</shadedPattern></relocation>
                 <relocation><pattern>org.apache.hc.</pattern><shadedPattern>${shade}.org.apache.hc.</shadedPattern></relocation>
                 <relocation><pattern>org.reactivestreams.</pattern><shadedPattern>${shade}.org.reactivestreams.</shadedPattern></relocation>
                 <relocation><pattern>software.amazon.</pattern><shadedPattern>${shade}.software.amazon.</shadedPattern></relocation>

@@ -50,6 +50,12 @@
     </dependency>
     <dependency>
       <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-connect-iceberg</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
       <artifactId>deltaforge-connect-opensearch</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
@@ -58,6 +64,37 @@
       <groupId>dev.deltaforge</groupId>
       <artifactId>deltaforge-fault-tests</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-store-s3</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-s3-server</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-examples</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <!-- Iceberg's own REST catalog, which keeps its tables in SQLite. -->
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-core</artifactId>
+      <version>${iceberg.version}</version>
+      <classifier>tests</classifier>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.xerial</groupId>
+      <artifactId>sqlite-jdbc</artifactId>
+      <version>3.55.0.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

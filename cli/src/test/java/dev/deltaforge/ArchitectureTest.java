@@ -75,6 +75,9 @@ class ArchitectureTest {
           entry("connect-kafka", List.of("api", "errors", "protocol", "formats", "connect")),
           entry("connect-postgres", List.of("api", "errors", "protocol", "connect")),
           entry("connect-opensearch", List.of("api", "errors", "protocol", "connect")),
+          entry(
+              "connect-iceberg",
+              List.of("api", "errors", "zset", "store", "protocol", "formats", "connect")),
           entry("client", List.of("errors", "protocol")),
           entry(
               "server",

@@ -13,15 +13,21 @@ import dev.deltaforge.store.model.Version;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Takes one sink's target to the newest version, in one step however far behind it is. */
+/**
+ * Takes one sink's target to the newest version: in one step however far behind it is, unless it
+ * {@linkplain Sink#versionsKept keeps several}.
+ */
 final class SinkConnector implements Connector {
   private static final Logger LOG = LoggerFactory.getLogger(SinkConnector.class);
 
   /** A target may lose a table, or be restored, while nothing is published. */
   private static final Duration RECHECK = Duration.ofMinutes(1);
+
+  private static final Set<ErrorCode> REFUSALS = Set.of(ErrorCode.BAD_USAGE, ErrorCode.NOT_FOUND);
 
   private final Store store;
   private final SinkAddress address;
@@ -45,34 +51,52 @@ final class SinkConnector implements Connector {
 
   @Override
   public void catchUp(Resume choice) {
-    checkWanted();
-    try (Sink sink = address.open()) {
-      var planner = new StepPlanner(store, spec, sink);
-      Version head = planner.head();
-      Optional<StepPlanner.Plan> plan =
-          head.number() == 0 ? Optional.empty() : planner.plan(choice == Resume.RELOAD);
-      if (plan.isEmpty()) {
-        savePosition(head);
-      } else if (mayOutlastItsConsumer(plan.get().step())) {
-        long oldest =
-            plan.get().feeds().stream()
-                .mapToLong(it -> it.changes().from())
-                .filter(from -> from > 0)
-                .min()
-                .orElse(head.number());
-        store.kept().whilePinned(oldest, () -> take(plan.get(), sink, head));
-      } else {
-        take(plan.get(), sink, head);
+    boolean reloads = choice == Resume.RELOAD;
+    long wanted = store.head().number();
+    long passed = reloads ? Long.MAX_VALUE : 0;
+    do {
+      checkWanted();
+      try (Sink sink = address.open()) {
+        var planner = new StepPlanner(store, spec, sink, passed);
+        passed = planner.destination().number();
+        try {
+          step(planner, sink, reloads);
+        } catch (DeltaForgeException e) {
+          // A version that the target can never hold must not keep it from one that mends that.
+          if (passed >= wanted || !REFUSALS.contains(e.code())) {
+            throw e;
+          }
+          LOG.warn("The sink '{}' leaves out version {}. {}", spec.name(), passed, e.getMessage());
+        }
+      } catch (Exception e) {
+        throw address.config().withoutPassword(e);
       }
-    } catch (Exception e) {
-      throw address.config().withoutPassword(e);
-    }
+    } while (passed < wanted);
     recheckNanos = System.nanoTime() + RECHECK.toNanos();
   }
 
   @Override
   public void stop() {
     writer.stop();
+  }
+
+  private void step(StepPlanner planner, Sink sink, boolean reloads) throws Exception {
+    Version version = planner.destination();
+    Optional<StepPlanner.Plan> plan =
+        version.number() == 0 ? Optional.empty() : planner.plan(reloads);
+    if (plan.isEmpty()) {
+      savePosition(version);
+    } else if (mayOutlastItsConsumer(plan.get().step())) {
+      long oldest =
+          plan.get().feeds().stream()
+              .mapToLong(it -> it.changes().from())
+              .filter(from -> from > 0)
+              .min()
+              .orElse(version.number());
+      store.kept().whilePinned(oldest, () -> take(plan.get(), sink, version));
+    } else {
+      take(plan.get(), sink, version);
+    }
   }
 
   /** The consumer may hold no version during a load, or may pass its limit while it catches up. */
@@ -87,7 +111,7 @@ final class SinkConnector implements Connector {
                         || 2 * it.lagVersions() > it.limit().versions());
   }
 
-  private Registry take(StepPlanner.Plan plan, Sink sink, Version head) {
+  private Registry take(StepPlanner.Plan plan, Sink sink, Version version) {
     try {
       checkWanted();
       sink.begin(plan.step());
@@ -97,7 +121,7 @@ final class SinkConnector implements Connector {
     } catch (Exception e) {
       throw address.config().withoutPassword(e);
     }
-    return savePosition(head);
+    return savePosition(version);
   }
 
   private void checkWanted() {

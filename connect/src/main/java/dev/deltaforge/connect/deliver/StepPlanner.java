@@ -34,10 +34,14 @@ final class StepPlanner {
   private static final int MOST_UNFINISHED = 16;
 
   /** A step, and the rows to write. */
-  record Plan(Step step, List<Feed> feeds) {}
+  record Plan(Step step, List<Feed> feeds, boolean writesFiles) {}
 
   /** See {@link KeyChanges#read} for {@code wasUnique}. */
-  record Feed(SinkTable table, KeyChanges changes, boolean wasUnique) implements Serializable {}
+  record Feed(SinkTable table, KeyChanges changes, boolean wasUnique) implements Serializable {
+    Feed within(int first, int end) {
+      return new Feed(table, changes.within(first, end), wasUnique);
+    }
+  }
 
   private final Store store;
   private final ConnectorSpec spec;
@@ -45,22 +49,27 @@ final class StepPlanner {
   private final String saved;
   private final Checkpoint before;
   private final long number;
-  private final Version head;
+  private final Version destination;
   private final List<Feed> feeds = new ArrayList<>();
 
-  /** Reads the head after the checkpoint, so that no step leads back to an earlier version. */
-  StepPlanner(Store store, ConnectorSpec spec, Sink sink) throws Exception {
+  /**
+   * Reads the head after the checkpoint, so that no step leads back to an earlier version.
+   *
+   * @param passed the step leads beyond this version, unless it is the newest
+   */
+  StepPlanner(Store store, ConnectorSpec spec, Sink sink, long passed) throws Exception {
     this.store = store;
     this.spec = spec;
     this.sink = sink;
     saved = sink.checkpoint().orElse(null);
     before = saved == null ? Checkpoint.ofEmptyTarget() : Checkpoint.parse(saved);
     number = before.step() + 1;
-    head = store.head();
+    destination = nextVersion(Math.max(passed, before.held().version()));
   }
 
-  Version head() {
-    return head;
+  /** Returns the version that the step leads to. */
+  Version destination() {
+    return destination;
   }
 
   /** Returns the tables of a version that a sink wants, or throws if one is missing. */
@@ -75,13 +84,13 @@ final class StepPlanner {
     return Projection.shapeOf(table, spec.fields().getOrDefault(table.name(), List.of()));
   }
 
-  /** Returns nothing if the target has the head already. */
+  /** Returns nothing if the target has that version already. */
   Optional<Plan> plan(boolean reload) throws Exception {
-    var goal = new Checkpoint.Mark(head.number(), head.id());
+    var goal = new Checkpoint.Mark(destination.number(), destination.id());
     List<Version> bases = reload ? List.of() : bases();
     List<SinkTable> tables = new ArrayList<>();
     Map<String, Checkpoint.Copy> copies = new TreeMap<>();
-    for (Table table : tablesOf(spec, head)) {
+    for (Table table : tablesOf(spec, destination)) {
       SinkTable planned = plan(table, bases);
       tables.add(planned);
       copies.put(table.name(), new Checkpoint.Copy(planned.generation(), planned.layout()));
@@ -99,15 +108,31 @@ final class StepPlanner {
     var step =
         new Step(
             number,
-            head.number(),
-            head.id(),
+            destination.number(),
+            destination.id(),
+            keepsHeldVersion(),
             tables,
             feeds.stream().map(feed -> feed.table().name()).collect(Collectors.toSet()),
             saved,
             new Checkpoint(number, nonce, before.held(), List.copyOf(unfinished), before.tables())
                 .text(),
             new Checkpoint(number, "", goal, List.of(), copies).text());
-    return Optional.of(new Plan(step, feeds));
+    return Optional.of(new Plan(step, feeds, sink.writesFiles()));
+  }
+
+  private Version nextVersion(long passed) {
+    Version head = store.head();
+    long choices = Math.min(sink.versionsKept(), head.number() - passed);
+    if (choices <= 1 || before.tables().isEmpty() || !keepsHeldVersion()) {
+      return head;
+    }
+    return store.kept().history(sink.versionsKept()).stream()
+        .filter(it -> it.number() > passed)
+        .reduce(head, (later, earlier) -> earlier);
+  }
+
+  private boolean keepsHeldVersion() {
+    return store.kept().has(before.held().version(), before.held().id());
   }
 
   private SinkTable plan(Table table, List<Version> bases) throws Exception {
@@ -120,7 +145,8 @@ final class StepPlanner {
       if (kept.layout().equals(copy.layout()) && sink.has(kept)) {
         for (Version base : bases) {
           if (!base.table(table.name()).digest().equals(table.digest())) {
-            KeyChanges changes = KeyChanges.of(store, table, shape, base.number(), head.number());
+            KeyChanges changes =
+                KeyChanges.of(store, table, shape, base.number(), destination.number());
             feeds.add(new Feed(kept, changes, base.number() == before.held().version()));
           }
         }
@@ -128,7 +154,7 @@ final class StepPlanner {
       }
     }
     var loaded = new SinkTable(table.name(), shape, table.keyFields(), number);
-    feeds.add(new Feed(loaded, KeyChanges.of(store, table, shape, 0, head.number()), true));
+    feeds.add(new Feed(loaded, KeyChanges.of(store, table, shape, 0, destination.number()), true));
     return loaded;
   }
 

@@ -83,7 +83,10 @@ final class StepWriter {
     }
     int threads =
         (int) Math.min(Math.min(mostWriters, MOST_THREADS), 1 + bytes / LEAST_BYTES_A_THREAD);
-    return runHere(tasks(plan, threads, threads));
+    return runHere(
+        plan.writesFiles() && bytes < sinks.largeBytes()
+            ? tasksByTable(plan, threads)
+            : tasks(plan, threads, threads));
   }
 
   /** Runs the tasks in waves, between which a deployment or another sink gets the workers. */
@@ -131,18 +134,27 @@ final class StepWriter {
     new Thread(work, "sink-writer").start();
   }
 
+  /** Gives each feed whole to one task. The other tasks get none of its partitions. */
+  private List<WriteTask> tasksByTable(StepPlanner.Plan plan, int threads) {
+    int count = Math.min(threads, plan.feeds().size());
+    List<WriteTask> tasks = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      List<StepPlanner.Feed> feeds = new ArrayList<>();
+      for (StepPlanner.Feed feed : plan.feeds()) {
+        feeds.add(feeds.size() % count == i ? feed : feed.within(0, 0));
+      }
+      tasks.add(new WriteTask(i, address, plan.step(), feeds, store.storage().location()));
+    }
+    return tasks;
+  }
+
   private List<WriteTask> tasks(StepPlanner.Plan plan, int count, int shards) {
     List<WriteTask> tasks = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       int first = Shards.first(i, count, store.partitions());
       int end = Shards.first(i + 1, count, store.partitions());
       List<StepPlanner.Feed> feeds =
-          plan.feeds().stream()
-              .map(
-                  it ->
-                      new StepPlanner.Feed(
-                          it.table(), it.changes().within(first, end), it.wasUnique()))
-              .toList();
+          plan.feeds().stream().map(it -> it.within(first, end)).toList();
       tasks.add(new WriteTask(i % shards, address, plan.step(), feeds, store.storage().location()));
     }
     return tasks;

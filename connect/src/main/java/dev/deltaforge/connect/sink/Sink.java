@@ -32,6 +32,19 @@ public interface Sink extends AutoCloseable {
   }
 
   /**
+   * Returns how many versions the target keeps for its readers. If it lags, it gets a step for each
+   * of so many of the newest versions.
+   */
+  default int versionsKept() {
+    return 1;
+  }
+
+  /** Returns whether each writer makes a file, so that a small step should have few for a table. */
+  default boolean writesFiles() {
+    return false;
+  }
+
+  /**
    * Returns whether a table that the checkpoint names is still there. If not, it is loaded again.
    */
   default boolean has(SinkTable table) throws Exception {

@@ -41,6 +41,14 @@ public final class SinkRow {
     return this;
   }
 
+  /**
+   * Returns an array that starts with the row as the store encodes it: its partition, and then its
+   * fields. A writer gets its rows in the order of these bytes.
+   */
+  public byte[] encoded() {
+    return bytes;
+  }
+
   /** Returns the row as {@code export} writes it: a JSON object in UTF-8, on one line. */
   public byte[] json() throws IOException {
     return render(whole, 0);

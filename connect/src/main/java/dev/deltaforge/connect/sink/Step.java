@@ -10,6 +10,7 @@ import java.util.Set;
  * One try to take a target to a version.
  *
  * @param number higher than that of every step that has begun on this target, in any history
+ * @param sameHistory whether the version that the target had is known to lead to this one
  * @param tables all that the target has afterwards
  * @param changed the names of those that are loaded, or may get rows
  * @param before the checkpoint that the target had; null if it had none
@@ -20,6 +21,7 @@ public record Step(
     long number,
     long version,
     String versionId,
+    boolean sameHistory,
     List<SinkTable> tables,
     Set<String> changed,
     String before,

@@ -1,5 +1,7 @@
 package dev.deltaforge.formats.export;
 
+import static dev.deltaforge.formats.export.ParquetSink.DECIMAL_DIGITS;
+import static dev.deltaforge.formats.export.ParquetSink.DECIMAL_SCALE;
 import static org.apache.parquet.schema.LogicalTypeAnnotation.dateType;
 import static org.apache.parquet.schema.LogicalTypeAnnotation.decimalType;
 import static org.apache.parquet.schema.LogicalTypeAnnotation.stringType;
@@ -33,9 +35,6 @@ import org.apache.parquet.schema.Types;
 
 /** A shape as Parquet sees it: each field's column type, and how its bytes get there. */
 final class ParquetColumns {
-  // Parquet fixes the scale of a column, and 38 digits is the most that its readers take.
-  private static final int DECIMAL_DIGITS = 38;
-  private static final int DECIMAL_SCALE = 18;
   private static final int DECIMAL_BYTES = 16;
 
   private static final int UUID_BYTES = 16;
@@ -43,16 +42,18 @@ final class ParquetColumns {
   private final RowReader in = new RowReader();
   private final RowWriter utf8 = new RowWriter();
   private final List<Column> columns;
+  private final String advice;
 
   /** Its {@code copy} writes the whole field, or nothing if it is absent. */
   private record Column(Type type, Consumer<RecordConsumer> copy) {}
 
-  ParquetColumns(Shape.Struct shape) {
+  ParquetColumns(Shape.Struct shape, String advice) {
+    this.advice = advice;
     columns = columnsOf(shape);
   }
 
-  MessageType schema(String name) {
-    return new MessageType(name, columns.stream().map(Column::type).toList());
+  MessageType schema() {
+    return new MessageType("table", columns.stream().map(Column::type).toList());
   }
 
   /** Writes a row, which starts with its partition. */
@@ -255,14 +256,13 @@ final class ParquetColumns {
     }
   }
 
-  private static DeltaForgeException doesNotFit(
-      String field, Object value, String type, String remedy) {
+  private DeltaForgeException doesNotFit(String field, Object value, String type, String remedy) {
     return new DeltaForgeException(
         ErrorCode.BAD_USAGE,
         """
         The field '%s' holds %s, which Parquet's %s cannot hold exactly. \
-        Nothing was exported. Export it as jsonl, or %s in the job."""
-            .formatted(field, value, type, remedy));
+        %s, or %s in the job."""
+            .formatted(field, value, type, advice, remedy));
   }
 
   private Binary readDecimal(String field) {

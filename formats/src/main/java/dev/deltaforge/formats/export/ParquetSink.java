@@ -1,12 +1,14 @@
 package dev.deltaforge.formats.export;
 
 import com.github.luben.zstd.Zstd;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.store.model.Table;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.column.ParquetProperties;
@@ -22,7 +24,13 @@ import org.apache.parquet.schema.MessageType;
  * Writes a Parquet file, with one row group in memory. It drives parquet-java's file writer itself,
  * since the usual {@code ParquetWriter} and its codecs would need Hadoop on the class path.
  */
-final class ParquetSink implements RowSink {
+public final class ParquetSink implements RowSink {
+  /** The precision of a decimal column: the most that Parquet's readers take. */
+  public static final int DECIMAL_DIGITS = 38;
+
+  /** The scale of a decimal column, which Parquet fixes. */
+  public static final int DECIMAL_SCALE = 18;
+
   private static final long GROUP_BYTES = 32 << 20;
   private static final long LEAST_GROUP_BYTES = 1 << 20;
 
@@ -47,8 +55,24 @@ final class ParquetSink implements RowSink {
   private RowGroup group;
 
   ParquetSink(Table table, OutputStream out) throws IOException {
-    columns = new ParquetColumns(table.shape());
-    schema = columns.schema(table.name());
+    this(
+        table.shape(),
+        it -> new MessageType(table.name(), it.getFields()),
+        "Nothing was exported. Export it as jsonl",
+        out);
+  }
+
+  /**
+   * Starts a file.
+   *
+   * @param label may give the schema a name, and its fields ids
+   * @param advice what to tell the user about a value that Parquet cannot hold
+   */
+  public ParquetSink(
+      Shape.Struct shape, UnaryOperator<MessageType> label, String advice, OutputStream out)
+      throws IOException {
+    columns = new ParquetColumns(shape, advice);
+    schema = label.apply(columns.schema());
     file =
         new ParquetFileWriter(
             new ParquetStream(out),

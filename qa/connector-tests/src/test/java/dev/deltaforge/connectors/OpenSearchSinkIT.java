@@ -30,7 +30,7 @@ class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
 
   @Test
   void takesEveryType() throws Exception {
-    publishEveryType();
+    publishEveryType(library);
     add();
     library.publish("\0", "x\0");
     syncAndCompare();

@@ -29,7 +29,7 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
 
   @Test
   void eachTypeGetsItsOwnColumnType() throws Exception {
-    publishEveryType();
+    publishEveryType(library);
     add();
     sync(false);
 
@@ -46,7 +46,7 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
 
   @Test
   void theCharacterZeroIsEscapedSoThatNoKeysMerge() throws Exception {
-    publishEveryType();
+    publishEveryType(library);
     add();
     library.publish("a", null, "\0", "x\\\0", "\uFFFF0", "\\u0000");
     sync(false);

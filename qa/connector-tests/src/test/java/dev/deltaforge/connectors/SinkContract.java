@@ -333,7 +333,12 @@ abstract class SinkContract<S extends TargetServer> {
   /** Checks what readers see while a process is held. */
   abstract void whileAStepIsUnfinished() throws Exception;
 
-  void publishEveryType() throws IOException {
+  /** Returns an exported row as the target's types hold it. */
+  JsonNode asKept(JsonNode row) {
+    return row;
+  }
+
+  static void publishEveryType(Library library) throws IOException {
     library.deploy(
         "typed",
         (pipeline, books) ->
@@ -414,11 +419,11 @@ abstract class SinkContract<S extends TargetServer> {
     for (var table : library.export().entrySet()) {
       assertThat(texts(server.rows(name + table.getKey())))
           .as(table.getKey())
-          .isEqualTo(texts(table.getValue()));
+          .isEqualTo(texts(table.getValue().stream().map(this::asKept).toList()));
     }
   }
 
-  private static List<String> texts(List<JsonNode> rows) {
+  static List<String> texts(List<JsonNode> rows) {
     return rows.stream().map(JsonNode::toString).sorted().toList();
   }
 

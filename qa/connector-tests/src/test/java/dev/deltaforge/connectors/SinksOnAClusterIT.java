@@ -8,6 +8,7 @@ import dev.deltaforge.faults.product.Cluster;
 import dev.deltaforge.faults.product.Daemon;
 import dev.deltaforge.faults.strike.Cure;
 import dev.deltaforge.faults.strike.Signals;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * The packaged product keeps both sinks equal to its export, while each part fails in the middle of
+ * The packaged product keeps its sinks equal to its export, while each part fails in the middle of
  * a step.
  */
 @Tag("long")
@@ -29,9 +30,13 @@ class SinksOnAClusterIT {
   private static final Map<String, String> ENVIRONMENT =
       Map.of("DELTAFORGE_SINK_DB_PASSWORD", PostgresServer.PASSWORD);
   private static final List<String> SEARCHED = List.of("pages", "domains");
+  private static final List<String> ALL = List.of("inlinks", "pages", "domain_terms", "domains");
 
   /** A step has begun by then. It is also more than a check of an idle sink sends. */
   private static final int MESSAGES_INTO_A_STEP = 45;
+
+  private static final int MESSAGES_INTO_AN_ICEBERG_STEP = 14;
+  private static final int MESSAGES_INTO_AN_ICEBERG_LOAD = 26;
 
   private final Cli cli = Cli.in(Path.of("../../dist/target/deltaforge"));
   @TempDir Path folder;
@@ -90,18 +95,70 @@ class SinksOnAClusterIT {
       publish("004-day");
       database.start();
       search.start();
-      while (cli.json("status", servers).findValues("lag_versions").stream()
-          .anyMatch(lag -> lag.asLong() > 0)) {
-        Thread.sleep(500);
-      }
+      awaitNoLag();
 
       cli.json("export", servers, "--out", folder.resolve("export"));
-      compare(database, List.of("inlinks", "pages", "domain_terms", "domains"));
+      compare(database, ALL);
       compare(search, SEARCHED);
     }
     Process grep =
         new ProcessBuilder("grep", "-rl", PostgresServer.PASSWORD, folder.toString()).start();
     assertThat(grep.getInputStream()).as("files with the password").isEmpty();
+  }
+
+  @Test
+  void icebergHasEachVersionAsItWasExported(@TempDir Path home) throws Exception {
+    cli.json("generate", "--pages", 15_000, "--out", folder.resolve("crawl"), "--loads", "dayx4");
+    try (var catalog = new IcebergCatalog(home);
+        var opened = new Gate(catalog.port);
+        var started =
+            new Cluster(
+                cli, folder.resolve("cluster"), new Cluster.Shape(4, 16, "now", 8), List.of())) {
+      gate = opened;
+      cluster = started;
+      cluster.start(ENVIRONMENT);
+      servers = String.join(",", cluster.servers());
+      cli.json("sink", "add", servers, "db", "--to", catalog.url(gate.port()));
+
+      Gate.Hold load = holdStepOf("000-build", MESSAGES_INTO_AN_ICEBERG_LOAD);
+      Signals.kill(daemons("worker").limit(3).toList());
+      load.isDelivered().complete(false);
+      recover();
+
+      Gate.Hold frozen = holdStepOf("001-day", MESSAGES_INTO_AN_ICEBERG_STEP);
+      Cure wake = Signals.freeze(leader());
+      try {
+        publish("002-day");
+        cli.json("sink", "sync", servers, "db");
+      } finally {
+        wake.apply();
+      }
+      frozen.isDelivered().complete(true);
+      recover();
+
+      Gate.Hold killed = holdStepOf("003-day", MESSAGES_INTO_AN_ICEBERG_STEP);
+      Signals.kill(leader());
+      catalog.kill();
+      killed.isDelivered().complete(false);
+      publish("004-day");
+      catalog.start();
+      awaitNoLag();
+
+      for (int version = 1; version <= 5; version++) {
+        Path export = folder.resolve("export" + version);
+        cli.json("export", servers, "--version", version, "--out", export);
+        for (String table : version < 5 ? SEARCHED : ALL) {
+          compare(catalog.rows(table, "v" + version), export.resolve(table));
+        }
+      }
+    }
+  }
+
+  private void awaitNoLag() throws InterruptedException {
+    while (cli.json("status", servers).findValues("lag_versions").stream()
+        .anyMatch(lag -> lag.asLong() > 0)) {
+      Thread.sleep(500);
+    }
   }
 
   private Gate.Hold holdStepOf(String batch, int messages) {
@@ -131,12 +188,15 @@ class SinksOnAClusterIT {
 
   private void compare(TargetServer target, List<String> tables) throws Exception {
     for (String table : tables) {
-      List<JsonNode> exported = TargetServer.exported(folder.resolve("export/" + table));
-      List<JsonNode> rows = target.rows(table);
-      Set<JsonNode> missing = new HashSet<>(exported);
-      rows.forEach(missing::remove);
-      assertThat(missing).as(table).isEmpty();
-      assertThat(rows.size()).as(table).isPositive().isEqualTo(exported.size());
+      compare(target.rows(table), folder.resolve("export/" + table));
     }
+  }
+
+  private static void compare(List<JsonNode> rows, Path table) throws IOException {
+    List<JsonNode> exported = TargetServer.exported(table);
+    Set<JsonNode> missing = new HashSet<>(exported);
+    rows.forEach(missing::remove);
+    assertThat(missing).as("%s", table).isEmpty();
+    assertThat(rows.size()).as("%s", table).isPositive().isEqualTo(exported.size());
   }
 }

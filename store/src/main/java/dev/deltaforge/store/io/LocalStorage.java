@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -158,6 +159,11 @@ public final class LocalStorage implements FolderStorage {
     } catch (IOException e) {
       throw failure("rename", source, e);
     }
+  }
+
+  @Override
+  public Optional<BiConsumer<String, String>> renameOver() {
+    return Optional.of(this::move);
   }
 
   /** A rename would replace a file that has just arrived, and a link would not. */

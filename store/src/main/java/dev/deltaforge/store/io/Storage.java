@@ -63,6 +63,14 @@ public interface Storage extends ObjectStore {
     return Optional.empty();
   }
 
+  /**
+   * Returns the way to rename a file over another in one step, if there is one. It takes the two
+   * paths, and does nothing if the first is missing.
+   */
+  default Optional<BiConsumer<String, String>> renameOver() {
+    return Optional.empty();
+  }
+
   /** Returns the way to take a producer's files over. Without one, a batch copies them. */
   default Optional<Inbox> inbox() {
     return Optional.empty();

@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "sink",
-    header = "Keep tables in another system, such as PostgreSQL or OpenSearch.",
+    header = "Keep tables in PostgreSQL, OpenSearch, Iceberg or another system.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       AddSinkCommand.class,

@@ -1,0 +1,176 @@
+package dev.deltaforge.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.io.Storage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.exceptions.CommitFailedException;
+
+/**
+ * Tables in a folder or a bucket, laid out as Iceberg's Hadoop catalog reads them. That catalog
+ * commits by renaming, which is not safe in a bucket. This one creates the next numbered metadata
+ * file on condition that it is absent.
+ */
+final class FolderWarehouse implements Warehouse {
+  private static final Pattern METADATA = Pattern.compile("(?:.*/)?v(\\d+)\\.metadata\\.json");
+  private static final Pattern STAGED_HINT = Pattern.compile("\\.hint-(\\d+)-.*");
+  private static final String HINT = "/metadata/version-hint.text";
+
+  /** How many earlier metadata files stay, for readers that have just chosen one. */
+  private static final int KEPT_FILES = 16;
+
+  private final Storage storage;
+  private final String location;
+
+  FolderWarehouse(Settings settings) {
+    String folder =
+        TableFolder.plain(settings.location()) + "/" + settings.namespace().replace('.', '/');
+    storage = Storage.at(folder);
+    // A reader would look for a bare path on its default file system.
+    location = folder.startsWith("/") ? "file://" + folder : folder;
+  }
+
+  @Override
+  public Optional<TableMetadata> load(String table) {
+    long newest = newest(metadataFiles(table));
+    if (newest == 0) {
+      requireUnused(table);
+      return Optional.empty();
+    }
+    try (var folder = new TableFolder(location + "/" + table)) {
+      TableMetadata found =
+          TableMetadataParser.read(folder, location + "/" + pathOf(table, newest));
+      if (!TableFolder.plain(found.location()).equals(TableFolder.plain(folder.location()))) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            "The table at %s was made at %s, and names the files there. Use that location, or an empty one."
+                .formatted(folder.location(), found.location()));
+      }
+      return Optional.of(found);
+    }
+  }
+
+  @Override
+  public TableMetadata create(String table, Schema schema, Map<String, String> properties) {
+    storage.prepare("");
+    storage.prepare(table + "/metadata");
+    return write(
+        table,
+        1,
+        TableMetadata.newTableMetadata(
+            schema, PartitionSpec.unpartitioned(), location + "/" + table, properties));
+  }
+
+  @Override
+  public TableMetadata commit(String table, TableMetadata base, TableMetadata next) {
+    return write(table, numberIn(base.metadataFileLocation(), METADATA) + 1, next);
+  }
+
+  @Override
+  public void announce(String table) {
+    if (hasHints()) {
+      long number = newest(metadataFiles(table));
+      if (number > 0 && !Arrays.equals(hint(table), bytesOf(number))) {
+        writeHint(table, number);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    storage.close();
+  }
+
+  private TableMetadata write(String table, long number, TableMetadata metadata) {
+    String path = pathOf(table, number);
+    String json = TableMetadataParser.toJson(metadata);
+    // A process that has slept may find its number free again, and then later ones beside it.
+    if (!storage.putIfAbsent(path, json.getBytes(UTF_8))
+        || newest(metadataFiles(table)) != number) {
+      throw new CommitFailedException("Another process has changed the table %s.", table);
+    }
+    if (number % KEPT_FILES == 0) {
+      deleteBefore(table, METADATA, number - KEPT_FILES);
+    }
+    return TableMetadataParser.fromJson(location + "/" + path, json);
+  }
+
+  /**
+   * Some readers trust {@code version-hint.text}, so it must never go back. A hint is staged while
+   * its number is the newest, and each later writer deletes it before moving its own into place.
+   */
+  private void writeHint(String table, long number) {
+    String staged = "%s/metadata/.hint-%d-%s".formatted(table, number, UUID.randomUUID());
+    if (storage.putIfAbsent(staged, bytesOf(number)) && newest(metadataFiles(table)) == number) {
+      deleteBefore(table, STAGED_HINT, number);
+      storage.renameOver().orElseThrow().accept(staged, table + HINT);
+    }
+  }
+
+  /** Without a hint, readers list the metadata. */
+  private boolean hasHints() {
+    return storage.renameOver().isPresent();
+  }
+
+  private byte[] hint(String table) {
+    try (var folder = new TableFolder(location + "/" + table)) {
+      return folder.readAll(folder.location() + HINT).orElse(null);
+    }
+  }
+
+  /** Only an unfinished try of this sink may have left files where a table is to be. */
+  private void requireUnused(String table) {
+    for (String name : storage.list(table)) {
+      if (!TableFolder.PARTS.contains(name)
+          || !storage.list(table + "/" + name).stream()
+              .allMatch(it -> it.startsWith(".") || it.startsWith(Draft.MARK))) {
+        throw IcebergSink.foreign(location + "/" + table, null);
+      }
+    }
+  }
+
+  private void deleteBefore(String table, Pattern kind, long end) {
+    storage.delete(
+        metadataFiles(table).stream()
+            .filter(name -> numberIn(name, kind) > 0 && numberIn(name, kind) < end)
+            .map(name -> table + "/metadata/" + name)
+            .toList());
+  }
+
+  private List<String> metadataFiles(String table) {
+    return storage.confirm(() -> storage.list(table + "/metadata"));
+  }
+
+  private static long newest(List<String> names) {
+    return names.stream()
+        .filter(name -> name.startsWith("v"))
+        .mapToLong(name -> numberIn(name, METADATA))
+        .max()
+        .orElse(0);
+  }
+
+  private static long numberIn(String name, Pattern kind) {
+    Matcher matcher = kind.matcher(name);
+    return matcher.matches() ? Long.parseLong(matcher.group(1)) : 0;
+  }
+
+  private static byte[] bytesOf(long number) {
+    return Long.toString(number).getBytes(UTF_8);
+  }
+
+  private static String pathOf(String table, long number) {
+    return table + "/metadata/v" + number + ".metadata.json";
+  }
+}

@@ -1,0 +1,71 @@
+package dev.deltaforge.iceberg;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.ConnectorSpec;
+import java.time.Duration;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A sink's URL and options, checked.
+ *
+ * @param versions how many snapshots each table keeps
+ * @param grace how long files outlast their snapshots, for queries that are still running
+ */
+record Settings(String location, String namespace, String prefix, int versions, Duration grace) {
+  static final String SCHEME = "iceberg:";
+
+  /** These are passed on to Iceberg's REST client. */
+  static final Set<String> REST_OPTIONS = Set.of("warehouse", "scope", "oauth2-server-uri");
+
+  static final Set<String> OPTIONS =
+      Stream.concat(REST_OPTIONS.stream(), Stream.of("namespace", "prefix", "versions", "grace"))
+          .collect(Collectors.toUnmodifiableSet());
+
+  static Settings of(ConnectorSpec spec) {
+    String location = spec.url().substring(SCHEME.length()).replaceFirst("/+$", "");
+    require(
+        location.matches(
+            "(/|file:/|hdfs://|s3://[^/])[^\\x00?#]*|https?://([\\w.~%-]+@)?[\\w.:\\[\\]-]+(/[\\w.~%/-]*)?"),
+        "Write the sink's URL as iceberg: and then an absolute path, hdfs://…, s3://BUCKET/PREFIX, or a REST catalog's https://HOST/PATH.");
+    for (String name : REST_OPTIONS) {
+      // Iceberg would send the value of that variable of the server's environment.
+      option(spec, name, "-", "(?!env:).+", "a text that does not begin with env:");
+      require(
+          location.startsWith("http") || !spec.options().containsKey(name),
+          "The option '%s' is only for a REST catalog.".formatted(name));
+    }
+    return new Settings(
+        location,
+        option(
+            spec,
+            "namespace",
+            "deltaforge",
+            "[\\w-]{1,64}(\\.[\\w-]{1,64})*",
+            "a name, or several joined by dots"),
+        option(spec, "prefix", "", "\\w{0,64}", "up to 64 letters, digits and underscores"),
+        Integer.parseInt(
+            option(spec, "versions", "48", "[1-9]\\d{0,3}", "a number from 1 to 9999")),
+        Duration.ofSeconds(
+            Long.parseLong(option(spec, "grace", "3600", "\\d{1,9}", "a number of seconds"))));
+  }
+
+  boolean isRest() {
+    return location.startsWith("http");
+  }
+
+  private static String option(
+      ConnectorSpec spec, String name, String usual, String pattern, String wanted) {
+    String value = spec.options().getOrDefault(name, usual);
+    require(value.matches(pattern), "The option '%s' is %s.".formatted(name, wanted));
+    return value;
+  }
+
+  private static void require(boolean holds, String message) {
+    if (!holds) {
+      throw new DeltaForgeException(ErrorCode.BAD_USAGE, message);
+    }
+  }
+}

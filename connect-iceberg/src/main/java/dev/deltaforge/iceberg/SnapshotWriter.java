@@ -1,0 +1,164 @@
+package dev.deltaforge.iceberg;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.RowDelta;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.deletes.BaseDVFileWriter;
+import org.apache.iceberg.io.OutputFileFactory;
+
+/** Turns one table's part of a decision into a tagged snapshot, and expires the oldest ones. */
+final class SnapshotWriter {
+  /** In a snapshot's summary. */
+  static final String VERSION = "deltaforge.version";
+
+  private static final String VERSION_ID = "deltaforge.version-id";
+
+  private final Draft draft;
+  private final Decision decision;
+  private final Decision.Part part;
+
+  SnapshotWriter(Draft draft, Decision decision, Decision.Part part) {
+    this.draft = draft;
+    this.decision = decision;
+    this.part = part;
+  }
+
+  void write(int versionsKept) throws IOException {
+    if (part.shape() == null) {
+      replaceRows(Map.of());
+      keepTags(0);
+      draft.keepOnly(1);
+      return;
+    }
+    Map<String, String> summary =
+        Map.of(VERSION, Long.toString(decision.version()), VERSION_ID, decision.versionId());
+    if (part.replaces()) {
+      if (!Schemas.fits(part.shape(), draft.current())) {
+        Schema schema = Schemas.next(part.shape(), draft.current());
+        draft.edit(it -> it.setCurrentSchema(schema, schema.highestFieldId()));
+      }
+      replaceRows(summary);
+    } else {
+      changeRows(summary);
+    }
+    keepTags(decision.sameHistory() ? versionsKept - 1 : 0);
+    SnapshotRef tag =
+        SnapshotRef.tagBuilder(draft.current().currentSnapshot().snapshotId()).build();
+    draft.edit(it -> it.setRef("v" + decision.version(), tag));
+    draft.keepOnly(versionsKept);
+  }
+
+  /** The snapshot has no parent, so it needs no earlier file, which may be lost or another's. */
+  private void replaceRows(Map<String, String> summary) {
+    Draft orphan = draft.withoutRows();
+    AppendFiles append = orphan.table().newFastAppend();
+    added().forEach(append::appendFile);
+    orphan.add(append, summary);
+    draft.edit(
+        it -> it.setBranchSnapshot(orphan.current().currentSnapshot(), SnapshotRef.MAIN_BRANCH));
+  }
+
+  private void changeRows(Map<String, String> summary) throws IOException {
+    Set<LiveFile> earlier = earlierFiles();
+    List<LiveFile> staying = new ArrayList<>(earlier);
+    added().forEach(file -> staying.add(new LiveFile(file, null, draft.io())));
+    staying.removeIf(file -> file.liveRows() == 0);
+    List<List<LiveFile>> groups = Compaction.choose(staying, part.keys());
+    groups.forEach(staying::removeAll);
+
+    RowDelta delta =
+        draft
+            .table()
+            .newRowDelta()
+            .validateFromSnapshot(draft.current().currentSnapshot().snapshotId());
+    for (List<RowFile> files :
+        Threads.map(groups, group -> Compaction.rewrite(group, draft, part.shape()))) {
+      files.forEach(file -> delta.addRows(file.describe(draft.io())));
+    }
+    Set<LiveFile> going = new HashSet<>(earlier);
+    for (LiveFile file : staying) {
+      if (!going.remove(file)) {
+        delta.addRows(file.data);
+      }
+    }
+    for (LiveFile file : going) {
+      delta.removeRows(file.data);
+      Optional.ofNullable(file.vector).ifPresent(delta::removeDeletes);
+    }
+    writeVectors(staying, delta);
+    draft.add(delta, summary);
+  }
+
+  /** Returns the table's files, with this step's deletes noted in them. */
+  private Set<LiveFile> earlierFiles() throws IOException {
+    Contents contents = Contents.of(draft.current(), draft.io());
+    Map<String, DeleteFile> vectors = new HashMap<>();
+    contents.deletes().forEach(it -> vectors.put(it.referencedDataFile(), it));
+    Map<String, LiveFile> files = new HashMap<>();
+    for (DataFile file : contents.data()) {
+      files.put(
+          RowFile.of(file).name(), new LiveFile(file, vectors.get(file.location()), draft.io()));
+    }
+    for (Change change : part.changes()) {
+      for (var deleted : change.deleted().entrySet()) {
+        LiveFile file = files.get(deleted.getKey());
+        Change.unpack(deleted.getValue()).stream().forEach(file::delete);
+      }
+    }
+    return Set.copyOf(files.values());
+  }
+
+  private void writeVectors(List<LiveFile> files, RowDelta delta) throws IOException {
+    PartitionSpec whole = PartitionSpec.unpartitioned();
+    var vectors =
+        new BaseDVFileWriter(
+            OutputFileFactory.builderFor(draft.table(), 0, 0).format(FileFormat.PUFFIN).build(),
+            path -> null);
+    try (vectors) {
+      for (LiveFile file : files) {
+        String path = file.data.location();
+        if (file.vector != null && !file.newlyDeleted.isEmpty()) {
+          vectors.delete(path, file.deletedEarlier(), whole, null);
+          delta.removeDeletes(file.vector);
+        }
+        file.newlyDeleted.stream().forEach(position -> vectors.delete(path, position, whole, null));
+      }
+    }
+    vectors.result().deleteFiles().forEach(delta::addDeletes);
+  }
+
+  private Stream<DataFile> added() {
+    return part.changes().stream()
+        .flatMap(change -> change.added().stream())
+        .map(file -> file.describe(draft.io()));
+  }
+
+  /** Removes all but the newest of the sink's tags. Those that users have made stay. */
+  private void keepTags(int count) {
+    TableMetadata table = draft.current();
+    Function<String, Snapshot> snapshotOf = tag -> table.snapshot(table.ref(tag).snapshotId());
+    table.refs().keySet().stream()
+        .filter(tag -> tag.equals("v" + snapshotOf.apply(tag).summary().get(VERSION)))
+        .sorted(Comparator.comparingLong(tag -> -snapshotOf.apply(tag).sequenceNumber()))
+        .skip(count)
+        .forEach(tag -> draft.edit(it -> it.removeRef(tag)));
+  }
+}

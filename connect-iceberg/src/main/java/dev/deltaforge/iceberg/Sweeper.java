@@ -1,0 +1,90 @@
+package dev.deltaforge.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+
+/**
+ * Deletes a table's files that no snapshot needs, or ever will. It deletes only files with the
+ * table's own {@linkplain Draft#markOf mark}, and none of a step that may still commit. So a
+ * process that sweeps by outdated metadata does no harm.
+ */
+record Sweeper(TableMetadata table, TableFolder folder) {
+  /** Deletes the files of the steps that began since the table's last one, and before this one. */
+  void deleteUnfinished(long step) {
+    long last = Draft.lastStepOf(table);
+    folder.storage().delete(filesOf(it -> last < it && it < step).toList());
+  }
+
+  /**
+   * Deletes the files that were listed as unused at least {@code grace} ago, and then lists anew.
+   */
+  void deleteUnused(Duration grace) {
+    Storage storage = folder.storage();
+    String prefix = Draft.markOf(table) + "unused-";
+    long now = System.currentTimeMillis();
+    for (String name : storage.list(TableFolder.PRIVATE)) {
+      if (name.startsWith(prefix)) {
+        if (now - Long.parseLong(name.substring(prefix.length())) < grace.toMillis()) {
+          return;
+        }
+        String list = TableFolder.PRIVATE + "/" + name;
+        folder
+            .readAll(folder.location() + "/" + list)
+            .ifPresent(it -> storage.delete(new String(it, UTF_8).lines().toList()));
+        storage.delete(List.of(list));
+      }
+    }
+    Set<String> used = usedNames();
+    long last = Draft.stepOf(table);
+    String unused =
+        filesOf(it -> it <= last)
+            .filter(path -> !used.contains(Folders.nameOf(path)))
+            .collect(Collectors.joining("\n"));
+    storage.putIfAbsent(TableFolder.PRIVATE + "/" + prefix + now, unused.getBytes(UTF_8));
+  }
+
+  private Set<String> usedNames() {
+    Set<ManifestFile> manifests = new HashSet<>();
+    table.snapshots().forEach(snapshot -> manifests.addAll(snapshot.allManifests(folder)));
+    Contents contents = Contents.read(manifests, table, folder);
+    return Stream.of(
+            table.snapshots().stream().map(Snapshot::manifestListLocation),
+            table.snapshots().stream()
+                .map(it -> it.summary().getOrDefault(IcebergSink.DECISION, "")),
+            manifests.stream().map(ManifestFile::path),
+            contents.deletes().stream().map(DeleteFile::location),
+            contents.data().stream().map(DataFile::location),
+            contents.data().stream()
+                .map(RowFile::of)
+                .filter(it -> it.name().startsWith(Draft.MARK))
+                .map(it -> it.index().file()))
+        .flatMap(locations -> locations.map(Folders::nameOf))
+        .collect(Collectors.toSet());
+  }
+
+  private Stream<String> filesOf(LongPredicate steps) {
+    Pattern own = Pattern.compile("\\w+/" + Draft.markOf(table) + "(\\d+)-.*");
+    return TableFolder.PARTS.stream()
+        .flatMap(
+            part ->
+                folder.storage().list(part).stream().map(name -> own.matcher(part + "/" + name)))
+        .filter(path -> path.matches() && steps.test(Long.parseLong(path.group(1))))
+        .map(Matcher::group);
+  }
+}

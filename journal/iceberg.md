@@ -1,0 +1,44 @@
+# The Iceberg sink
+
+## The problem
+
+An export writes every row, so a lake that wants each version pays for the whole table each time. Iceberg can take a change alone, but three things are in the way.
+A delete must name a file and a position. A commit covers one table. And the usual way to write it needs Hadoop, which one machine does not have.
+
+## What was decided
+
+**Deletion vectors, and an index beside each data file.** The index is one of our segments with the same rows, whose weights are their positions. Lookups and compaction read only indexes, and export's writer makes the Parquet.
+So the module needs `iceberg-core` alone. The price is room: the indexes take twice as much as the Parquet files.
+
+**A step commits in a table of its own, and is then carried out.** That commit names a file with all the step's changes. Any process can give each table its snapshot from that file, on condition that the table has not changed.
+
+These options were reasoned about, and not built:
+
+| option | why not |
+| --- | --- |
+| Equality deletes | They need no index, but some readers refuse them, and in a study the others were up to 30 times slower. |
+| Position deletes of format 2 | More readers take them, but each commit needs a delete file for each data file. |
+| Ranks in the store's own segments as positions | The store would have to keep segments that it has compacted, for as long as the lake does. |
+| The checkpoint as a table property | The REST protocol has conditions on snapshots, and none on properties. |
+| Commit table by table, and resend after a crash | Some tables would have a tag that the others never get. |
+| Compaction as a separate commit | A frozen leader's compaction could move rows after the next step's writers had found their positions. |
+| Drop a table that the job no longer has | A drop takes no condition, so a frozen leader could drop a table that has come back. It is emptied instead. |
+| A version hint in a bucket | A late write could set it back, and pyiceberg trusts it. |
+
+## Measured
+
+`qa/connector-tests/iceberg-cost PAGES` takes 48 ticks of `webindex` into a folder. It compares them with 48 times the cheapest of three Parquet exports.
+No large file wears out within 48 ticks, so the ticks are also charged their share of later rewrites, about a tenth of a load. These are single runs.
+
+| pages | design | core-seconds: 48 ticks; one export | share of the time | share of the bytes written |
+| --- | --- | --- | --- | --- |
+| 100,000, busy machine | first | 44; 8.5 | 1/9 | 1/25 |
+| 400,000, busy machine | second | 48; 26 | 1/23 | 1/32 |
+
+The first design split a small step by partition, as other sinks do, so each table got four tiny files a tick, which were soon merged. It also rewrote a small file once a fifth was deleted, which busy keys did at once.
+The second gives each table one writer, and lets small files wear down to a quarter. The third also stops looking for a key at the newest file that has it. What each of these changes gains by itself was not measured.
+Much of a small store's cost is fixed: at 100,000 pages, 11 core-seconds went to the JIT compilers, and 6 to the kernel.
+
+## Open
+
+The leader compacts, on up to eight threads a table, and before the version shows. At billions of pages that work belongs on the workers. In a bucket each changed key costs a request, which has not been timed.

@@ -1,0 +1,378 @@
+package dev.deltaforge.connectors;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.s3server.S3Server;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadataParser;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The Iceberg sink without a catalog, as pyiceberg and Spark SQL see it. */
+@Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class IcebergFolderIT {
+  @TempDir Path folder;
+  private Path lake;
+  private Library library;
+  private PyIceberg reader;
+
+  @BeforeEach
+  void open() throws IOException {
+    lake = folder.resolve("the lake");
+    library = new Library(folder);
+    reader = new PyIceberg(Map.of());
+  }
+
+  @AfterEach
+  void close() {
+    library.close();
+    Optional.ofNullable(reader).ifPresent(PyIceberg::close);
+  }
+
+  @Test
+  void eachVersionHasItsTagWhileFilesAreCompactedAndExpired() throws IOException {
+    add(lake, Map.of("versions", "4", "grace", "0"));
+    var random = new Random(1);
+    Map<Long, Map<String, List<JsonNode>>> exports = new HashMap<>();
+    publishRandom(random, 600);
+    sync();
+    for (int round = 0; round < 20; round++) {
+      exports.clear();
+      for (int i = 0; i < 4; i++) {
+        publishRandom(random, 1 + random.nextInt(12));
+        exports.put(library.store.head().number(), library.export());
+      }
+      sync();
+      for (var version : exports.entrySet()) {
+        compare(version.getValue(), "v" + version.getKey());
+      }
+    }
+
+    assertThatThrownBy(() -> rows("books", "v77")).hasMessageContaining("KeyError");
+    // Unused files go at the second sweep, so those of the last 32 steps may be left.
+    assertThat(files("books/data", ".parquet")).hasSizeLessThan(60);
+    assertThat(files("books/metadata", ".json")).hasSizeLessThan(33);
+    Map<String, String> summary = summaryOfBooks();
+    assertThat(Long.valueOf(summary.get("total-data-files"))).isLessThan(20);
+    assertThat(Long.valueOf(summary.get("total-position-deletes")))
+        .isLessThan(Long.parseLong(summary.get("total-records")) * 3 / 4);
+  }
+
+  @Test
+  @Tag("long")
+  void largeFilesThatShareAPartitionAreMerged() throws IOException {
+    library.deploy("plain", (pipeline, books) -> pipeline.output("books", books, "id"));
+    add(lake, Map.of("writers", "1"));
+    var random = new Random(6);
+    byte[] noise = new byte[30_000];
+    for (int version = 0; version < 9; version++) {
+      List<String> books = new ArrayList<>();
+      for (int key = 45 * version; key < 45 * version + 50; key++) {
+        random.nextBytes(noise);
+        books.addAll(List.of("b" + key, Base64.getEncoder().encodeToString(noise)));
+      }
+      library.publish(books.toArray(String[]::new));
+      sync();
+    }
+
+    compare(library.export(), "v9");
+    assertThat(summaryOfBooks()).containsEntry("total-data-files", "2");
+  }
+
+  @Test
+  void aVersionThatCannotBeHeldIsLeftOutOfEveryTableAndLeavesNoFiles() throws IOException {
+    library.deploy(
+        "texts",
+        (pipeline, books) -> {
+          pipeline.output("books", books, "id");
+          pipeline.output(
+              "texts",
+              books.map(
+                  SinkContract.ByText.class, it -> new SinkContract.ByText(it.text(), it.id())),
+              "text");
+        });
+    add(lake, Map.of());
+    library.publish("a", "red");
+    sync();
+    library.publish("b", "red");
+    for (int i = 0; i < 3; i++) {
+      assertThatThrownBy(this::sync).hasMessageContaining("not unique");
+    }
+    library.publish("b", "blue");
+    sync();
+
+    compare(library.export(), "v3");
+    assertThatThrownBy(() -> rows("books", "v2")).hasMessageContaining("KeyError");
+    assertThat(files("books/data", ".parquet")).hasSize(2);
+  }
+
+  @Test
+  void rivalProcessesGiveEachVersionOneSnapshot() throws IOException {
+    add(lake, Map.of());
+    var random = new Random(2);
+    for (int version = 1; version <= 12; version++) {
+      publishRandom(random, 100);
+      Stream.generate(
+              () -> CompletableFuture.runAsync(this::sync, work -> new Thread(work).start()))
+          .limit(3)
+          .toList()
+          .forEach(rival -> rival.exceptionally(lost -> null).join());
+      sync();
+      compare(library.export(), "main");
+    }
+    assertThat(files("books/metadata", ".json")).hasSize(1 + 12);
+  }
+
+  @Test
+  void lostOrDamagedFilesAreMendedByALoad() throws IOException {
+    add(lake, Map.of());
+    var random = new Random(3);
+    publishRandom(random, 600);
+    sync();
+    publishRandom(random, 20);
+    sync();
+    for (Path vectors : files("books/data", ".puffin")) {
+      Files.write(vectors, new byte[(int) Files.size(vectors)]);
+    }
+    publishRandom(random, 20);
+    assertThatThrownBy(this::sync).hasMessageContaining("The next try mends that");
+    sync();
+    compare(library.export(), "v3");
+
+    for (Path index : files("books/_deltaforge", "")) {
+      Files.delete(index);
+    }
+    publishRandom(random, 20);
+    assertThatThrownBy(this::sync).hasMessageContaining("--reload");
+    for (Path manifest : files("books/metadata", ".avro")) {
+      Files.delete(manifest);
+    }
+    library.sync("lake", /* reload= */ true, null);
+    compare(library.export(), "v4");
+  }
+
+  @Test
+  void leavesAFolderWithOtherFilesAlone() throws IOException {
+    Path mine =
+        Files.writeString(
+            Files.createDirectories(lake.resolve("deltaforge/words")).resolve("mine"), "1");
+    add(lake, Map.of());
+    library.publish("a", "red");
+
+    assertThatThrownBy(this::sync).hasMessageContaining("did not make");
+    assertThat(files("", "")).containsExactly(mine.getParent());
+    assertThat(files("words", "")).containsExactly(mine);
+  }
+
+  @Test
+  void refusesWhatCanNeverWork() {
+    for (String location : List.of("", "relative/folder", "gs://bucket", "s3://", "http://")) {
+      assertThatThrownBy(() -> add(location, Map.of())).hasMessageContaining("absolute path");
+    }
+    Map.of("versions", "0", "prefix", "../", "namespace", "a/b", "grace", "1h", "warehouse", "w")
+        .forEach(
+            (option, value) ->
+                assertThatThrownBy(() -> add(lake, Map.of(option, value)))
+                    .hasMessageContaining("'" + option + "'"));
+    assertThatThrownBy(
+            () ->
+                add(
+                    "http://127.0.0.1:" + ServerProcess.freePort(),
+                    Map.of("warehouse", "env:NONE")))
+        .hasMessageContaining("env:");
+  }
+
+  @Test
+  void writesToABucket() throws IOException {
+    S3Server server = S3Server.shared();
+    String location = server.newLocation();
+    add(location, Map.of());
+    var random = new Random(4);
+    for (int keys : List.of(600, 20, 20)) {
+      publishRandom(random, keys);
+      sync();
+    }
+
+    try (var remote = new PyIceberg(server.environment())) {
+      assertThat(remote.rows(location + "/deltaforge/books/metadata/v4.metadata.json", "v3"))
+          .containsExactlyInAnyOrderElementsOf(library.export().get("books"));
+    }
+  }
+
+  @Test
+  void pyicebergReadsEveryType() throws IOException {
+    SinkContract.publishEveryType(library);
+    add(lake, Map.of());
+    sync();
+
+    assertThat(rows("typed", "v1"))
+        .containsExactly(
+            TargetServer.parse(
+                """
+        {"id": "a", "flag": true, "small": -7, "single": 1.5, "wide": "NaN", "exact": 1.5,
+         "day": "-0043-03-15", "time": "2027-01-31 09:30:00.123456+00:00",
+         "uuid": "00000000-0000-0000-0000-000000000001", "bytes": "b'\\\\x00\\\\xff'", "colour": "RED", "none": null,
+         "list": [{"id": "a", "text": "x\\\\\\"y"}], "map": [["", 1]]}"""));
+  }
+
+  @Test
+  @Tag("long")
+  @Tag("online")
+  void sparkSqlReadsEachVersionFromAFolderAndFromACatalog(@TempDir Path home) throws Exception {
+    try (var catalog = new IcebergCatalog(home)) {
+      add(lake, Map.of());
+      library.service.addConnector(ConnectorSpec.sink("rest", catalog.url(catalog.port)), null);
+      var random = new Random(5);
+      Map<String, List<JsonNode>> expected = new LinkedHashMap<>();
+      for (int version = 1; version <= 10; version++) {
+        publishRandom(random, version == 1 ? 600 : 20);
+        sync();
+        library.sync("rest", false, null);
+        for (var table : library.export().entrySet()) {
+          for (String from : List.of("folder", "rest")) {
+            expected.put(
+                "SELECT * FROM %s.deltaforge.%s VERSION AS OF 'v%d'"
+                    .formatted(from, table.getKey(), version),
+                table.getValue());
+          }
+        }
+      }
+      try (var typed = new Library(Files.createDirectory(folder.resolve("typed")))) {
+        SinkContract.publishEveryType(typed);
+        typed.service.addConnector(ConnectorSpec.sink("typed", "iceberg:" + lake), null);
+        typed.sync("typed", false, null);
+      }
+      expected.put(
+          "SELECT * FROM folder.deltaforge.typed",
+          List.of(
+              TargetServer.parse(
+                  """
+          {"id": "a", "flag": true, "small": -7, "single": 1.5, "wide": "NaN", "exact": 1.500000000000000000,
+           "day": "-0043-03-15", "time": "2027-01-31T09:30:00.123Z",
+           "uuid": "00000000-0000-0000-0000-000000000001", "bytes": "AP8=", "colour": "RED",
+           "list": [{"id": "a", "text": "x\\\\\\"y"}], "map": {"": 1}}""")));
+
+      var answers = askSpark(catalog, expected.keySet()).iterator();
+
+      expected.forEach(
+          (query, rows) ->
+              assertThat(TargetServer.parse(answers.next()))
+                  .as(query)
+                  .containsExactlyInAnyOrderElementsOf(rows));
+    }
+  }
+
+  private List<String> askSpark(IcebergCatalog catalog, Set<String> queries) throws Exception {
+    Path jars = folder.resolve("spark.classpath");
+    run(
+        List.of(
+            "mvn",
+            "-B",
+            "-q",
+            "-f",
+            "src/test/resources/spark-sql.xml",
+            "-Dmdep.outputFile=" + jars,
+            "org.apache.maven.plugins:maven-dependency-plugin:3.11.0:build-classpath"));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                System.getProperty("java.home") + "/bin/java",
+                "@../../dist/spark/jvm.options",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                Files.readString(jars)));
+    Stream.of(
+            "ui.enabled=false",
+            "driver.host=127.0.0.1",
+            "sql.session.timeZone=UTC",
+            "sql.catalog.folder=org.apache.iceberg.spark.SparkCatalog",
+            "sql.catalog.folder.type=hadoop",
+            "sql.catalog.folder.warehouse=" + lake,
+            "sql.catalog.rest=org.apache.iceberg.spark.SparkCatalog",
+            "sql.catalog.rest.type=rest",
+            "sql.catalog.rest.uri=http://127.0.0.1:" + catalog.port)
+        .forEach(setting -> command.add("-Dspark." + setting));
+    command.add("src/test/resources/SparkQueries.java");
+    command.addAll(queries);
+    return run(command);
+  }
+
+  private List<String> run(List<String> command) throws Exception {
+    Path log = folder.resolve("log");
+    Process process = new ProcessBuilder(command).redirectError(log.toFile()).start();
+    List<String> lines = process.inputReader(UTF_8).lines().toList();
+    assertThat(process.waitFor()).as("%s%n%s", lines, Files.readString(log)).isZero();
+    return lines;
+  }
+
+  private Map<String, String> summaryOfBooks() throws IOException {
+    String file =
+        "deltaforge/books/metadata/v%d.metadata.json".formatted(library.store.head().number() + 1);
+    return TableMetadataParser.fromJson(Files.readString(lake.resolve(file)))
+        .currentSnapshot()
+        .summary();
+  }
+
+  private void publishRandom(Random random, int keys) throws IOException {
+    library.publish(
+        random
+            .ints(0, 700)
+            .distinct()
+            .limit(keys)
+            .boxed()
+            .flatMap(
+                key ->
+                    Stream.of("b" + key, random.nextInt(5) == 0 ? null : "w" + random.nextInt(300)))
+            .toArray(String[]::new));
+  }
+
+  private void add(Object location, Map<String, String> options) {
+    library.service.addConnector(
+        new ConnectorSpec(
+            ConnectorSpec.Kind.SINK, "lake", "iceberg:" + location, List.of(), Map.of(), options),
+        null);
+  }
+
+  private void sync() {
+    library.sync("lake", /* reload= */ false, null);
+  }
+
+  private void compare(Map<String, List<JsonNode>> export, String ref) throws IOException {
+    for (var table : export.entrySet()) {
+      assertThat(SinkContract.texts(rows(table.getKey(), ref)))
+          .as(table.getKey() + " at " + ref)
+          .isEqualTo(SinkContract.texts(table.getValue()));
+    }
+  }
+
+  private List<JsonNode> rows(String table, String ref) throws IOException {
+    return reader.rows(lake.resolve("deltaforge/" + table), ref);
+  }
+
+  private List<Path> files(String under, String ending) throws IOException {
+    try (Stream<Path> files = Files.list(lake.resolve("deltaforge/" + under))) {
+      return files.filter(file -> file.toString().endsWith(ending)).toList();
+    }
+  }
+}

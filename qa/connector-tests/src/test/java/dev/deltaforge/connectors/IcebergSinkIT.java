@@ -1,0 +1,94 @@
+package dev.deltaforge.connectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.expressions.Expressions;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+class IcebergSinkIT extends SinkContract<IcebergCatalog> {
+  @Override
+  IcebergCatalog start(Path home) throws Exception {
+    return new IcebergCatalog(home);
+  }
+
+  /** By then the step is decided, and one of its two tables has its snapshot. */
+  @Override
+  int messagesUntilRowsAreSent() {
+    return 10;
+  }
+
+  /** Each book has one word, so a tag that both tables have must show the same words in both. */
+  @Override
+  void whileAStepIsUnfinished() throws IOException {
+    long newest = library.store.head().number();
+    String tag =
+        "v"
+            + (tags("books").contains(newest) && tags("words").contains(newest)
+                ? newest
+                : newest - 1);
+    assertThat(server.rows(name + "books", tag).stream().map(it -> it.get("text")))
+        .hasSameElementsAs(
+            server.rows(name + "words", tag).stream().map(it -> it.get("word")).toList());
+    for (String table : List.of("books", "words")) {
+      List<Long> tags = tags(table);
+      assertThat(tags)
+          .as("no version is skipped")
+          .hasSize((int) (tags.get(tags.size() - 1) - tags.get(0) + 1));
+    }
+  }
+
+  /** A Parquet column has one scale. */
+  @Override
+  JsonNode asKept(JsonNode row) {
+    return TargetServer.parse(row.toString().replace("\"price\":1.50", "\"price\":1.5"));
+  }
+
+  @Test
+  void aTableThatSomebodyElseChangesIsLoadedAgain() throws Exception {
+    add();
+    library.publish("a", "red");
+    syncAndCompare();
+    long first = server.table(name + "books").currentSnapshot().snapshotId();
+    library.publish("b", "hen");
+    syncAndCompare();
+
+    server.table(name + "books").manageSnapshots().rollbackTo(first).commit();
+    syncAndCompare();
+    server.table(name + "words").newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+    library.publish("a", "grey");
+    syncAndCompare();
+    server.table(name + "books").updateSchema().deleteColumn("text").commit();
+    syncAndCompare();
+  }
+
+  @Test
+  @Tag("long")
+  void aRenamedTableKeepsItsFilesBesideThoseOfItsSuccessor() throws Exception {
+    add(Map.of(), Map.of("versions", "1", "grace", "0"));
+    library.publish("a", "red");
+    sync(false);
+    server.rename(name + "books", "kept");
+
+    for (int step = 0; step < 33; step++) {
+      library.publish("a", "text" + step);
+      sync(false);
+    }
+
+    syncAndCompare();
+    assertThat(server.rows("kept")).map(it -> it.get("text").asText()).containsExactly("red");
+  }
+
+  private List<Long> tags(String table) {
+    return server.table(name + table).refs().keySet().stream()
+        .filter(ref -> ref.startsWith("v"))
+        .map(tag -> Long.valueOf(tag.substring(1)))
+        .sorted()
+        .toList();
+  }
+}
