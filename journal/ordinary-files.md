@@ -28,6 +28,9 @@ A path used to matter only for refusals. Three places dropped it, and would now 
 - A retry found files where the first try had moved them from the inbox, without their folders.
 - A watched folder took equal bytes in two partitions for a copy.
 
+An independent review found that the folders above a store gave values to its inbox, and that `2.000` in a `long` was read as 2 even if it might be 2,000. Both are fixed.
+Other folders above a submitted path still count: without them `submit out/deleted=true`, or a wildcard, would turn deletes into upserts.
+
 ## Checks
 
 Of 122 variants of two samples, as spreadsheets and people save them, none was misread. Spaces around a text are kept, as RFC 4180 says.

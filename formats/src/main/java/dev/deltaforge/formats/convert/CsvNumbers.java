@@ -8,7 +8,8 @@ import java.util.regex.Pattern;
 /**
  * Reads the numbers of one CSV file as a spreadsheet wrote them. One that separates cells by
  * semicolons has decimal commas, and any other has points. The other mark may group thousands, so
- * it counts as the decimal mark only if some number of the file rules that out.
+ * it counts as the decimal mark only if some number of the file rules that out. So does either mark
+ * in a whole number.
  */
 final class CsvNumbers {
   private static final Set<Shape> WHOLE = Set.of(Shape.Scalar.INT, Shape.Scalar.LONG);
@@ -29,7 +30,10 @@ final class CsvNumbers {
   private String first;
 
   private char firstMark;
-  private boolean isInDoubt;
+  private boolean isMarkDecimal;
+
+  /** The first number that needs {@link #isMarkDecimal}, or null. */
+  private String doubted;
 
   CsvNumbers(char separator) {
     unusualMark = separator == ';' ? '.' : ',';
@@ -43,9 +47,7 @@ final class CsvNumbers {
   /** Returns a cell of a numeric column, with a decimal point if it has a mark. */
   String read(String cell, Shape declared) throws IOException {
     String text = cell.strip();
-    if (text.indexOf('E') > 0
-        && WHOLE.contains(ParquetValues.plain(declared))
-        && ROUNDED.matcher(text).matches()) {
+    if (text.indexOf('E') > 0 && isWhole(declared) && ROUNDED.matcher(text).matches()) {
       throw new IOException(
           "a spreadsheet has rounded a whole number to %s. Format its column to show all digits"
               .formatted(text));
@@ -65,23 +67,29 @@ final class CsvNumbers {
     } else if (first == null) {
       first = text;
       firstMark = mark;
-      isInDoubt = mark == unusualMark;
     } else if (mark != firstMark) {
       throw grouped(
           "the file has numbers with a point and with a comma, %s and %s"
               .formatted(shown(first), shown(text)));
     }
-    isInDoubt = isInDoubt && MAYBE_GROUPED.matcher(text).matches();
+    isMarkDecimal = isMarkDecimal || !MAYBE_GROUPED.matcher(text).matches();
+    if (!isMarkDecimal && doubted == null && (mark == unusualMark || isWhole(declared))) {
+      doubted = text;
+    }
     return number;
   }
 
   /** Throws if the whole file has left the meaning of its mark open. */
   void checkEnd() throws IOException {
-    if (isInDoubt) {
+    if (doubted != null && !isMarkDecimal) {
       throw grouped(
           "the file ends, and no number has shown whether the '%c' in %s marks thousands or decimals"
-              .formatted(unusualMark, first));
+              .formatted(firstMark, doubted));
     }
+  }
+
+  private static boolean isWhole(Shape declared) {
+    return WHOLE.contains(ParquetValues.plain(declared));
   }
 
   private IOException grouped(String problem) {

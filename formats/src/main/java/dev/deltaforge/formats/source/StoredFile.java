@@ -4,11 +4,14 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.stream.FileStream;
 import dev.deltaforge.protocol.BatchFiles;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import java.io.InputStream;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * A file that every machine of a cluster can reach.
@@ -17,7 +20,8 @@ import java.util.OptionalLong;
  * @param stamp {@linkplain Storage#stamp that} of the file that was listed
  * @param destination as {@link #keptAs}, or null
  * @param followsLinks false if whoever named it may not read all that this process can
- * @param givenAs the path that its sender named, from which an earlier try may have moved it
+ * @param givenAs its path in the inbox of the store at the location, from which an earlier try may
+ *     have moved it; or null
  */
 public record StoredFile(
     String location,
@@ -30,7 +34,7 @@ public record StoredFile(
     String givenAs)
     implements FileSource {
   public StoredFile(String location, String path, long size, long stamp) {
-    this(location, path, size, stamp, null, true, false, path);
+    this(location, path, size, stamp, null, true, false, null);
   }
 
   @Override
@@ -40,9 +44,18 @@ public record StoredFile(
 
   @Override
   public List<String> folders() {
-    return givenAs.equals(path)
-        ? FileSource.super.folders()
-        : new StoredFile(location, givenAs, size, stamp).folders();
+    if (givenAs == null) {
+      return FileSource.super.folders();
+    }
+    // A link's target counts, but where the store lies says nothing about its batches.
+    Set<String> folders = new LinkedHashSet<>(foldersAbove(givenAs));
+    foldersAbove(Folders.INBOX).forEach(folders::remove);
+    folders.addAll(Source.foldersIn(givenAs));
+    return List.copyOf(folders);
+  }
+
+  private List<String> foldersAbove(String other) {
+    return new StoredFile(location, other, size, stamp).folders();
   }
 
   @Override

@@ -56,6 +56,7 @@ class CsvTest extends SiteTest {
     return Stream.of(
         CSV,
         CSV.strip(),
+        CSV.replace("\n1,", "\n1.000,"),
         JSON,
         "\uFEFF" + CSV.replace("\n", "\r\n").replace("id,", "\"ID\","),
         CSV.replace('\n', '\r'),
@@ -107,6 +108,8 @@ class CsvTest extends SiteTest {
           id,amount,shop~,2,Total                 | 2 | key [id] is empty
           id,amount,shop~1.23457E+11,2,a          | 2 | has rounded
           id;amount;shop~1;1.234;a                | 3 | thousands or decimals
+          id,amount,shop~1.000,1,a                | 3 | thousands or decimals
+          id;amount;shop~1,000;1;a                | 3 | thousands or decimals
           id;amount;shop~1.000;1;a                | 3 | thousands or decimals
           id,amount,shop~1,"1,234",a              | 3 | thousands or decimals
           id;amount;shop~1;1.234;a~2;2,5;b        | 3 | with a point and with a comma
@@ -145,6 +148,16 @@ class CsvTest extends SiteTest {
         .containsExactly(
             new Warning(
                 "has no column 'day', so its rows have no value for it", 2, first.toString()));
+  }
+
+  @Test
+  void theFoldersAboveAStoreGiveItsInboxNoValues() throws IOException {
+    try (Site pages = new Site(site.folder.resolve("deleted=true"))) {
+      pages.file("store/inbox/a.csv", "url,html\na,x\nb,y\n");
+      pages.file("store/inbox/deleted=true/b.csv", "url\nb\n");
+      pages.submit("store/inbox/a.csv", "store/inbox/deleted=true");
+      assertThat(pages.publish()).isEqualTo(Map.of("a", "x"));
+    }
   }
 
   @Test
