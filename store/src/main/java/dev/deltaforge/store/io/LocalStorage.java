@@ -174,11 +174,18 @@ public final class LocalStorage implements FolderStorage {
     if (Files.isDirectory(source, NOFOLLOW_LINKS)) {
       return Files.notExists(target, NOFOLLOW_LINKS) && move(from, to);
     }
+    Optional<Long> file = status(from).map(FileStatus::id);
     try {
       Files.createLink(target, source);
       syncFolder(target.getParent());
-      Files.deleteIfExists(source);
-      return true;
+      if (Files.deleteIfExists(source)) {
+        return true;
+      }
+      // Another process has moved it meanwhile, and relies on it having no second name.
+      if (file.equals(status(to).map(FileStatus::id))) {
+        Files.deleteIfExists(target);
+      }
+      return false;
     } catch (FileAlreadyExistsException taken) {
       return false;
     } catch (IOException e) {

@@ -8,7 +8,9 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -21,6 +23,25 @@ class LocalStorageTest extends FolderStorageContract {
   @Override
   protected Storage connect() {
     return Storage.at(folder.resolve("new/store").toString());
+  }
+
+  /** A producer could overwrite the file under its second name. */
+  @Test
+  void aFileThatIsTakenOnItsWayBackKeepsOneName() throws IOException {
+    try (LocalStorage local = new LocalStorage(folder)) {
+      for (int round = 0; round < 50; round++) {
+        String back = "back" + round;
+        Files.createFile(folder.resolve("file"));
+        var givenBack = CompletableFuture.supplyAsync(() -> local.moveIfFree("file", back));
+        while (!givenBack.isDone() && !Files.exists(folder.resolve(back))) {
+          Thread.onSpinWait();
+        }
+        boolean isTaken = local.move("file", "taken" + round);
+
+        assertThat(givenBack.join()).isNotEqualTo(isTaken);
+        assertThat(Files.exists(folder.resolve(back))).isNotEqualTo(isTaken);
+      }
+    }
   }
 
   /** The folder net of a process that has ended, and not been waited for, opens and then fails. */
