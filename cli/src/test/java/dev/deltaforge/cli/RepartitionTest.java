@@ -92,6 +92,17 @@ class RepartitionTest {
   }
 
   @Test
+  void aLaterRollbackToAVersionThatTheCopyLacksRefusesTheRestore() throws IOException {
+    Shop shop = new Shop(folder);
+    shop.publish("mistake", "a x");
+    json("backup", shop.old, shop.backup, "--partitions=3");
+    json("rollback", shop.old, "--to=1");
+
+    shop.catchUp().failed(2, "Make a new backup");
+    assertThat(Store.exists(new LocalStorage(shop.restored))).isFalse();
+  }
+
+  @Test
   void aBadNumberIsRefusedBeforeAnythingIsCopied() throws IOException {
     Shop shop = new Shop(folder);
 

@@ -107,6 +107,7 @@ final class ReplayPlan {
         way = Way.EMPTY;
       } else if (rollback.isPresent()) {
         lastInEffect = rollback.get().inputVersion();
+        checkBackupReaches(lastInEffect, receipt);
         way = lastInEffect >= backup.accepted() ? Way.EMPTY : Way.ROLLED_BACK;
       } else {
         way = isWholeInOldStore(receipt) ? Way.COPIED : Way.RESENT;
@@ -115,6 +116,18 @@ final class ReplayPlan {
     }
     Collections.reverse(steps);
     return steps;
+  }
+
+  /** A backup with other partitions has only its newest version. */
+  private void checkBackupReaches(long inputVersion, Receipt rollback) {
+    if (inputVersion < backup.version(backup.kept().oldest()).inputVersion()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          The rollback '%s' returns to a version that %s does not keep, so no batch was replayed. \
+          Make a new backup, or name the rollback with --skip to do without it."""
+              .formatted(rollback.id(), backup.storage().location()));
+    }
   }
 
   /** The old store may have accepted a rollback since an earlier replay. */
