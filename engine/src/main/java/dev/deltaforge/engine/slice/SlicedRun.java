@@ -184,12 +184,13 @@ public final class SlicedRun {
 
   private RunResult runDeferringPoison(Slice slice) {
     deferred = reached.summary().deferred.notQuarantinedBy(slice.batches);
+    // Shares deal out the kept records by their places, which must not shift meanwhile.
+    boolean mayDefer = slice.share.isEmpty() && leavesPieces(slice);
     while (true) {
       try {
         return run(slice);
       } catch (PoisonRecordException e) {
-        deferred =
-            deferred.plus(e.records()).filter(any -> leavesPieces(slice)).orElseThrow(() -> e);
+        deferred = deferred.plus(e.records()).filter(any -> mayDefer).orElseThrow(() -> e);
       }
     }
   }

@@ -34,6 +34,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -278,6 +279,33 @@ class SlicedRunsTest {
     assertThat(SetNames.recordsIn(store.state(2)))
         .isEqualTo(remedy == Remedy.REPLACED ? NOTES + 1 : NOTES);
     assertThat(driver.engine().verify(driver.job(), 2).ok()).isTrue();
+  }
+
+  @Test
+  void aBuildThatHasBegunToMapDefersNoRecord() throws IOException {
+    AtomicInteger tries = new AtomicInteger();
+    Job job =
+        pipeline ->
+            pipeline.output(
+                "words",
+                Scoring.words(pipeline)
+                    .filter(
+                        it ->
+                            (it.note() == 100 && tries.incrementAndGet() > 2)
+                                || BoundedRunsTest.isSound(it)),
+                "note");
+    driver.close();
+    home = Drivers.slicedAt(1000, folder);
+    store = Drivers.newStore(home, 1);
+    driver = new JobDriver(job, store, runnerOf(store));
+    List<Change> batch = new ArrayList<>(notes("new", 200));
+    batch.set(100, note(100, "poison"));
+    driver.submit("notes", batch);
+    driver.submit("notes", List.of(note(1, "later")));
+
+    // The first share is lost, and the second fails without the later batch and with it.
+    assertThat(driver.run(Mode.FULL).reason()).endsWith("in " + (slices - 3) + " slices");
+    assertExactAndTidy();
   }
 
   @Test
