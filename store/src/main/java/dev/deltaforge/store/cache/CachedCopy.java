@@ -81,16 +81,17 @@ final class CachedCopy {
     channel.close();
   }
 
-  /** Returns how many sound bytes the page has. */
+  /**
+   * Returns how many sound bytes the page has. The slot is read at once, since two reads in a row
+   * look like a scan to the operating system, which then reads ahead.
+   */
   private int check(long page) throws IOException {
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    int length = fill(channel, header, slot(page)) ? header.getInt(0) : 0;
-    if (length <= 0 || length > PAGE_BYTES) {
-      return 0;
-    }
-    ByteBuffer bytes = ByteBuffer.allocate(length);
-    if (!fill(channel, bytes, slot(page) + HEADER_BYTES)
-        || checksum(page, bytes.array(), 0, length) != header.getInt(4)) {
+    ByteBuffer slot = ByteBuffer.allocate(HEADER_BYTES + PAGE_BYTES);
+    fill(channel, slot, slot(page));
+    int length = slot.getInt(0);
+    if (length <= 0
+        || length > slot.position() - HEADER_BYTES
+        || checksum(page, slot.array(), HEADER_BYTES, length) != slot.getInt(4)) {
       return 0;
     }
     return soundLengths.merge(page, length, Math::max);
