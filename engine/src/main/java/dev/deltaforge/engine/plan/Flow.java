@@ -27,10 +27,11 @@ final class Flow<T> implements Sink.Factory<T> {
   private boolean servesTopKFilters;
   private boolean carriesAttempts;
 
-  /** Opens the map that was added last, with a gate for its results; or is null. */
-  private BiFunction<OperatorContext, Predicate<Object>, Sink<T>> gatedMap;
-
-  private record Branch<T>(Sink.Factory<T> consumer, Flow<?> next) {}
+  /** {@code gatedMap} opens a map with a gate for its results. Other consumers have null. */
+  private record Branch<T>(
+      Sink.Factory<T> consumer,
+      Flow<?> next,
+      BiFunction<OperatorContext, Predicate<Object>, Sink<T>> gatedMap) {}
 
   static Flow<?> straightTo(int... channels) {
     Flow<?> flow = new Flow<>();
@@ -47,17 +48,24 @@ final class Flow<T> implements Sink.Factory<T> {
 
   /** Adds a consumer that passes rows on to another flow. */
   void into(Sink.Factory<T> consumer, Flow<?> next) {
-    consumers.add(new Branch<>(consumer, next));
-    onward.add(next);
+    add(new Branch<>(consumer, next, null));
+  }
+
+  private void add(Branch<T> branch) {
+    consumers.add(branch);
+    onward.add(branch.next());
   }
 
   /** Adds one of the job's maps, whose results go to another flow. */
   <R> void throughMap(Node.FlatMap<T, R> map, Flow<R> next) {
     next.carriesAttempts = (Object) map.function() instanceof Node.Attempt.Maker;
-    into(context -> mapInto(map, next, next.open(context)), next);
-    if (!next.carriesAttempts) {
-      gatedMap = (context, gate) -> mapInto(map, next, behind(gate, next.open(context)));
-    }
+    add(
+        new Branch<T>(
+            context -> mapInto(map, next, next.open(context)),
+            next,
+            next.carriesAttempts
+                ? null
+                : (context, gate) -> mapInto(map, next, behind(gate, next.open(context)))));
   }
 
   private static <R> Sink<R> behind(Predicate<Object> gate, Sink<R> results) {
@@ -143,9 +151,9 @@ final class Flow<T> implements Sink.Factory<T> {
 
   @Override
   public Sink<T> openWithGate(OperatorContext context, Predicate<Object> gate) {
-    boolean isOneMap = gatedMap != null && consumers.size() == 1;
+    boolean isOneMap = consumers.size() == 1 && consumers.get(0).gatedMap() != null;
     return isOneMap && isNeeded(consumers.get(0), context)
-        ? gatedMap.apply(context, gate)
+        ? consumers.get(0).gatedMap().apply(context, gate)
         : open(context);
   }
 
