@@ -64,6 +64,10 @@ final class CacheWarmer implements AutoCloseable {
     threads.execute(() -> fetchAll(new ArrayDeque<>(standby), list, STANDBY_PAUSE_FACTOR));
   }
 
+  boolean hasHadNoTaskFor(Duration time) {
+    return runningTasks.get() == 0 && System.nanoTime() - lastTaskEndNanos >= time.toNanos();
+  }
+
   void taskStarted() {
     runningTasks.incrementAndGet();
   }

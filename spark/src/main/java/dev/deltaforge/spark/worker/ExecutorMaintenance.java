@@ -59,11 +59,15 @@ final class ExecutorMaintenance implements AutoCloseable {
 
   private void repeat() {
     AbandonedFolders abandonedFolders = new AbandonedFolders(scratch, "deltaforge.lock");
+    IdleHeap heap = new IdleHeap();
     try {
       while (!thread.isShutdown()) {
-        // In local mode the folder lies among other programs'.
+        // In local mode the folder lies among other programs', and the heap is the driver's.
         if (!resources.driver().executorID().equals("driver")) {
           abandonedFolders.delete();
+          if (warmer.hasHadNoTaskFor(PERIOD)) {
+            heap.shrinkIfLarge();
+          }
         }
         Thread.sleep(round().toMillis());
       }
