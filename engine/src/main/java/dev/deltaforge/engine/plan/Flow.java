@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
@@ -27,11 +28,11 @@ final class Flow<T> implements Sink.Factory<T> {
   private boolean servesTopKFilters;
   private boolean carriesAttempts;
 
-  /** {@code gatedMap} opens a map with a gate for its results. Other consumers have null. */
+  /** {@code gatedMap} opens a map with a gate for its results. */
   private record Branch<T>(
       Sink.Factory<T> consumer,
       Flow<?> next,
-      BiFunction<OperatorContext, Predicate<Object>, Sink<T>> gatedMap) {}
+      Optional<BiFunction<OperatorContext, Predicate<Object>, Sink<T>>> gatedMap) {}
 
   static Flow<?> straightTo(int... channels) {
     Flow<?> flow = new Flow<>();
@@ -48,7 +49,7 @@ final class Flow<T> implements Sink.Factory<T> {
 
   /** Adds a consumer that passes rows on to another flow. */
   void into(Sink.Factory<T> consumer, Flow<?> next) {
-    add(new Branch<>(consumer, next, null));
+    add(new Branch<>(consumer, next, Optional.empty()));
   }
 
   private void add(Branch<T> branch) {
@@ -64,8 +65,9 @@ final class Flow<T> implements Sink.Factory<T> {
             context -> mapInto(map, next, next.open(context)),
             next,
             next.carriesAttempts
-                ? null
-                : (context, gate) -> mapInto(map, next, behind(gate, next.open(context)))));
+                ? Optional.empty()
+                : Optional.of(
+                    (context, gate) -> mapInto(map, next, behind(gate, next.open(context))))));
   }
 
   private static <R> Sink<R> behind(Predicate<Object> gate, Sink<R> results) {
@@ -151,9 +153,9 @@ final class Flow<T> implements Sink.Factory<T> {
 
   @Override
   public Sink<T> openWithGate(OperatorContext context, Predicate<Object> gate) {
-    boolean isOneMap = consumers.size() == 1 && consumers.get(0).gatedMap() != null;
+    boolean isOneMap = consumers.size() == 1 && consumers.get(0).gatedMap().isPresent();
     return isOneMap && isNeeded(consumers.get(0), context)
-        ? consumers.get(0).gatedMap().apply(context, gate)
+        ? consumers.get(0).gatedMap().orElseThrow().apply(context, gate)
         : open(context);
   }
 
