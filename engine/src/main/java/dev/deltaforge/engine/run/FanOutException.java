@@ -1,6 +1,5 @@
 package dev.deltaforge.engine.run;
 
-import dev.deltaforge.engine.run.RowMeter.RowLimit;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 

@@ -2,7 +2,6 @@ package dev.deltaforge.engine.run;
 
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.engine.input.PendingInput;
-import dev.deltaforge.engine.run.RowMeter.RowLimit;
 import dev.deltaforge.engine.shuffle.Shards;
 import dev.deltaforge.engine.state.Note;
 import dev.deltaforge.engine.task.Runner;

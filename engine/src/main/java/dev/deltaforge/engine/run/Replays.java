@@ -3,7 +3,6 @@ package dev.deltaforge.engine.run;
 import dev.deltaforge.engine.cost.CostModel;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.plan.Plan;
-import dev.deltaforge.engine.run.FanOutGuard.RowProfile;
 import dev.deltaforge.engine.shuffle.Shards;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.store.model.State;

@@ -10,7 +10,6 @@ import dev.deltaforge.engine.input.SourceCoordinator;
 import dev.deltaforge.engine.operator.Operator.Role;
 import dev.deltaforge.engine.operator.OperatorStats;
 import dev.deltaforge.engine.plan.Plan;
-import dev.deltaforge.engine.run.FanOutGuard.RowProfile;
 import dev.deltaforge.engine.run.StageTask.TaskResult;
 import dev.deltaforge.engine.shuffle.Channel.ChannelOutput;
 import dev.deltaforge.engine.state.StateEdit;

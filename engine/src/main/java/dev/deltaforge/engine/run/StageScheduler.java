@@ -11,7 +11,6 @@ import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Operator.Role;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.ProgressTracker;
-import dev.deltaforge.engine.run.RowMeter.RowLimit;
 import dev.deltaforge.engine.run.StageTask.TaskResult;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.state.StateEdit.Addition;

@@ -11,7 +11,6 @@ import dev.deltaforge.engine.operator.OperatorStats;
 import dev.deltaforge.engine.operator.PrefetchingCursor;
 import dev.deltaforge.engine.operator.ShardInput;
 import dev.deltaforge.engine.plan.Plan;
-import dev.deltaforge.engine.run.RowMeter.RowLimit;
 import dev.deltaforge.engine.shuffle.Channel.ChannelInput;
 import dev.deltaforge.engine.shuffle.Channel.ChannelOutput;
 import dev.deltaforge.engine.shuffle.ShuffleReader;
