@@ -65,6 +65,8 @@ final class HedgedReads {
     }
   }
 
+  private record Attempt(DatanodeInfo holder, long startNanos) {}
+
   private final ReplicaReader replicas;
   private final Executor threads;
   private final Duration leastDelay;
@@ -93,35 +95,35 @@ final class HedgedReads {
   byte[] read(String path, LocatedBlock block, long position, int length) throws IOException {
     Queue<DatanodeInfo> waiting = suspectsLast(block.getLocations());
     CompletionService<byte[]> attempts = new ExecutorCompletionService<>(threads);
-    Map<Future<byte[]>, DatanodeInfo> running = new HashMap<>();
+    Map<Future<byte[]>, Attempt> running = new HashMap<>();
     List<DatanodeInfo> asked = new ArrayList<>();
     List<DatanodeInfo> corrupt = new ArrayList<>();
     List<Throwable> failures = new ArrayList<>();
     try {
       while (!waiting.isEmpty() || !running.isEmpty()) {
-        long start = System.nanoTime();
         DatanodeInfo next = waiting.poll();
         if (next != null) {
           asked.add(next);
+          Attempt attempt = new Attempt(next, System.nanoTime());
           running.put(
-              attempts.submit(() -> replicas.read(path, block, next, position, length)), next);
+              attempts.submit(() -> replicas.read(path, block, next, position, length)), attempt);
         }
         Future<byte[]> ended = attempts.poll(hedgeDelay().toNanos(), TimeUnit.NANOSECONDS);
         if (ended == null) {
           continue;
         }
-        DatanodeInfo holder = running.remove(ended);
+        Attempt attempt = running.remove(ended);
         try {
           byte[] bytes = ended.get();
           usualNanos.accumulateAndGet(
-              System.nanoTime() - start, (usual, last) -> (7 * usual + last) / 8);
-          noteWinner(holder, asked);
+              System.nanoTime() - attempt.startNanos, (usual, last) -> (7 * usual + last) / 8);
+          noteWinner(attempt.holder, asked);
           replicas.reportCorrupt(block, corrupt);
           return bytes;
         } catch (ExecutionException e) {
           failures.add(e.getCause());
           if (e.getCause() instanceof ChecksumException) {
-            corrupt.add(holder);
+            corrupt.add(attempt.holder);
           }
         }
       }

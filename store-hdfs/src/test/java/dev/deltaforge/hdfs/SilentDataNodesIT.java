@@ -13,10 +13,12 @@ import java.net.InetSocketAddress;
 import java.nio.channels.Channel;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.hdfs.BlockMissingException;
@@ -113,6 +115,29 @@ class SilentDataNodesIT {
         .isInstanceOfSatisfying(
             DeltaForgeException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE))
         .hasRootCauseInstanceOf(BlockMissingException.class);
+  }
+
+  /** Each read ends just after its hedge has begun, and must count with its whole time. */
+  @Test
+  void readsAreHedgedLaterWhileEveryDataNodeIsSlow() throws IOException {
+    Duration least = Duration.ofMillis(500);
+    write("input/file", 10);
+    reconnectWith("deltaforge.hdfs.hedge-read-after", least.toMillis() + "ms");
+    DataNodeFaultInjector.set(
+        new DataNodeFaultInjector() {
+          @Override
+          public void throwTooManyOpenFiles() {
+            thaw.copy().completeOnTimeout(null, least.toMillis(), TimeUnit.MILLISECONDS).join();
+          }
+        });
+    Hdfs client = Hdfs.connect(storage.location(), hdfs.client);
+    try (var unused = client.client()) {
+      var reads = new HedgedReads(client, work -> new Thread(work).start());
+      for (int read = 0; read < 4; read++) {
+        reads.read("input/file", blocksOf("input/file").get(0), 0, 10);
+      }
+      assertThat(reads.hedgeDelay()).isEqualTo(least.multipliedBy(4));
+    }
   }
 
   @Test

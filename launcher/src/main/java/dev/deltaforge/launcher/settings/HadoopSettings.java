@@ -33,7 +33,6 @@ public final class HadoopSettings {
         conf);
   }
 
-  /** For a client that shares one busy core with its own tasks. */
   public static void writeForExecutor(ClusterFolder cluster, Path conf) throws IOException {
     write(cluster, shared(cluster), conf);
   }
