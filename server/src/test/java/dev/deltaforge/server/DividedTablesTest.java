@@ -13,6 +13,7 @@ import dev.deltaforge.zset.io.OpenFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,14 +32,14 @@ class DividedTablesTest extends ServerCase {
   @Test
   void aServerAsksTheOtherForThatOnesKeysOnly() throws Exception {
     start(4, FAIL, () -> {});
-    await(() -> statusesAt(first).contains(200));
-    assertThat(statusesAt(first)).contains(503);
+    await(() -> statusesAt(first, "").contains(200));
+    assertThat(statusesAt(first, "")).contains(503);
   }
 
   @Test
   void aTableThatFitsIsNotDivided() throws Exception {
     start(1 << 20, FAIL, () -> {});
-    assertThat(statusesAt(first)).containsOnly(503);
+    assertThat(statusesAt(first, "")).containsOnly(503);
   }
 
   @Test
@@ -52,6 +53,16 @@ class DividedTablesTest extends ServerCase {
     assertThat(Rig.client(first).rows(Query.of("words", "w1").at(2)).version()).isEqualTo(2);
     second.close();
     assertCounts(first, 4);
+  }
+
+  @Test
+  void aRememberedAnswerExpiresWithItsVersion() throws Exception {
+    start(4, () -> {}, () -> {});
+    assertThat(statusesAt(first, "&version=1")).containsOnly(200);
+    publish("more");
+    Rig.client(first).clean(1, Optional.empty());
+    assertCounts(first, 2);
+    assertThat(statusesAt(first, "&version=1")).containsOnly(410);
   }
 
   @Test
@@ -106,10 +117,10 @@ class DividedTablesTest extends ServerCase {
     }
   }
 
-  private static List<Integer> statusesAt(Server server) throws IOException {
+  private static List<Integer> statusesAt(Server server, String parameters) throws IOException {
     List<Integer> statuses = new ArrayList<>();
     for (String word : WORDS) {
-      statuses.add(Rig.raw(server, "GET /v1/tables/words/rows?key=" + word).status());
+      statuses.add(Rig.raw(server, "GET /v1/tables/words/rows?key=" + word + parameters).status());
     }
     return statuses;
   }

@@ -32,6 +32,9 @@ public final class TableReader implements AutoCloseable {
   /** More would hold up the other requests of the thread that reads them. */
   private static final int MOST_ROWS_IN_MEMORY = 128;
 
+  /** For so many versions after its rows were last read, a table is fetched ahead. */
+  private static final int VERSIONS_IN_USE = 100;
+
   private final Store store;
   private final SharedFiles files;
   private final SegmentFetcher fetcher;
@@ -43,6 +46,9 @@ public final class TableReader implements AutoCloseable {
       new BlockCache(Runtime.getRuntime().maxMemory() / HEAP_SHARE);
   private final Cache<Long, VersionTables> versions =
       Caffeine.newBuilder().maximumSize(CACHED_VERSIONS).executor(Runnable::run).build();
+
+  /** The tables in use, and for how many more versions each counts as that. */
+  private final Map<String, Integer> inUse = new ConcurrentHashMap<>();
 
   private record Prepared(long version, Set<String> tables, Share share) {}
 
@@ -71,7 +77,7 @@ public final class TableReader implements AutoCloseable {
     }
     Optional<PageToken> after = query.after().map(token -> PageToken.decode(token, query));
     VersionTables tables = at(versionOf(query, after));
-    TableFiles table = tables.table(query.table());
+    TableFiles table = use(tables.table(query.table()));
     while (true) {
       Pager pager = new Pager(tables.version(), table, query);
       try (SegmentReader reader = new SegmentReader(files, blockCache)) {
@@ -100,7 +106,7 @@ public final class TableReader implements AutoCloseable {
 
     int limit = Math.min(query.limit(), MOST_ROWS_IN_MEMORY);
     var few = new RowQuery(query.table(), query.key(), query.version(), query.after(), limit);
-    Pager pager = new Pager(tables.version(), table, few);
+    Pager pager = new Pager(tables.version(), use(table), few);
     if (!pager.isLookup()) {
       return Optional.empty();
     }
@@ -119,16 +125,17 @@ public final class TableReader implements AutoCloseable {
    */
   public void prepare(Version version, Share share, Duration most) {
     VersionTables next = at(version);
-    versions.asMap().values().forEach(other -> other.indexed.keySet().forEach(next::find));
-    var now =
-        new Prepared(
-            version.number(),
-            Set.copyOf(next.indexed.keySet()),
-            outgrowCache(next) ? share : Share.ALL);
+    if (prepared != null && prepared.version != version.number()) {
+      inUse.replaceAll((table, left) -> left - 1);
+      inUse.values().removeIf(left -> left == 0);
+    }
+    Set<String> names = Set.copyOf(inUse.keySet());
+    List<TableFiles> used = names.stream().flatMap(name -> next.find(name).stream()).toList();
+    var now = new Prepared(version.number(), names, outgrowCache(next) ? share : Share.ALL);
     if (roomBytes > 0 && !now.equals(prepared)) {
       prepared = now;
       fetcher.fetch(
-          next.indexed.values().stream()
+          used.stream()
               .flatMap(table -> table.segments().all().stream())
               .filter(segment -> now.share.overlaps(segment, store.partitions()))
               .toList(),
@@ -145,7 +152,7 @@ public final class TableReader implements AutoCloseable {
       return Optional.empty();
     }
     VersionTables tables = at(versionOf(query, Optional.empty()));
-    var pager = new Pager(tables.version(), tables.table(query.table()), query);
+    var pager = new Pager(tables.version(), use(tables.table(query.table())), query);
     return outgrowCache(tables) && pager.isLookup()
         ? Optional.of(Share.holding(pager.firstPartition(), store.partitions(), shares))
         : Optional.empty();
@@ -193,9 +200,17 @@ public final class TableReader implements AutoCloseable {
     files.close();
   }
 
+  private TableFiles use(TableFiles table) {
+    // Nearly every read finds this done, and so takes no lock.
+    if (inUse.getOrDefault(table.table().name(), 0) < VERSIONS_IN_USE) {
+      inUse.put(table.table().name(), VERSIONS_IN_USE);
+    }
+    return table;
+  }
+
   private boolean outgrowCache(VersionTables tables) {
-    return roomBytes > 0
-        && tables.indexed.values().stream().mapToLong(TableFiles::bytes).sum() > roomBytes;
+    var used = tables.indexed.values().stream().filter(it -> inUse.containsKey(it.table().name()));
+    return roomBytes > 0 && used.mapToLong(TableFiles::bytes).sum() > roomBytes;
   }
 
   private Version versionOf(RowQuery query, Optional<PageToken> after) {

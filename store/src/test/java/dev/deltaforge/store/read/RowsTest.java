@@ -278,26 +278,7 @@ class RowsTest {
   @Test
   void onlyTheNewSegmentsOfAVersionAreFetchedAhead() {
     Set<String> opened = ConcurrentHashMap.newKeySet();
-    FileIO cache =
-        new FileIO() {
-          @Override
-          public NewFile create(String path) {
-            return files.create(path);
-          }
-
-          @Override
-          public OpenFile open(String path) {
-            opened.add(path);
-            return files.open(path);
-          }
-
-          @Override
-          public long cacheBytes() {
-            return 1 << 30;
-          }
-        };
-
-    try (var cached = new TableReader(publisher.store, cache)) {
+    try (var cached = new TableReader(publisher.store, cacheThatNotes(opened))) {
       publishChanges(1);
       cached.rows(query(Optional.empty(), 1, "site3"));
       List<String> before = filesOfHead();
@@ -311,6 +292,60 @@ class RowsTest {
           .isNotEmpty()
           .hasSameElementsAs(filesOfHead().stream().filter(it -> !before.contains(it)).toList());
     }
+  }
+
+  @Test
+  void aTableIsNotFetchedAheadOnlyBecauseItsChangesAreRead() {
+    Set<String> opened = ConcurrentHashMap.newKeySet();
+    try (var cached = new TableReader(publisher.store, cacheThatNotes(opened))) {
+      publishChanges(2);
+      cached.changes(TABLE, 1, 2);
+      cached.prepare(publisher.store.head(), Share.ALL, Duration.ofHours(1));
+      assertThat(opened).isEmpty();
+    }
+  }
+
+  @Test
+  void aTableIsNoLongerFetchedAheadOnceNobodyReadsIt() {
+    Set<String> opened = ConcurrentHashMap.newKeySet();
+    try (var cached = new TableReader(publisher.store, cacheThatNotes(opened))) {
+      publishChanges(2);
+      cached.rows(query(Optional.empty(), 1, "site3"));
+      // Two versions in turn stand for a hundred.
+      for (int turn = 0; turn < 100; turn++) {
+        cached.prepare(publisher.store.version(1 + turn % 2), Share.ALL, Duration.ofHours(1));
+      }
+      publishChanges(1);
+
+      opened.clear();
+      cached.prepare(publisher.store.head(), Share.ALL, Duration.ofHours(1));
+      assertThat(opened).isEmpty();
+
+      cached.rows(query(Optional.empty(), 1, "site3"));
+      opened.clear();
+      cached.prepare(publisher.store.head(), Share.ALL, Duration.ofHours(1));
+      assertThat(opened).containsAll(filesOfHead());
+    }
+  }
+
+  private FileIO cacheThatNotes(Set<String> opened) {
+    return new FileIO() {
+      @Override
+      public NewFile create(String path) {
+        return files.create(path);
+      }
+
+      @Override
+      public OpenFile open(String path) {
+        opened.add(path);
+        return files.open(path);
+      }
+
+      @Override
+      public long cacheBytes() {
+        return 1 << 30;
+      }
+    };
   }
 
   private List<String> filesOfHead() {
