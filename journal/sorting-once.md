@@ -22,6 +22,7 @@ Each line includes those above it. These are the core-seconds of one round, and 
   By the profile, the sort buffer saved about 2% of the build, and each of the others under 1%.
 - **A shared sort** (`SharedSortRule`, about 200 lines). `page scores` is added up from the sorted rows of `inlinks`, so links are shuffled once for both. The planner proves from the bytecode that the table has the totals' key and values.
   Only totals share, and only with a table. Joins and reducers with one key still sort apart.
+  A table that shares is always shuffled, even if its rows could have stayed in their sender's task, as after a join by its first field. We have not measured what that costs.
 - **Sorting at the receiver.** Senders only put the rows of tables and rankings into blocks for their shards. That moved the sort and did not shrink it, and unsorted blocks cannot leave out shared prefixes.
   The code is in `9ed1cfc3`, "Sort tables and rankings at the receiver". We did not try it with thousands of senders.
 
