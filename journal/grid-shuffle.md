@@ -34,3 +34,8 @@ The first test with a killed worker found that a row with no other host left a s
 ## The price
 
 Two deaths in one run now lose some output with a chance of about 2/√n, where it was 2/n. Spark then runs those tasks again. Small outputs early in a run, which had no replica, now get one, in place of their second hop.
+
+## Under faults
+
+An independent review added tests with a frozen executor, two deaths and missing links, and the campaign `grid`. In four minutes on three workers, every promise held through 18 faults.
+A low `gridAbove` is not enough to test the grid, since only a large run takes it. So the campaign also has a single preferred worker, which runs leave above 1 KiB.

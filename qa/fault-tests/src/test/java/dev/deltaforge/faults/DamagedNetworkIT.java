@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import dev.deltaforge.faults.product.Shell;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -27,12 +28,21 @@ class DamagedNetworkIT {
    */
   @Test
   void aBuildAndVerifyGiveTheRightTablesAcrossMissingLinksAndNoTaskFails() {
+    buildAndVerify("shuffle.replicateAfter=0s");
+  }
+
+  /** Only a run that leaves the preferred workers, or has several waves, takes the grid. */
+  @Test
+  void soTheyDoOnTheGrid() {
+    buildAndVerify("shuffle.gridAbove=2", "preferredWorkers=1", "preferredWorkers.runBytes=1k");
+  }
+
+  private void buildAndVerify(String... settings) {
     assumeThat(Shell.attempt(Map.of(), "sh", "-c", CAN_DAMAGE).exitCode())
         .as("this needs root, nftables and iproute2")
         .isZero();
-
-    String report =
-        Shell.run(
+    Stream<Object> command =
+        Stream.of(
             "./isolated",
             Path.of(System.getProperty("java.home"), "bin", "java"),
             "-jar",
@@ -40,16 +50,17 @@ class DamagedNetworkIT {
             "full-runs",
             Packaged.CLI.home(),
             folder,
+            "missing_links",
             "--workers=5",
             "--pages=2000",
             "--share=0.4",
             "--period=3600",
             "--set=spark.speculation=false",
-            "--set=spark.deltaforge.shuffle.driverBytes=0",
-            "--set=spark.deltaforge.shuffle.replicateAfter=0s",
-            "missing_links");
-
+            "--set=spark.deltaforge.shuffle.driverBytes=0");
+    Stream<String> options = Stream.of(settings).map("--set=spark.deltaforge."::concat);
+    String report = Shell.run(Stream.concat(command, options).toArray());
     System.out.print(report);
+
     assertThat(report).contains("\"retried\":0,").contains("verify");
   }
 }

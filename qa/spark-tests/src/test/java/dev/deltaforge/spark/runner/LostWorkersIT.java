@@ -121,6 +121,37 @@ class LostWorkersIT {
     }
   }
 
+  /** The frozen executor first fails to serve its stripes, and then to take new ones. */
+  @Test
+  void onTheGridAFrozenExecutorCostsNoBlock() throws Exception {
+    connect("shuffle.gridAbove=2");
+    try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, 9, new Load(1, 50_000))) {
+      long victim = synthetic.run(0, 1, 2).get(0).process();
+      Standalone.signal("STOP", victim);
+      try {
+        synthetic.run(1, 2);
+        synthetic.run(2);
+      } finally {
+        ProcessHandle.of(victim).ifPresent(ProcessHandle::destroyForcibly);
+      }
+    }
+  }
+
+  @Test
+  void onTheGridBlocksThatLoseMakerAndKeeperAreMadeAgain() throws Exception {
+    connect("shuffle.gridAbove=2");
+    try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, 9, new Load(1, 50_000))) {
+      var makers = synthetic.run(0, 1, 2, 3).stream().map(SyntheticWorkflow.Receipt::process);
+      synthetic.run(1, 2, 3);
+      synthetic.run(2, 3);
+      for (long victim : makers.distinct().limit(2).toList()) {
+        Standalone.signal("KILL", victim);
+      }
+
+      synthetic.run(3);
+    }
+  }
+
   @Test
   void tasksThatHaveTheirInputRunOnWhileALostOneIsMadeAgain() throws Exception {
     connect("shuffle.replicateAfter=1h");
