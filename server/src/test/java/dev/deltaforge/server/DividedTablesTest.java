@@ -57,11 +57,11 @@ class DividedTablesTest extends ServerCase {
 
   @Test
   void aRememberedAnswerExpiresWithItsVersion() throws Exception {
-    start(4, () -> {}, () -> {});
-    assertThat(statusesAt(first, "&version=1")).containsOnly(200);
+    start(4, FAIL, () -> {});
+    await(() -> statusesAt(first, "&version=1").contains(200));
     publish("more");
     Rig.client(first).clean(1, Optional.empty());
-    assertCounts(first, 2);
+    await(() -> statusesAt(first, "").contains(200));
     assertThat(statusesAt(first, "&version=1")).containsOnly(410);
   }
 
@@ -108,12 +108,15 @@ class DividedTablesTest extends ServerCase {
     Rig.client(first).run("auto");
   }
 
-  private static void assertCounts(Server server, int count) {
+  private static void assertCounts(Server server, int count) throws IOException {
     Client client = Rig.client(server);
     for (String word : WORDS) {
       Query query = Query.of("words", word);
       assertThat(List.of(client.rows(query), client.rowsAtLeast(count, query)))
           .allMatch(page -> page.rows().get(0).get("count").asInt() == count);
+      // So small a table is soon in memory. An escaped path skips that, and so asks the owner.
+      var page = Rig.raw(server, "GET /v1/tables/word%73/rows?key=" + word).json();
+      assertThat(page.at("/rows/0/count").asInt()).isEqualTo(count);
     }
   }
 
