@@ -24,12 +24,6 @@
       <artifactId>jwarc</artifactId>
       <version>0.37.0</version>
     </dependency>
-    <!-- Decodes the long blocks of gzip streams. -->
-    <dependency>
-      <groupId>com.fulcrumgenomics</groupId>
-      <artifactId>jlibdeflate</artifactId>
-      <version>0.1.0</version>
-    </dependency>
     <!-- Guesses the encoding of a page that names none. -->
     <dependency>
       <groupId>com.github.albfernandez</groupId>

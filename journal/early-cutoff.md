@@ -35,7 +35,7 @@ A retraction does not check this hash, since a result may hold something, such a
 
 | change | gain | |
 | --- | --- | --- |
-| [libdeflate for long blocks](gzip.md#libdeflate-one-block-at-a-time) | 1.6% of a small tick, 4.4% of a small recrawl, 2.7% of a web tick, 1.2% of a noisy one | kept |
+| [libdeflate for long blocks](gzip.md#libdeflate-one-block-at-a-time) | 1.6% of a small tick, 4.4% of a small recrawl, 2.7% of a web tick, 1.2% of a noisy one | removed; `204e1a051` |
 | Early cutoff, 260 lines | saves 11% of a noisy tick, and its image and hash cost 1.7% | kept |
 | Check a difference without rebuilding the body, pass a cursor's buffers on, and leave room after a long value | 0.8% of a noisy tick | kept |
 | No check of the heap in loops that only read strings | 0.5% of a noisy tick, 0.4% of a day | kept |

@@ -17,7 +17,7 @@ The figures are CPU seconds for each GB of decompressed lines. Each is the media
 | saved web pages, level 1 | 2.10 | 1.27 | 0.81 |
 | saved web pages, level 6 | 1.94 | 1.27 | 0.81 |
 
-**libdeflate is the fastest, and we thought that we could not use it** ([we now do](#libdeflate-one-block-at-a-time)). It has no streaming interface: it needs a whole gzip member and all of its output in memory.
+**libdeflate is the fastest, but we do not use it** ([we tried](#libdeflate-one-block-at-a-time)). It has no streaming interface: it needs a whole gzip member and all of its output in memory.
 An upload is often a single member of several gigabytes, and a server takes hundreds of uploads at once.
 
 **We wrote a streaming decoder in Java,** although we would rather depend on a library. It borrows two ideas from libdeflate. It reads
@@ -53,7 +53,7 @@ It gained nothing (1.61, 1.72, 1.28 and 1.29 for the four rows above), so the si
 With markers, unpacking gzip was half of a web recrawl, a fifth of a web tick and a tenth of a small one. Where two threads share a core, libdeflate took only 0.52 to 0.69 of our decoder's time.
 We found no streaming library as fast. Intel's GKL wraps ISA-L, but its jar has one build for Linux and one for macOS, and we did not time it.
 
-So each long block now becomes a stream of its own: a stored block with the last 32 KiB, and then the block, shifted to a byte's start and marked as the last. The Java decoder still reads every header, and decodes any block
+So in `204e1a051` each long block becomes a stream of its own: a stored block with the last 32 KiB, and then the block, shifted to a byte's start and marked as the last. The Java decoder still reads every header, and decodes any block
 that libdeflate declines, so damaged data gives the same errors, and a platform without the native library only loses the speed. The binding, jlibdeflate, has had a single release.
 
 **The hard part is the bit at which a block ends,** since libdeflate reports only the byte.
@@ -64,7 +64,7 @@ that libdeflate declines, so damaged data gives the same errors, and a platform 
 | Prefer the bit at which a dynamic block seems to start | Fast, but a guess. Among billions of gzip members it would refuse some sound file |
 | **Also rule out each bit at which no valid block can start** | Exact. It decodes 92 to 100% as many blocks natively as the guess |
 
-| times libdeflate's time for the whole file | before | now |
+| times libdeflate's time for the whole file | our decoder | by blocks |
 | --- | --- | --- |
 | small pages; generated web pages (zlib, level 1) | 1.92; 1.79 | 1.21; 1.18 |
 | saved pages, zlib at level 1; at level 6 | 1.72; 1.44 | 1.20; 1.28 |
@@ -72,6 +72,14 @@ that libdeflate declines, so damaged data gives the same errors, and a platform 
 
 GNU gzip gains little: its blocks vary so much in size that some outgrow the input that we copy for them. In a server, unpacking takes 0.78 to 0.84 of what it took in `e6e3e644`.
 It cost about 300 lines. A stream with long blocks now holds about 0.4 MB, and at most 1.2, and each thread that is decoding borrows 1 MB more.
+
+**An independent review removed it.** It had not been seen to decode wrongly, but it did not earn its place:
+
+- It gained 1 to 4% of four loads, and next to nothing on the files of GNU gzip. Only the web recrawl gained more: by the profile, about a tenth.
+- Every upload's bytes went to native code from a binding with a single release. A fault there ends the server, where one in Java refuses a batch.
+- It was a second decoder beside the first, with a test for the library, a fallback, and a search for a bit that libdeflate does not report.
+
+The web recrawl so misses its must of 0.6, on which it lay. A sender who needs that tenth saves more with zstd. A well-kept streaming decoder could replace ours whole.
 
 ## Links that are not for the web
 

@@ -20,7 +20,7 @@ final class BitInput {
 
   private static final int BUFFER_BYTES = 32 << 10;
 
-  byte[] bytes = new byte[BUFFER_BYTES + MARGIN];
+  final byte[] bytes = new byte[BUFFER_BYTES + MARGIN];
 
   /** Where the next bit is in {@link #bytes}, counted in bits. */
   int position;
@@ -30,7 +30,6 @@ final class BitInput {
 
   private final InputStream in;
   private boolean ended;
-  private long droppedBytes;
 
   BitInput(InputStream in) {
     this.in = in;
@@ -38,33 +37,19 @@ final class BitInput {
 
   /** Buffers at least {@link #MARGIN} more bytes, or all that are left. */
   void fill() throws IOException {
-    fill(MARGIN);
-  }
-
-  /** Buffers at least so many more bytes, or all that are left. */
-  void fill(int least) throws IOException {
     int next = position / Byte.SIZE;
-    if (ended || limit - next >= least) {
+    if (ended || limit - next >= MARGIN) {
       return;
     }
-    byte[] old = bytes;
-    if (least > bytes.length - MARGIN) {
-      bytes = new byte[least + least / 2 + MARGIN];
-    }
-    System.arraycopy(old, next, bytes, 0, limit - next);
-    droppedBytes += next;
+    System.arraycopy(bytes, next, bytes, 0, limit - next);
     limit -= next;
     position %= Byte.SIZE;
-    while (limit < least && !ended) {
-      int count = in.read(bytes, limit, bytes.length - MARGIN - limit);
+    while (limit < MARGIN && !ended) {
+      int count = in.read(bytes, limit, BUFFER_BYTES - limit);
       ended = count < 0;
       limit += Math.max(0, count);
     }
     Arrays.fill(bytes, limit, limit + MARGIN, (byte) 0);
-  }
-
-  long bitsRead() {
-    return droppedBytes * Byte.SIZE + position;
   }
 
   boolean hasMore() throws IOException {

@@ -43,8 +43,6 @@ final class BlockCodes {
 
   private final byte[] lengths = new byte[288 + 32];
 
-  private int endWord;
-
   private static BlockCodes fixed() {
     BlockCodes codes = new BlockCodes();
     byte[] lengths = codes.lengths;
@@ -79,22 +77,6 @@ final class BlockCodes {
     }
     literalsAndLengths.set(lengths, 0, literalCount);
     distances.set(lengths, literalCount, distanceCount);
-    int rank = 0;
-    for (int symbol = 0; symbol < END_SYMBOL; symbol++) {
-      rank += lengths[symbol] == lengths[END_SYMBOL] ? 1 : 0;
-    }
-    endWord = literalsAndLengths.word(lengths[END_SYMBOL], rank);
-  }
-
-  /** Returns whether neither code has an unused word, which libdeflate would not refuse. */
-  boolean areComplete() {
-    return literalsAndLengths.isComplete() && distances.isComplete();
-  }
-
-  /** Returns whether the bits before this one spell the end of the block that was {@link #read}. */
-  boolean mayEndAt(byte[] input, int bit) {
-    int length = lengths[END_SYMBOL];
-    return ((int) Inflate.bitsAt(input, bit - length) & (1 << length) - 1) == endWord;
   }
 
   private void readLengths(BitInput in, int count) throws IOException {

@@ -27,7 +27,6 @@ final class HuffmanCode {
 
   private final int[] firstPlaces = new int[LONGEST + 2];
   private final int[] sorted;
-  private boolean isComplete;
 
   HuffmanCode(int tableBits, int[] meanings) {
     this.tableBits = tableBits;
@@ -51,8 +50,7 @@ final class HuffmanCode {
     }
     // Like zlib, accept unused words only in a code that has no word, or a single one of one bit.
     int used = symbols - counts[0];
-    isComplete = word == 1 << LONGEST;
-    if (!isComplete && !(used <= 1 && used == counts[1])) {
+    if (word != 1 << LONGEST && !(used <= 1 && used == counts[1])) {
       throw Inflate.corrupt("a Huffman code has too many or too few words");
     }
     int[] places = firstPlaces.clone();
@@ -63,16 +61,6 @@ final class HuffmanCode {
       }
     }
     fillTable();
-  }
-
-  /** Returns whether any bits start with a word of this code. */
-  boolean isComplete() {
-    return isComplete;
-  }
-
-  /** Returns the word, lowest bit first, that has this rank among those of its length. */
-  int word(int length, int rank) {
-    return Integer.reverse(firstWords[length] + rank) >>> -length;
   }
 
   /** Returns the entry of the word that {@code bits} start with, lowest bit first. */
@@ -93,7 +81,8 @@ final class HuffmanCode {
     for (int length = 1; length <= tableBits; length++) {
       System.arraycopy(table, 0, table, 1 << length - 1, 1 << length - 1);
       for (int rank = 0; rank < counts[length]; rank++) {
-        table[word(length, rank)] = sorted[firstPlaces[length] + rank];
+        int lowFirst = Integer.reverse(firstWords[length] + rank) >>> -length;
+        table[lowFirst] = sorted[firstPlaces[length] + rank];
       }
     }
   }

@@ -9,18 +9,15 @@ import java.util.zip.ZipException;
 /**
  * Decompresses DEFLATE data (RFC 1951) as a stream. For one thread.
  *
- * <p>Decompression is the largest cost of an upload, so long blocks go to a {@link
- * NativeBlockDecoder}. This class reads every block's header, and decodes the other blocks: short
- * ones, damaged ones, and any that the native decoder declines. journal/gzip.md has the
- * measurements.
+ * <p>Decompression is the largest cost of an upload. This decoder takes its input and copies its
+ * matches eight bytes at a time, as libdeflate does, which makes it faster than the JDK's zlib.
+ * libdeflate itself needs a whole gzip member in memory, and an upload may be one member of many
+ * gigabytes. journal/gzip.md has the measurements.
  */
 final class Inflate {
   static final int LONGEST_MATCH = 258;
-  static final int HISTORY = 32 << 10;
+  private static final int HISTORY = 32 << 10;
   private static final int FULL = HISTORY + (96 << 10);
-
-  /** For a shorter block, the native decoder's copies cost more than it saves. */
-  private static final int LEAST_NATIVE_BYTES = 8 << 10;
 
   private enum State {
     BEFORE_BLOCK,
@@ -35,20 +32,13 @@ final class Inflate {
   /**
    * What matches may refer to, then what is not yet handed out, then room for a copy to overrun.
    */
-  private byte[] window = new byte[FULL + 2 * LONGEST_MATCH];
+  private final byte[] window = new byte[FULL + 2 * LONGEST_MATCH];
 
   private int handedOut;
   private int end;
   private State state = State.BEFORE_BLOCK;
   private boolean lastBlock;
   private int storedBytesLeft;
-
-  /** A generous guess of the next block's compressed size, from those of the last blocks. */
-  private int likelyBytes;
-
-  private long blockStartBit;
-  private long blockOutputBytes;
-  private int nativeBlocks;
 
   Inflate(BitInput in) {
     this.in = in;
@@ -84,24 +74,11 @@ final class Inflate {
     return count;
   }
 
-  /** Returns how many blocks the native decoder has decoded. */
-  int nativeBlocks() {
-    return nativeBlocks;
-  }
-
   static ZipException corrupt(String why) {
     return new ZipException("the gzip data is corrupt (" + why + ")");
   }
 
   private void startBlock() throws IOException {
-    boolean isLong = likelyBytes >= LEAST_NATIVE_BYTES;
-    if (isLong) {
-      // That is more than any header, so the buffer stays in place while the header is read.
-      in.fill(likelyBytes);
-    }
-    int startBit = in.position;
-    blockStartBit = in.bitsRead();
-    blockOutputBytes = 0;
     lastBlock = in.read(1) == 1;
     state = State.IN_CODED_BLOCK;
     switch (in.read(2)) {
@@ -110,41 +87,9 @@ final class Inflate {
       case 2 -> {
         dynamicCodes.read(in);
         codes = dynamicCodes;
-        if (isLong && codes.areComplete()) {
-          tryNativeDecoder(startBit);
-        }
       }
       default -> throw corrupt("a block is of no known type");
     }
-  }
-
-  private void tryNativeDecoder(int startBit) {
-    try (NativeBlockDecoder decoder = NativeBlockDecoder.borrow()) {
-      int decoded =
-          decoder == null ? 0 : decoder.decode(in, startBit, likelyBytes, codes, window, end);
-      if (decoded > 0) {
-        if (decoded > window.length) {
-          window = new byte[decoded + decoded / 4];
-        }
-        System.arraycopy(decoder.output, 0, window, 0, decoded);
-        handedOut = Math.min(end, HISTORY);
-        end = decoded;
-        blockOutputBytes = end - handedOut;
-        nativeBlocks++;
-        state = State.BEFORE_BLOCK;
-        guessNextBlock();
-      }
-    }
-  }
-
-  /** The guess shrinks with each short block, so that a run of those costs few copies. */
-  private void guessNextBlock() {
-    long bytes = (in.bitsRead() - blockStartBit) / Byte.SIZE;
-    boolean wouldFit =
-        bytes < NativeBlockDecoder.MOST_INPUT_BYTES
-            && blockOutputBytes <= NativeBlockDecoder.MOST_OUTPUT_BYTES;
-    long guess = Math.max(2 * bytes, likelyBytes - likelyBytes / 16);
-    likelyBytes = wouldFit ? (int) Math.min(guess, NativeBlockDecoder.MOST_INPUT_BYTES) : 0;
   }
 
   private void startStoredBlock() throws IOException {
@@ -168,11 +113,7 @@ final class Inflate {
     in.fill();
     int decoded = decode((in.limit - BitInput.MARGIN / 2) * Byte.SIZE);
     in.checkNotPastEnd();
-    blockOutputBytes += decoded - end;
     end = decoded;
-    if (state == State.BEFORE_BLOCK) {
-      guessNextBlock();
-    }
   }
 
   /**
@@ -234,12 +175,12 @@ final class Inflate {
   }
 
   /** Returns at least 57 bits. */
-  static long bitsAt(byte[] input, int position) {
+  private static long bitsAt(byte[] input, int position) {
     return (long) LONGS.get(input, position >>> 3) >>> (position & 7);
   }
 
   /** A mask that comes from the table's length lets the compiler drop the bounds check. */
-  static int lookUp(int[] table, long bits) {
+  private static int lookUp(int[] table, long bits) {
     return table[(int) bits & table.length - 1];
   }
 

@@ -21,7 +21,6 @@ class InflateTest {
   private static final int SCALE = Integer.getInteger("fuzz.scale", 1);
 
   private final Random random = new Random(Long.getLong("fuzz.seed", 1));
-  private int nativeBlocks;
 
   @Test
   void givesBackWhatZlibCompressedAtEveryLevelAndStrategy() throws IOException {
@@ -78,67 +77,6 @@ class InflateTest {
         assertThat(given.toByteArray()).isEqualTo(Arrays.copyOf(data, given.size()));
       }
     }
-  }
-
-  /** Blocks end at any bit, and some at one of several bits that look alike. */
-  @Test
-  void nearlyAllLongBlocksAreDecodedNativelyWhateverBlockEndsTheStream() throws IOException {
-    int rounds = 60 * SCALE;
-    for (int round = 0; round < rounds; round++) {
-      byte[] data = text(400_000 + random.nextInt(100_000));
-
-      assertThat(Arrays.mismatch(ours(withShortLastBlock(data)), data)).isEqualTo(-1);
-    }
-    assertThat(nativeBlocks).isGreaterThan(8 * rounds);
-  }
-
-  @Test
-  void longBlocksThatAreDamagedOrCutFareAsInZlib() throws IOException {
-    byte[] data = text(150_000);
-    byte[] whole = withShortLastBlock(data);
-    for (int round = 0; round < 300 * SCALE; round++) {
-      byte[] damaged = whole.clone();
-      damaged[random.nextInt(whole.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-      byte[] cut = Arrays.copyOf(whole, random.nextInt(whole.length));
-      ByteArrayOutputStream given = new ByteArrayOutputStream();
-
-      Optional<byte[]> expected = zlib(damaged);
-      if (expected.isPresent()) {
-        assertThat(Arrays.mismatch(ours(damaged), expected.get())).isEqualTo(-1);
-      } else {
-        assertThatThrownBy(() -> ours(damaged)).isInstanceOf(IOException.class);
-      }
-      assertThatThrownBy(() -> inflate(cut, given)).isInstanceOf(IOException.class);
-      assertThat(Arrays.mismatch(given.toByteArray(), data)).isIn(given.size(), -1);
-    }
-    assertThat(nativeBlocks).isPositive();
-  }
-
-  /** Letters, and a few rare bytes, beside which the end-of-block word may be all ones. */
-  private byte[] text(int size) {
-    byte[] text = new byte[size];
-    for (int at = 0; at < size; at++) {
-      text[at] = (byte) (random.nextInt(2000) == 0 ? random.nextInt() : 'a' + random.nextInt(26));
-    }
-    return text;
-  }
-
-  /** The last block may be stored, fixed or dynamic, and may be empty. */
-  private byte[] withShortLastBlock(byte[] data) {
-    Deflater deflater = new Deflater(1, true);
-    byte[] out = new byte[data.length];
-    int tail = random.nextInt(1 << random.nextInt(10));
-    deflater.setInput(data, 0, data.length - tail);
-    int length = deflater.deflate(out);
-    // A change of level ends the block.
-    deflater.setLevel(random.nextBoolean() ? 0 : 9);
-    length += deflater.deflate(out, length, out.length - length);
-    deflater.setInput(data, data.length - tail, tail);
-    for (deflater.finish(); !deflater.finished(); ) {
-      length += deflater.deflate(out, length, out.length - length);
-    }
-    deflater.end();
-    return Arrays.copyOf(out, length);
   }
 
   /** Skewed bytes, which get long code words, mixed with repeats of every length and distance. */
@@ -210,6 +148,5 @@ class InflateTest {
     for (int count; (count = inflate.read(piece, 0, piece.length)) >= 0; ) {
       out.write(piece, 0, count);
     }
-    nativeBlocks += inflate.nativeBlocks();
   }
 }
