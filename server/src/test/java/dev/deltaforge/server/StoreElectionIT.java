@@ -286,6 +286,7 @@ class StoreElectionIT {
               new ListenAddress("127.0.0.1", 0, tokens, Optional.empty()),
               List.of(overTheLink(peers.route())),
               new Metrics());
+      nodes.add(this);
       election.join(
           port.url(),
           peers,
