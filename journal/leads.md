@@ -22,7 +22,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - The leader looks up the kept pages of all revisits, and one process reads all keys of a snapshot that is not confirmed. `backup` runs on one machine.
 - A stalled upload gets 503 if its keys change and its markers' basis expires. Sending a page again does not repair its damaged kept body.
 - A slice that fails in a reducer or a retraction, or on over 1,000 poison records, makes the run take all later slices at once.
-- When an ingest process joins or leaves, the others' ranges of fingerprints shift, and they read much of them again. The archive of `./deltaforge` may have generated classes like those [that crashed executors](wide-ingest.md#a-crash-that-the-trial-found).
+- When an ingest process joins or leaves, the others' ranges of fingerprints shift, and they read much of them again.
 - Read: one refused connection deposes a leader that was reached before. Three cases of `StoreElectionIT` have margins of only 1 to 3 s.
 - Packs, and two writers of one draft's slices, have no model.
 - Seen: a job with Jackson 2.15 breaks the test kit, and `ImageIO.getImageWriter(reader)` finds no plug-in of a job.

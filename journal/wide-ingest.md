@@ -63,3 +63,5 @@ Parsing on executors (`ParseTask`, 89 lines) stays. A team's own Spark need have
 
 Two of the eight executors crashed 9 s after their start. Their class archive had generated `Species` classes, which have no file. While the guard is installed, Java 17 looks for the file of each archived class that any thread loads.
 The archive now leaves those classes out. A small agent reproduces the crash, and is now a test.
+
+The archive of `./deltaforge` does not have the fault. Its one generated `Species` class is listed as unregistered, so Java generates it anew. An agent with a transformer asked for all 6,119 names in that archive, and a demo then ran to its end.
