@@ -57,7 +57,12 @@ public final class IngestServer implements AutoCloseable {
     FingerprintLookup unlisted = (version, input, probes) -> new BitSet();
     var lookup =
         new OwnerLookup(
-            unlisted, store.partitions(), roster::urls, socket::ask, OwnerLookup.PATIENCE);
+            unlisted,
+            store.partitions(),
+            roster::urls,
+            roster::generation,
+            socket::ask,
+            OwnerLookup.PATIENCE);
     ingest.markings().lookUpThrough(lookup);
     leader = new LeaderTracker(servers, calls, roster);
     var acceptor =

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -30,7 +31,9 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  *
  * <p>An owner is asked if the records in question would cost more to write than a datagram does.
- * Without a "yes" a line keeps its body, so rosters need not agree, and datagrams may be lost.
+ * Without a "yes" a line keeps its body, so rosters need not agree, and datagrams may be lost. A
+ * wrong "yes" would lose a body. A copy of the store has the same key and numbers its versions
+ * alike, so an owner answers only its own generation of the roster.
  */
 final class OwnerLookup implements FingerprintLookup {
   /** The topic on which a server lists the segments of a {@link FingerprintRange}. */
@@ -50,7 +53,7 @@ final class OwnerLookup implements FingerprintLookup {
   private static final int SAMPLING = 16;
 
   private static final double LEAST_FOUND_SHARE = 0.1;
-  private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES + Character.BYTES;
+  private static final int HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES + Character.BYTES;
   private static final int PROBE_BYTES = Character.BYTES + 2 * Long.BYTES;
 
   private record Call(String url, List<Integer> places, CompletableFuture<byte[]> answer) {}
@@ -58,6 +61,7 @@ final class OwnerLookup implements FingerprintLookup {
   private final FingerprintLookup withoutOwners;
   private final int partitions;
   private final Supplier<List<String>> owners;
+  private final Supplier<String> generation;
   private final BiFunction<String, byte[], CompletableFuture<byte[]>> call;
   private final Duration patience;
 
@@ -75,11 +79,13 @@ final class OwnerLookup implements FingerprintLookup {
       FingerprintLookup withoutOwners,
       int partitions,
       Supplier<List<String>> owners,
+      Supplier<String> generation,
       BiFunction<String, byte[], CompletableFuture<byte[]>> call,
       Duration patience) {
     this.withoutOwners = withoutOwners;
     this.partitions = partitions;
     this.owners = owners;
+    this.generation = generation;
     this.call = call;
     this.patience = patience;
   }
@@ -158,6 +164,9 @@ final class OwnerLookup implements FingerprintLookup {
   /** Answers as the process with this URL, about its own range alone. */
   byte[] answer(String ownUrl, FingerprintCache cache, byte[] question) {
     ByteBuffer in = ByteBuffer.wrap(question);
+    if (in.getLong() != generationBits()) {
+      return new byte[0];
+    }
     long version = in.getLong();
     // A cold owner finds nothing, and so gets only samples. Those must pay for its reads.
     int worth = Math.min(in.getInt(), 1 << 24) * SAMPLING;
@@ -174,17 +183,25 @@ final class OwnerLookup implements FingerprintLookup {
     return place < 0 || last < first ? new byte[0] : cache.find(range, probes).toByteArray();
   }
 
-  /** A question has the version, the records' mean size, their count, the probes and the input. */
-  private static byte[] encode(
-      long version, byte[] input, List<Integer> places, List<Probe> probes) {
+  /**
+   * A question has the generation, the version, the records' mean size, their count, the probes and
+   * the input.
+   */
+  private byte[] encode(long version, byte[] input, List<Integer> places, List<Probe> probes) {
     ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + PROBE_BYTES * places.size() + input.length);
-    out.putLong(version).putInt((int) (bytesOf(places, probes) / places.size()));
+    out.putLong(generationBits())
+        .putLong(version)
+        .putInt((int) (bytesOf(places, probes) / places.size()));
     out.putChar((char) places.size());
     for (int place : places) {
       Probe probe = probes.get(place);
       out.putChar((char) probe.partition()).putLong(probe.firstHalf()).putLong(probe.secondHalf());
     }
     return out.put(input).array();
+  }
+
+  private long generationBits() {
+    return UUID.fromString(generation.get()).getLeastSignificantBits();
   }
 
   private static long bytesOf(List<Integer> places, List<Probe> probes) {

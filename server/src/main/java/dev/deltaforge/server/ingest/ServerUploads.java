@@ -64,7 +64,12 @@ public final class ServerUploads implements AutoCloseable {
         .markings()
         .lookUpThrough(
             new OwnerLookup(
-                cache, store.partitions(), roster::urls, socket::ask, OwnerLookup.PATIENCE));
+                cache,
+                store.partitions(),
+                roster::urls,
+                roster::generation,
+                socket::ask,
+                OwnerLookup.PATIENCE));
 
     Acceptor own = new LocalAcceptor(ingest, election::countUploads);
     var acceptor =

@@ -27,6 +27,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
@@ -41,12 +42,14 @@ class OwnerLookupTest {
   private static final int PAGES = 400;
   private static final int CACHE_BYTES = 23 * PAGES / 2;
   private static final List<String> URLS = List.of("a", "b", "c", "d");
+  private static final String GENERATION = UUID.randomUUID().toString();
   private static final Input<Page> INPUT = Input.of("pages", Page.class, "id");
 
   private final Map<String, FingerprintCache> owners = new HashMap<>();
   private final List<String> calls = new CopyOnWriteArrayList<>();
   private final JobCode job = JobCode.of("copy", it -> it.output("copy", it.input(INPUT), "id"));
   private List<String> rosterOfOwners = URLS;
+  private String generationOfOwners = GENERATION;
   private Store store;
   private Ingest ingest;
 
@@ -118,6 +121,15 @@ class OwnerLookupTest {
     assertThat(run()).isZero();
   }
 
+  /** They may serve a copy of the store, whose version of that number has other records. */
+  @Test
+  void theProcessesOfOtherServersAtTheOwnersAddressesGiveNoMarkers() {
+    generationOfOwners = UUID.randomUUID().toString();
+
+    assertThat(submit(IntStream.range(0, PAGES), "a").wholeLines()).isEqualTo(PAGES);
+    assertThat(calls).isNotEmpty();
+  }
+
   @Test
   void amongAThousandOwnersOnlyLargeRecordsAreAskedAbout() {
     ingest.markings().lookUpThrough(lookupAmong(Collections.nCopies(1000, "a")));
@@ -144,7 +156,12 @@ class OwnerLookupTest {
   }
 
   private OwnerLookup lookupAmong(List<String> urls) {
-    return new OwnerLookup(null, URLS.size(), () -> urls, this::call, Duration.ofMillis(10));
+    return lookupAmong(urls, GENERATION);
+  }
+
+  private OwnerLookup lookupAmong(List<String> urls, String generation) {
+    return new OwnerLookup(
+        null, URLS.size(), () -> urls, () -> generation, this::call, Duration.ofMillis(10));
   }
 
   private CompletableFuture<byte[]> call(String url, byte[] question) {
@@ -152,7 +169,7 @@ class OwnerLookupTest {
     calls.add(url);
     return owners.containsKey(url)
         ? CompletableFuture.completedFuture(
-            lookupAmong(rosterOfOwners).answer(url, owners.get(url), question))
+            lookupAmong(rosterOfOwners, generationOfOwners).answer(url, owners.get(url), question))
         : new CompletableFuture<>();
   }
 
