@@ -100,8 +100,7 @@ final class StageScheduler implements AutoCloseable {
     tasks = unsized.following(choice, workBytes);
     run(Role.MAPS_RECORDS);
     afterMaps.run();
-    // If few records gave other rows than before, the later stages write as few files as a small
-    // run.
+    // If few records gave other rows, the later stages write as few files as a small run does.
     workBytes = Math.max(Math.min(workBytes, totals.mapped().effectiveBytes()), guard.foundBytes());
     tasks = unsized.following(choice, workBytes);
     run(Role.PROPAGATES);

@@ -39,8 +39,7 @@ public record ClassArchive(Path file, String classPath) {
     Path draft = Path.of(file + ".draft");
     try (InputStream names = ClassArchive.class.getResourceAsStream("executor.classlist")) {
       // Those lines have the archive generate classes that have no file. Java 17 crashes if a
-      // thread
-      // loads such a class while the guard is being installed.
+      // thread loads such a class while the guard is being installed.
       Files.write(
           list,
           new String(names.readAllBytes(), UTF_8)

@@ -39,6 +39,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -48,6 +50,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lines whose bodies were not written, when their keys change before they are published. */
 class MarkersTest {
@@ -233,6 +236,38 @@ class MarkersTest {
 
     publishAndClean(line(2, "b"));
     assertThat(site.store.kept().oldest()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aQuickUploadWhoseBasisIsCleanedUpIsSentAgainOnlyIfItsRecordIsGone(int changed) {
+    try (Ingest ingest = Jobs.ingest(site.store, 1)) {
+      var cache = ingest.markings().newCache(1 << 20, range -> range.segmentsIn(site.store));
+      var rival = Executors.newSingleThreadExecutor();
+      // A thread that the lookup started would count as the job's.
+      CompletableFuture.runAsync(() -> {}, rival).join();
+      ingest
+          .markings()
+          .lookUpThrough(
+              (version, input, probes) -> {
+                var found = cache.find(version, input, probes);
+                CompletableFuture.runAsync(() -> publishAndClean(line(changed, "b")), rival).join();
+                rival.shutdown();
+                return found;
+              });
+      var bytes = new ByteArrayInputStream(ChangingStore.bytesOf(line(1, "a")));
+      Runnable upload =
+          () -> ingest.submit(Submission.fresh(), "body", StreamCompression.UNSTATED, bytes);
+
+      if (changed == 1) {
+        assertThatThrownBy(upload::run).hasMessageContaining("Send its files again");
+        assertThat(published()).containsExactly(line(1, "b"), line(2, "a"), line(3, "a"));
+      } else {
+        upload.run();
+        assertThat(lastPart().markers().basis()).isGreaterThan(1);
+        assertThat(published()).containsExactly(line(1, "a"), line(2, "b"), line(3, "a"));
+      }
+    }
   }
 
   @Test
