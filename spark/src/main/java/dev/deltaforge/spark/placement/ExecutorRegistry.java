@@ -35,6 +35,7 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
   private final WorkInProgress workInProgress = new WorkInProgress();
   private final CacheAssignment cacheAssignment = new CacheAssignment();
   private final DiskSpace disks = new DiskSpace();
+  private final SlowHosts slowHosts = new SlowHosts();
   private final WorkerMembership membership;
   private final Exclusions exclusions;
   private final Map<String, Instant> excludedUntil = new HashMap<>();
@@ -50,6 +51,7 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
   private List<Worker> workers = List.of();
   private List<Worker> withBorrowed = List.of();
   private Set<String> excluded = Set.of();
+  private Set<String> slow = Set.of();
   private ShardAssignment assignment;
   private ShardAssignment largeRuns;
   private BackgroundPlacement background;
@@ -252,6 +254,17 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
     return workInProgress;
   }
 
+  public SlowHosts slowHosts() {
+    return slowHosts;
+  }
+
+  /** Takes the rating that an executor's machine remembers, and returns the one to remember. */
+  public synchronized boolean isSlow(String executor, boolean wasSlow) {
+    return membership.executors().contains(executor)
+        ? slowHosts.recall(membership.hostOf(executor), executor, wasSlow)
+        : wasSlow;
+  }
+
   public DiskSpace disks() {
     return disks;
   }
@@ -398,7 +411,7 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
     if (assignment == null) {
       Capacity capacity = capacity();
       background = null;
-      assignment = ShardAssignment.ofState(partitions, workers, capacity.preferredCores());
+      assignment = ShardAssignment.ofState(partitions, workers, capacity.preferredCores(), slow);
       largeRuns = capacity.hasOtherWorkers(partitions) ? null : assignment;
     }
     return assignment;
@@ -426,7 +439,9 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
     // If there are no others, a poor executor is better than none.
     Set<String> excludedNow =
         candidates.size() < membership.executors().size() ? candidates : Set.of();
-    if (membership.update() || !excludedNow.equals(excluded)) {
+    Set<String> slowNow = slowHosts.current();
+    if (membership.update() || !excludedNow.equals(excluded) || !slowNow.equals(slow)) {
+      slow = slowNow;
       excluded = excludedNow;
       workers = membership.list(excluded);
       withBorrowed =

@@ -37,6 +37,7 @@ final class ShardAssignment {
   private static final int NOBODY = -1;
 
   private final List<Worker> workers;
+  private final Set<String> slowHosts;
   private final Shards shards;
   private final long[] pairs;
 
@@ -56,7 +57,12 @@ final class ShardAssignment {
   private Set<String> needed;
 
   private ShardAssignment(
-      int partitions, List<Worker> workers, int mostCores, boolean hasStandbys) {
+      int partitions,
+      List<Worker> workers,
+      int mostCores,
+      Set<String> slowHosts,
+      boolean hasStandbys) {
+    this.slowHosts = slowHosts;
     this.workers = workers;
     int cores = coresOf(worker -> true);
     shards = new Shards(Capacity.fewestShards(Math.min(cores, mostCores), partitions), partitions);
@@ -69,13 +75,14 @@ final class ShardAssignment {
   }
 
   /** Returns the assignment to preferred workers, which uses at most {@code mostCores} cores. */
-  static ShardAssignment ofState(int partitions, List<Worker> workers, int mostCores) {
-    return new ShardAssignment(partitions, workers, mostCores, true);
+  static ShardAssignment ofState(
+      int partitions, List<Worker> workers, int mostCores, Set<String> slowHosts) {
+    return new ShardAssignment(partitions, workers, mostCores, slowHosts, true);
   }
 
   /** Returns the assignment for a run that is too large for those, which uses all the workers. */
   static ShardAssignment ofLargeRuns(int partitions, List<Worker> workers) {
-    return new ShardAssignment(partitions, workers, Integer.MAX_VALUE, false);
+    return new ShardAssignment(partitions, workers, Integer.MAX_VALUE, Set.of(), false);
   }
 
   Shards shards() {
@@ -197,9 +204,11 @@ final class ShardAssignment {
     return byShard;
   }
 
+  /** Leaves slow hosts out, if the others have a core for each shard. */
   private int[] matchAmong(Predicate<Worker> eligible) {
     int[] byShard = nobodyForEachShard();
-    match(byShard, new int[workers.size()], eligible);
+    Predicate<Worker> fast = eligible.and(worker -> !slowHosts.contains(worker.host()));
+    match(byShard, new int[workers.size()], coresOf(fast) >= byShard.length ? fast : eligible);
     return byShard;
   }
 

@@ -116,6 +116,10 @@ final class AttemptTracker extends SparkListener {
     return regular;
   }
 
+  synchronized Map<String, Double> paces() {
+    return stragglers.paces();
+  }
+
   synchronized long speculative() {
     return speculative;
   }

@@ -116,7 +116,7 @@ final class SparkRunner implements Runner {
             && Residents.areAllowed(conf)
             && Trial.get("resident").map(Boolean::parseBoolean).orElse(true);
     return (isSmall ? ResidentWorkflow.open(current, works) : Optional.<Workflow>empty())
-        .orElseGet(() -> new SparkWorkflow(current, works, /* isBackground= */ false));
+        .orElseGet(() -> new SparkWorkflow(current, works, SparkWorkflow.Kind.INCREMENTAL_RUN));
   }
 
   @Override
@@ -164,7 +164,10 @@ final class SparkRunner implements Runner {
 
   private Workflow workflow(JobCode job, int shards, Reads reads, boolean isBackground) {
     StageWorks works = works(job, shards, reads);
-    return new SparkWorkflow(works.application(), works, isBackground);
+    return new SparkWorkflow(
+        works.application(),
+        works,
+        isBackground ? SparkWorkflow.Kind.BACKGROUND : SparkWorkflow.Kind.OTHER);
   }
 
   private StageWorks works(JobCode job, int shards, Reads reads) {

@@ -41,6 +41,16 @@ import org.apache.spark.util.CollectionAccumulator;
 final class SparkWorkflow implements Workflow {
   private static final long TURN_POLL_MILLIS = 200;
 
+  /** What a workflow is opened for. */
+  enum Kind {
+    INCREMENTAL_RUN,
+    BACKGROUND,
+
+    /** A full run, or work that sends no blocks, such as a compaction. */
+    OTHER
+  }
+
+  private final Kind kind;
   private final Application application;
   private final SparkContext spark;
   private final StageWorks works;
@@ -66,8 +76,9 @@ final class SparkWorkflow implements Workflow {
   private volatile LongSupplier tasksDone = () -> 0;
   private volatile WorkflowStatus statusAtClose;
 
-  SparkWorkflow(Application application, StageWorks works, boolean isBackground) {
-    this.isBackground = isBackground;
+  SparkWorkflow(Application application, StageWorks works, Kind kind) {
+    this.kind = kind;
+    isBackground = kind == Kind.BACKGROUND;
     this.application = application;
     this.works = works;
     int shards = works.shards();
@@ -230,6 +241,9 @@ final class SparkWorkflow implements Workflow {
   @Override
   public void close() {
     statusAtClose = status();
+    if (kind == Kind.OTHER && isLarge && blocks > 0 && jobs == stageIds.size()) {
+      application.registry().slowHosts().rate(attempts.paces());
+    }
     application.registry().workInProgress().ended(this);
     stageIds.forEach(application.hopChoices()::close);
     spark.removeSparkListener(attempts);

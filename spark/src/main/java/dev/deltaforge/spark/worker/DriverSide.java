@@ -5,6 +5,7 @@ import dev.deltaforge.spark.placement.ExecutorRegistry;
 import dev.deltaforge.spark.shuffle.HopChoices;
 import dev.deltaforge.spark.shuffle.Serialization;
 import java.io.Serializable;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +18,9 @@ import org.apache.spark.api.plugin.PluginContext;
 public final class DriverSide implements DriverPlugin {
   static final String RELEASE = "release";
   static final String SECRET = "secret";
+
+  /** A run on cold caches reads from the machines that the other workers fill their caches from. */
+  private static final Duration LATE_RUN = Duration.ofSeconds(3);
 
   private static volatile DriverSide current;
 
@@ -96,6 +100,8 @@ public final class DriverSide implements DriverPlugin {
         registry.updateFor(executor),
         registry.cachesState(executor)
             ? ExecutorMaintenance.PERIOD
-            : ExecutorMaintenance.IDLE_PERIOD);
+            : ExecutorMaintenance.IDLE_PERIOD,
+        registry.isSlow(executor, question.wasSlow()),
+        residents.hasWorkflowOlderThan(LATE_RUN));
   }
 }

@@ -7,6 +7,7 @@ import dev.deltaforge.spark.exchange.Link;
 import dev.deltaforge.spark.exchange.Links;
 import dev.deltaforge.spark.exchange.Parcel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -23,7 +24,8 @@ public final class Residents extends SparkListener implements Link.Receiver, Aut
   /** For the parcels that pass through the driver, beyond which they wait on its disk. */
   private static final long MEMORY_BYTES = 64 << 20;
 
-  private record Open(Arrivals passing, Consumer<ResidentCalls.Report> reports, Set<Link> used) {}
+  private record Open(
+      Arrivals passing, Consumer<ResidentCalls.Report> reports, Set<Link> used, long startNanos) {}
 
   private final Links links;
   private final Map<String, Address> addresses = new ConcurrentHashMap<>();
@@ -90,8 +92,15 @@ public final class Residents extends SparkListener implements Link.Receiver, Aut
   public synchronized long begin(Consumer<ResidentCalls.Report> reports) {
     long workflow = nextNumber();
     Spool spool = new Spool(Path.of(System.getProperty("java.io.tmpdir")), memory);
-    open.put(workflow, new Open(new Arrivals(spool), reports, ConcurrentHashMap.newKeySet()));
+    open.put(
+        workflow,
+        new Open(new Arrivals(spool), reports, ConcurrentHashMap.newKeySet(), System.nanoTime()));
     return workflow;
+  }
+
+  boolean hasWorkflowOlderThan(Duration age) {
+    return open.values().stream()
+        .anyMatch(it -> System.nanoTime() - it.startNanos() > age.toNanos());
   }
 
   /** Has the workers kill a workflow's attempts, and drop its pieces. */

@@ -49,6 +49,30 @@ class ExecutorRegistryTest {
   }
 
   @Test
+  void slowHostsAreNotPreferredWhereOthersSufficeAndTheNextLeaderAgrees() {
+    join(250);
+    List<String> all = preferredWorkers(250);
+    Map<String, Double> paces = new HashMap<>();
+    IntStream.range(0, 250).forEach(i -> paces.put("host" + i, i % 3 == 0 ? 2.0 : 1.0));
+
+    registry.slowHosts().rate(paces);
+
+    assertThat(preferredWorkers(250)).isEqualTo(all);
+    registry.limitPreferredWorkers(128, SMALL_RUN);
+    List<String> chosen = preferredWorkers(125);
+    assertThat(chosen).doesNotHaveDuplicates().allMatch(host -> paces.get(host) < 2);
+
+    List<Boolean> marks =
+        IntStream.range(0, 250).mapToObj(i -> registry.isSlow("" + i, false)).toList();
+    registry = new ExecutorRegistry(() -> now, PARTITIONS);
+    join(250);
+    registry.limitPreferredWorkers(128, SMALL_RUN);
+    assertThat(preferredWorkers(125)).isNotEqualTo(chosen);
+    IntStream.range(0, 250).forEach(i -> registry.isSlow("" + i, marks.get(i)));
+    assertThat(preferredWorkers(125)).isEqualTo(chosen);
+  }
+
+  @Test
   void aBuildHasATaskForEveryCoreThoughThePartitionsDoNotDivide() {
     join(994);
     registry.limitPreferredWorkers(128, SMALL_RUN);

@@ -29,6 +29,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -138,6 +140,51 @@ class PreferredWorkersIT {
     assertThat(widestStage(job, "second", 20_020)).isOne();
     assertThat(runner.preferredWorkers()).singleElement().isIn(runner.workers());
     assertThat(Lifecycle.engine(store, runner).verify(job, 3).ok()).isTrue();
+  }
+
+  @Test
+  void aWorkerThatWasSlowInAFullRunIsNoLongerPreferredNorByTheNextLeader() throws Exception {
+    runner.close();
+    SparkConf settings =
+        patientSettings()
+            .set("spark.deltaforge.preferredWorkers", "1")
+            .set("spark.speculation", "false");
+    connect(settings);
+    List<String> first = runner.preferredWorkers();
+    String slow;
+    try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, 1)) {
+      slow = run(workflow, new Naming(0)).id();
+    }
+
+    while (runner.preferredWorkers().equals(first)) {
+      try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, WORKERS)) {
+        var tasks = IntStream.range(0, WORKERS).mapToObj(shard -> new SlowOn(shard, slow)).toList();
+        workflow.run(new Stage<>(0, "map", List.of(1), tasks));
+        assertThat(workflow.counts().blocks()).isEqualTo(WORKERS);
+      }
+    }
+    while (IntStream.range(0, WORKERS)
+        .noneMatch(it -> Files.exists(cluster.cacheOf(it).resolve("slow-machine")))) {
+      Thread.sleep(100);
+    }
+    List<String> chosen = runner.preferredWorkers();
+    runner.close();
+    connect(settings);
+
+    while (!runner.preferredWorkers().equals(chosen)) {
+      Thread.sleep(100);
+    }
+  }
+
+  private record SlowOn(int shard, String executor) implements Task<String> {
+    @Override
+    public String run(TaskContext context) {
+      context.send(1, 0, new byte[1]);
+      long millis = SparkEnv.get().executorId().equals(executor) ? 5000 : 1100;
+      return new CompletableFuture<String>()
+          .completeOnTimeout("", millis, TimeUnit.MILLISECONDS)
+          .join();
+    }
   }
 
   @Test
