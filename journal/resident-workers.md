@@ -29,6 +29,24 @@ The two ways took turns in one application, with 8 workers on a busy machine. Th
 | its six stages beyond their slowest tasks | 0.44 | 0.12 |
 | each way's first run after the build | 1.79 | 1.03 |
 
+The extra wait for a fault is the median and range of five, with three to eight times as much work as cores. No quiet machine has repeated them.
+
+| | Spark jobs, 8 workers | resident, 8 workers | resident, 6 workers |
+| --- | --- | --- | --- |
+| worker frozen | 3.5 (3.3 to 4.3) | 1.9 (1.4 to 2.1) | 2.1 (1.8 to 13.3) |
+| workers killed, one tick apart | | | 1.4 (1.2 to 2.4) |
+
+In two of those trials on 6 workers, every task that wrote a file took 1 to 2 s, and the substitute ran its two tasks in turn. It now runs them side by side, each with half of the memory. That was not timed.
+
+## On 250 machines
+
+With 200 million pages and 125 shards, a run took 6.4 to 7.2 s. As Spark jobs it took 10.9, 10.8, 8.9 and 9.0 s, and was still warming up. That is only about 1.3 times.
+
+Each stage now ended within 0.1 s of its slowest task, but that took twice the median, and on the same hosts every time. So a full run now rates the hosts, and slow ones are not preferred.
+Ticks do not rate them, since a cold cache or a hot shard would look like a slow host, and each move would cause the next. The workers were also short of memory, which may explain much of the difference.
+
+The first runs after the build took 46, 15, 10 and 8 s. The slowest task took 24 s against a median of 2.4, while all idle workers filled their caches from the same DataNodes. They now pause once a run is 3 s old. Neither change has been measured.
+
 ## New executors
 
 A killed worker added 1.4 to 2.1 s. But if the last victim's new executor had just taken its shard back, a kill added 4 s, since that executor's map took 2.3 s in place of 0.16.
