@@ -30,11 +30,13 @@ import org.slf4j.LoggerFactory;
 /** Runs a store's tasks in one Spark application, and starts another if that one dies. */
 final class SparkRunner implements Runner {
   private final SparkConf conf;
+  private final Store store;
   private final Storage storage;
   private final ExecutorWait wait;
   private final Set<String> announcedJars = ConcurrentHashMap.newKeySet();
   private final PreferredWorkerCount preferredCount;
   private volatile int preferredWorkers;
+  private volatile boolean hasBeenToldAState;
   private volatile Application application;
   private boolean closed;
 
@@ -58,9 +60,10 @@ final class SparkRunner implements Runner {
   private SparkRunner(SparkConf conf, Store store, ExecutorWait wait) {
     this.wait = wait;
     this.conf = conf;
+    this.store = store;
     storage = store.storage();
     preferredCount = Settings.preferredCount(conf);
-    preferredWorkers = preferredCount.workersFor(store.atHead(head -> store.state(head.number())));
+    preferredWorkers = preferredCount.workersFor(latestState());
     application = start();
   }
 
@@ -72,7 +75,7 @@ final class SparkRunner implements Runner {
    */
   @Override
   public int shards(long inputBytes, int partitions) {
-    return application().registry().capacity().shards(inputBytes, partitions);
+    return capacity().shards(inputBytes, partitions);
   }
 
   @Override
@@ -87,12 +90,12 @@ final class SparkRunner implements Runner {
 
   @Override
   public int roamingShards(long inputBytes, int partitions) {
-    return application().registry().capacity().roamingShards(inputBytes, partitions);
+    return capacity().roamingShards(inputBytes, partitions);
   }
 
   @Override
   public int shardsOnPreferredWorkers(long inputBytes, int partitions) {
-    return application().registry().capacity().preferredShards(inputBytes, partitions);
+    return capacity().preferredShards(inputBytes, partitions);
   }
 
   @Override
@@ -131,10 +134,27 @@ final class SparkRunner implements Runner {
 
   @Override
   public void expect(State state) {
+    hasBeenToldAState = true;
+    sizeFor(state);
+    application.registry().cacheAssignment().want(FileToCache.of(state));
+  }
+
+  /** A standby's runner publishes nothing, and the store may have grown since its start. */
+  private Capacity capacity() {
+    if (!hasBeenToldAState) {
+      sizeFor(latestState());
+    }
+    return application().registry().capacity();
+  }
+
+  private State latestState() {
+    return store.atHead(head -> store.state(head.number()));
+  }
+
+  private void sizeFor(State state) {
     preferredWorkers =
         Trial.get("width").map(Integer::parseInt).orElse(preferredCount.workersFor(state));
     application.registry().limitPreferredWorkers(preferredWorkers, Settings.smallRunBytes(conf));
-    application.registry().cacheAssignment().want(FileToCache.of(state));
   }
 
   /** Does not start an application, since that would end the current leader's. */
