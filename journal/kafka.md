@@ -11,7 +11,8 @@
 | A broker loses its last messages, and reuses their offsets | The position has leader epochs, which the brokers validate. At first that happened only if there was something to read. A test that refilled the log to exactly its old length caught this, so a new epoch now causes a read too. |
 | New partitions move a key, and a backlog ends with the key's older message | Partitions are merged by timestamp. The price is that one silent partition holds up all. |
 | Debezium's delete has made-up values outside the table's key | Deletes come from the message's key, which must have the input's key fields. |
-| Debezium's placeholder would become the page | It stops the source, if the input declares that column. |
+| Debezium's placeholder would become the page | It stops the source, if the input declares that column. At first only envelopes were checked, and an independent review added flattened events, with their `__deleted`. So each message is now parsed twice. |
+| A topic is keyed by host or by event, and a tombstone deletes nothing | To refuse such topics would refuse the many that have no tombstones, and a mark for each key would grow with the topic. One mark remembers the first message with another key than its record, and any later tombstone stops the source. |
 
 The options below were reasoned about, and not built.
 

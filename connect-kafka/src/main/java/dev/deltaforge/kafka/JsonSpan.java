@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,7 +19,10 @@ import java.util.Map;
  */
 final class JsonSpan {
   private static final JsonFactory JSON =
-      JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .build();
 
   private final byte[] bytes;
   private final int from;
@@ -85,6 +89,33 @@ final class JsonSpan {
 
   boolean is(byte[] json) {
     return Arrays.equals(bytes, from, to, json, 0, json.length);
+  }
+
+  /** Compares strings and numbers by their text. {@code other} may be null. */
+  boolean hasValueOf(JsonSpan other) throws IOException {
+    if (other == null
+        || fields.size() != other.fields.size()
+        || elements.size() != other.elements.size()) {
+      return false;
+    } else if (Arrays.equals(bytes, from, to, other.bytes, other.from, other.to)) {
+      return true;
+    }
+    boolean isSame = text().equals(other.text());
+    for (Map.Entry<String, JsonSpan> field : fields.entrySet()) {
+      isSame &= field.getValue().hasValueOf(other.fields.get(field.getKey()));
+    }
+    for (int i = 0; i < elements.size(); i++) {
+      isSame &= elements.get(i).hasValueOf(other.elements.get(i));
+    }
+    return isSame;
+  }
+
+  /** Returns null if there is no such field. */
+  JsonSpan inAnyCase(String field) {
+    return fields.get(
+        fields.containsKey(field)
+            ? field
+            : fields.keySet().stream().filter(field::equalsIgnoreCase).findFirst().orElse(field));
   }
 
   JsonSpan required(String field) throws IOException {

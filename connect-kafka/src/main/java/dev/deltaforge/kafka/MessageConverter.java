@@ -35,6 +35,9 @@ final class MessageConverter {
   private static final byte[] BLANK = {};
   private static final Pattern OBJECT = Pattern.compile("\\s*\\{");
 
+  /** The field by which Debezium can mark a flattened event as a delete. */
+  private static final String DELETED = "__deleted";
+
   private final Input<?> input;
   private final MessageFormat format;
   private final Resume choice;
@@ -47,6 +50,7 @@ final class MessageConverter {
 
   private final Map<String, byte[]> quotedNames = new HashMap<>();
   private final ByteArrayOutputStream out = new ByteArrayOutputStream();
+  private final KeyEvidence evidence = new KeyEvidence();
 
   MessageConverter(Input<?> input, MessageFormat format, Resume choice) {
     this.input = input;
@@ -62,12 +66,14 @@ final class MessageConverter {
   byte[] lineOf(ConsumerRecord<byte[], byte[]> message) {
     if (format.skips(message)) {
       return skip(message);
+    } else if (message.value() == null && format.tombstones() == MessageFormat.Tombstones.SKIP) {
+      return BLANK;
     }
     try {
       byte[] json =
           message.value() == null
-              ? deleteOf(keyOf(message))
-              : format.isDebezium() ? changeOf(message) : message.value();
+              ? tombstoneOf(message)
+              : format.isDebezium() ? changeOf(message) : recordOf(message);
       return json == null ? skip(message) : oneLine(json);
     } catch (JsonProcessingException e) {
       throw refusal(message, "has a key or a value that is not JSON: " + e.getOriginalMessage());
@@ -78,6 +84,10 @@ final class MessageConverter {
     } catch (IllegalArgumentException | DateTimeException e) {
       throw refusal(message, "has a value that does not fit its schema: " + e.getMessage());
     }
+  }
+
+  KeyEvidence evidence() {
+    return evidence;
   }
 
   DeltaForgeException refusal(ConsumerRecord<byte[], byte[]> message, String problem) {
@@ -107,6 +117,42 @@ final class MessageConverter {
     return bytes.indexOf('\n') < 0 ? json : bytes.replace('\n', '\t').getBytes(ISO_8859_1);
   }
 
+  private byte[] tombstoneOf(ConsumerRecord<byte[], byte[]> message) throws IOException {
+    evidence.addTombstone(message);
+    return deleteOf(keyOf(message));
+  }
+
+  /** A record may be a flattened event of Debezium. Returns null as {@link #changeOf} does. */
+  private byte[] recordOf(ConsumerRecord<byte[], byte[]> message) throws IOException {
+    JsonSpan record;
+    try {
+      record = JsonSpan.of(message.value());
+    } catch (JsonProcessingException e) {
+      // The batch's parser decides what is JSON, and words the refusal.
+      return message.value();
+    }
+    if (record.text(DELETED).equals("true") && !shapes.containsKey(DELETED)) {
+      return deleteOf(keyOf(message));
+    }
+    if (message.key() != null && !evidence.hasOtherKey() && !hasKeyOf(record, message)) {
+      evidence.addOtherKey(message);
+    }
+    return isComplete(message, record) ? message.value() : null;
+  }
+
+  private boolean hasKeyOf(JsonSpan record, ConsumerRecord<byte[], byte[]> message) {
+    try {
+      for (Map.Entry<String, JsonSpan> field : keyOf(message).value().fields().entrySet()) {
+        if (!field.getValue().hasValueOf(record.inAnyCase(field.getKey()))) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException | IllegalArgumentException | DateTimeException notAKey) {
+      return false;
+    }
+  }
+
   /** Returns null for an event that the operator has chosen to skip. */
   private byte[] changeOf(ConsumerRecord<byte[], byte[]> message) throws IOException {
     Payload event = values.read(message.value());
@@ -115,7 +161,7 @@ final class MessageConverter {
         // Under any other key, an update could leave the row's old record behind.
         var unused = keyOf(message);
         Payload row = event.child("after");
-        yield isComplete(message, row) ? objectOf(row, /* isDelete= */ false) : null;
+        yield isComplete(message, row.value()) ? objectOf(row, /* isDelete= */ false) : null;
       }
       case "d" -> deleteOf(keyOf(message));
       case "t" ->
@@ -126,8 +172,8 @@ final class MessageConverter {
     };
   }
 
-  private boolean isComplete(ConsumerRecord<?, ?> message, Payload row) {
-    for (Map.Entry<String, JsonSpan> column : row.value().fields().entrySet()) {
+  private boolean isComplete(ConsumerRecord<?, ?> message, JsonSpan row) {
+    for (Map.Entry<String, JsonSpan> column : row.fields().entrySet()) {
       if (format.isPlaceholder(column.getValue()) && shapes.containsKey(column.getKey())) {
         if (choice == Resume.SKIP_CHANGED) {
           return false;
@@ -215,7 +261,7 @@ final class MessageConverter {
     return BLANK;
   }
 
-  private static String nameOf(ConsumerRecord<?, ?> message) {
+  static String nameOf(ConsumerRecord<?, ?> message) {
     return "The message at offset %d of partition %d of the topic '%s'"
         .formatted(message.offset(), message.partition(), message.topic());
   }

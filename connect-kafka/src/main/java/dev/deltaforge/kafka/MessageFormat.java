@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.deltaforge.protocol.json.Json;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -22,13 +23,23 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * @param placeholders the JSON that Debezium sends in place of an unchanged column, for each type
  * @param skipped the messages that the operator has chosen to go on without
  */
-record MessageFormat(boolean isDebezium, List<byte[]> placeholders, List<Range> skipped) {
+record MessageFormat(
+    boolean isDebezium, Tombstones tombstones, List<byte[]> placeholders, List<Range> skipped) {
   private static final String FORMAT = "format";
   private static final String PLACEHOLDER = "placeholder";
   private static final String SKIP = "skip";
+  private static final String TOMBSTONES = "tombstones";
   private static final Pattern RANGE = Pattern.compile("(\\d{1,9}):(\\d{1,18})(?:-(\\d{1,18}))?");
 
-  static final Set<String> OPTIONS = Set.of(FORMAT, PLACEHOLDER, SKIP);
+  static final Set<String> OPTIONS = Set.of(FORMAT, PLACEHOLDER, SKIP, TOMBSTONES);
+
+  /** What a tombstone does. */
+  enum Tombstones {
+    /** It deletes, unless {@link KeyEvidence} stops the source. */
+    CHECK,
+    DELETE,
+    SKIP
+  }
 
   record Range(int partition, long first, long last) {
     @Override
@@ -40,8 +51,13 @@ record MessageFormat(boolean isDebezium, List<byte[]> placeholders, List<Range> 
   static MessageFormat of(Map<String, String> options) {
     String format = options.getOrDefault(FORMAT, "json");
     require(format.matches("json|debezium"), "The option 'format' is json or debezium.");
+    String tombstones = options.getOrDefault(TOMBSTONES, "check");
+    require(
+        tombstones.matches("check|delete|skip"),
+        "The option 'tombstones' is check, delete or skip.");
     return new MessageFormat(
         format.equals("debezium"),
+        Tombstones.valueOf(tombstones.toUpperCase(Locale.ROOT)),
         formsOf(options.getOrDefault(PLACEHOLDER, "__debezium_unavailable_value")),
         Stream.ofNullable(options.get(SKIP))
             .flatMap(ranges -> Stream.of(ranges.split(",", -1)))

@@ -12,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -60,9 +59,13 @@ final class MessageLines implements FileSource {
       var converter = new MessageConverter(intake.input(), format, intake.choice());
       files.add(new MessageLines(files.size(), bytes, all.subList(from, to), converter));
     }
+    List<KeyEvidence> evidence = files.stream().map(it -> it.converter.evidence()).toList();
     try {
       intake.accept(
-          SourceBatch.ofFiles(batch.to().position(), List.copyOf(files), checksums -> Map.of()));
+          SourceBatch.ofFiles(
+              batch.to().position(),
+              List.copyOf(files),
+              checksums -> KeyEvidence.marksFor(intake, format, evidence)));
     } catch (DeltaForgeException e) {
       Matcher line = REFUSAL.matcher(e.getMessage());
       if (e.code() != ErrorCode.BAD_INPUT || !line.find()) {

@@ -85,6 +85,44 @@ class KafkaSourceIT {
   }
 
   @Test
+  void aTombstoneStopsTheSourceOnceAMessageHasHadAnotherKeyThanItsRecord() throws Exception {
+    put(0, "a", "1");
+    send(0, "a", null);
+    send(0, "shelf", book("b", "1"));
+    put(0, "c", "1");
+    assertThat(synced(Resume.NONE)).isEqualTo("b=1 c=1");
+    send(0, "shelf", null);
+    stops("offset 4 of partition 0", "offset 2 of partition 0", "tombstones=skip");
+    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("offset 4 of partition 0");
+    add(Map.of("tombstones", "skip"));
+    assertThat(synced(Resume.NONE)).contains("b=1 c=1");
+    send(0, "b", null);
+    add(Map.of("tombstones", "delete"));
+    assertThat(synced(Resume.RELOAD)).isEqualTo("c=1");
+  }
+
+  @Test
+  void flattenedEventsKeepTheirDeletesAndStoreNoPlaceholder() throws Exception {
+    put(0, "a", "1");
+    put(0, "b", "1");
+    send(0, "b", "{\"id\": \"b\", \"text\": \"\", \"__deleted\": \"true\"}");
+    put(0, "a", "__debezium_unavailable_value");
+    stops("offset 3 of partition 0", "unchanged column 'text'");
+    assertThat(synced(Resume.SKIP_CHANGED)).isEqualTo("a=1");
+  }
+
+  @Test
+  void aRollbackCanSkipWhatItUndid() throws Exception {
+    put(0, "a", "1");
+    synced(Resume.NONE);
+    put(1, "b", "1");
+    synced(Resume.NONE);
+    put(1, "c", "1");
+    library.store.rollBack("undo", 1, true);
+    assertThat(synced(Resume.SKIP)).isEqualTo("a=1 c=1");
+  }
+
+  @Test
   void onlyCommittedTransactionsCount() throws Exception {
     try (var producer = kafka.producer(Map.of("transactional.id", topic))) {
       producer.initTransactions();
