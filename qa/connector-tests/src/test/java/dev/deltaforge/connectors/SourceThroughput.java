@@ -29,7 +29,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 final class SourceThroughput {
   private static final int FILES = 8;
   private static final int WARMUPS = 2;
-  private static final int ROUNDS = 5;
+  private static final int ROUNDS = 6;
   private static final double LEAST_RATIO = 0.7;
   private static final List<String> WAYS = List.of("upload", "folder", "kafka");
   private static final Map<String, String> CODECS =
@@ -44,6 +44,7 @@ final class SourceThroughput {
     Cli cli = Cli.in(Path.of("dist/target/deltaforge"));
     Map<String, String> urls = new HashMap<>();
     Map<String, List<Long>> millis = new HashMap<>();
+    Map<String, List<Long>> idleMillis = new HashMap<>();
     List<Process> servers = new ArrayList<>();
     try (var kafka = new KafkaBroker(Files.createDirectory(folder.resolve("broker")))) {
       for (String way : WAYS) {
@@ -86,7 +87,9 @@ final class SourceThroughput {
             List.of(crawl.toFile().listFiles((parent, file) -> file.contains(".jsonl")));
         String topic = kafka.create(name, FILES);
         each(i -> produce(kafka, name, i, files.get(i), CODECS.get(compression)));
-        for (String way : WAYS) {
+        for (int turn = 0; turn < WAYS.size(); turn++) {
+          // The first way finds the memory that the generator has freed, and a rested disk.
+          String way = WAYS.get((round + turn) % WAYS.size());
           String url = urls.get(way);
           Client client = Client.connect(url);
           var unused = client.status();
@@ -107,6 +110,13 @@ final class SourceThroughput {
             client.syncConnector(ConnectorSpec.Kind.SOURCE, name, Resume.NONE);
           }
           millis.get(way).add((System.nanoTime() - start) / 1_000_000);
+          if (!way.equals("upload")) {
+            start = System.nanoTime();
+            client.syncConnector(ConnectorSpec.Kind.SOURCE, name, Resume.NONE);
+            idleMillis
+                .computeIfAbsent(way, first -> new ArrayList<>())
+                .add((System.nanoTime() - start) / 1_000_000);
+          }
           client.removeConnector(ConnectorSpec.Kind.SOURCE, name);
         }
         files.forEach(File::delete);
@@ -122,11 +132,13 @@ final class SourceThroughput {
           "%s %s %s: %.2f of uploads; ms with warm-ups %s%n",
           arguments[1], compression, way, ratio, millis.get(way));
     }
+    System.out.println("ms of a sync that finds nothing " + idleMillis);
     System.exit(worst >= LEAST_RATIO ? 0 : 1);
   }
 
   private static double median(List<Long> millis) {
-    return millis.stream().skip(WARMUPS).sorted().toList().get(ROUNDS / 2);
+    List<Long> sorted = millis.stream().skip(WARMUPS).sorted().toList();
+    return (sorted.get((ROUNDS - 1) / 2) + sorted.get(ROUNDS / 2)) / 2.0;
   }
 
   private static void each(IntConsumer work) {
