@@ -118,17 +118,17 @@ public final class Parser {
   public List<ParsedFile> parse(List<? extends Source> sources) {
     List<CompletableFuture<ParsedFile>> results =
         Stream.generate(CompletableFuture<ParsedFile>::new).limit(sources.size()).toList();
-    try (SegmentFile shared = new SegmentFile(files, config.newPath())) {
+    try (PartFiles written = new PartFiles(files, config, sources.size(), threads)) {
       AtomicInteger next = new AtomicInteger();
       Runnable takeSources =
           () -> {
             for (int i; (i = next.getAndIncrement()) < sources.size(); ) {
-              parseInto(results.get(i), sources.get(i), i, shared);
+              parseInto(results.get(i), sources.get(i), i, written.ofSource(i));
             }
           };
       threads.runOnUpTo(sources.size(), takeSources);
       List<ParsedFile> parsed = HelperThreads.join(results);
-      shared.finish();
+      written.finish();
       return parsed;
     }
   }
