@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
@@ -80,7 +81,15 @@ final class Fetcher implements AutoCloseable {
       consumer.pause(byNeed.get(false));
       consumer.resume(byNeed.get(true));
       ConsumerRecords<byte[], byte[]> polled = consumer.poll(POLL);
-      polled.nextOffsets().forEach((id, next) -> queues.get(id).add(polled.records(id), next));
+      polled
+          .nextOffsets()
+          .forEach(
+              (id, after) -> {
+                OffsetAndMetadata next = queues.get(id).add(polled.records(id), after, queueBytes);
+                if (!next.equals(after)) {
+                  consumer.seek(id, next);
+                }
+              });
     }
   }
 

@@ -60,11 +60,20 @@ final class PartitionQueue {
     return queuedBytes.get();
   }
 
-  void add(List<ConsumerRecord<byte[], byte[]>> messages, OffsetAndMetadata next) {
+  /**
+   * Keeps about {@code mostBytes} of a fetch, and returns where the next one must start. A broker
+   * sends a producer's batch whole, and one of those for each partition may not fit the heap.
+   */
+  OffsetAndMetadata add(
+      List<ConsumerRecord<byte[], byte[]>> messages, OffsetAndMetadata after, long mostBytes) {
+    OffsetAndMetadata next = after;
     Queue<ConsumerRecord<byte[], byte[]>> wanted = new ArrayDeque<>(messages.size());
     long bytes = 0;
     for (ConsumerRecord<byte[], byte[]> message : messages) {
-      if (message.offset() < end) {
+      if (bytes >= mostBytes && message.offset() < end) {
+        next = new OffsetAndMetadata(message.offset(), message.leaderEpoch(), "");
+        break;
+      } else if (message.offset() < end) {
         wanted.add(message);
         bytes += sizeOf(message);
       }
@@ -73,6 +82,7 @@ final class PartitionQueue {
     queuedBytes.addAndGet(bytes);
     lastFetchNanos = System.nanoTime();
     fetches.add(new Fetch(wanted, bytes, new OffsetAndMetadata(fetchedTo, next.leaderEpoch(), "")));
+    return next;
   }
 
   /** Returns whether it has a {@link #head} or has ended, and waits so long for each fetch. */
