@@ -14,6 +14,11 @@
 | Debezium's placeholder would become the page | It stops the source, if the input declares that column. At first only envelopes were checked, and an independent review added flattened events, with their `__deleted`. So each message is now parsed twice. |
 | A topic is keyed by host or by event, and a tombstone deletes nothing | To refuse such topics would refuse the many that have no tombstones, and a mark for each key would grow with the topic. One mark remembers the first message with another key than its record, and any later tombstone stops the source. |
 
+`DebeziumIT` confirms the placeholder of eight types. For `double precision[]` Debezium sent null instead, with a warning in its own log.
+
+The merge needs a message of each partition, and a broker sends a producer's batch whole. So 200 partitions with batches of 1 MB overran a heap of 256 MB.
+A partition now keeps only its share of a fetch, and fetches the rest again. Those 400 MB then took 18 s on a busy machine.
+
 The options below were reasoned about, and not built.
 
 | option | why not |

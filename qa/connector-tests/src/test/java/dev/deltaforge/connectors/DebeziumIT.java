@@ -43,6 +43,17 @@ class DebeziumIT {
       Size size,
       Optional<String> note) {}
 
+  record Large(
+      long id,
+      Optional<List<String>> texts,
+      Optional<List<Integer>> ints,
+      Optional<List<Long>> longs,
+      Optional<List<String>> uuids,
+      Optional<List<LocalDate>> days,
+      Optional<List<String>> blobs,
+      Optional<String> blob,
+      Optional<Map<String, String>> tags) {}
+
   @TempDir Path folder;
   private KafkaBroker kafka;
   private PostgresServer database;
@@ -62,15 +73,7 @@ class DebeziumIT {
           "items",
           (pipeline, books) ->
               pipeline.output("items", pipeline.input(Input.of("items", Item.class, "id")), "id"));
-      library.service.addConnector(
-          new ConnectorSpec(
-              ConnectorSpec.Kind.SOURCE,
-              "in",
-              kafka.create(TOPIC, 1),
-              List.of("items"),
-              Map.of(),
-              Map.of("format", "debezium")),
-          null);
+      add(kafka.create(TOPIC, 1), Map.of("format", "debezium"));
       database.sql(
           """
           CREATE TABLE items (id bigint PRIMARY KEY, body text, price numeric(20, 2), ratio numeric,
@@ -107,9 +110,69 @@ class DebeziumIT {
     }
   }
 
-  private void compareAt(long offset, Resume choice) throws Exception {
+  @Test
+  void thePlaceholderOfEachTypeStopsTheSource(
+      @TempDir Path databaseHome, @TempDir Path kafkaHome, @TempDir Path connectHome)
+      throws Exception {
+    try (var postgres = new PostgresServer(databaseHome);
+        var broker = new KafkaBroker(kafkaHome);
+        var store = new Library(folder);
+        var connect = new Connect(connectHome)) {
+      database = postgres;
+      kafka = broker;
+      library = store;
+      library.deploy(
+          "items",
+          (pipeline, books) ->
+              pipeline.output("items", pipeline.input(Input.of("items", Large.class, "id")), "id"));
+      String url = kafka.create(TOPIC, 1);
+      database.sql(
+          """
+          CREATE EXTENSION hstore;
+          CREATE VIEW large AS SELECT array_agg(i::text) texts, array_agg(i) ints,
+            array_agg(i::bigint) longs, array_agg(md5(i::text)::uuid) uuids,
+            array_agg(date '2027-01-01' + i) days, array_agg(i::text::bytea) blobs,
+            repeat('x', 9000)::bytea blob, hstore(array_agg(i::text)) tags
+            FROM generate_series(1, 3000) i;
+          CREATE TABLE items (id bigint PRIMARY KEY, note text, LIKE large)""");
+      List<String> columns =
+          List.of("texts", "ints", "longs", "uuids", "days", "blobs", "blob", "tags");
+      int rows = columns.size();
+      for (int row = 0; row < rows; row++) {
+        database.sql(
+            """
+            ALTER TABLE items ALTER %s SET STORAGE EXTERNAL;
+            INSERT INTO items (id, %1$s) SELECT %d, %1$s FROM large"""
+                .formatted(columns.get(row), row));
+      }
+      connect.snapshot("first");
+      kafka.awaitEnd(TOPIC, 0, rows);
+
+      for (int row = 0; row < rows; row++) {
+        int offset = rows + row;
+        add(url, Map.of("format", "debezium", "skip", "0:0-" + (offset - 1)));
+        database.sql("UPDATE items SET note = 'seen' WHERE id = " + row);
+        assertThatThrownBy(() -> syncAt(offset + 1, Resume.NONE))
+            .hasMessageContaining("unchanged column '%s'", columns.get(row));
+      }
+    }
+  }
+
+  private void add(String url, Map<String, String> options) {
+    library.service.removeConnector(ConnectorSpec.Kind.SOURCE, "in");
+    library.service.addConnector(
+        new ConnectorSpec(
+            ConnectorSpec.Kind.SOURCE, "in", url, List.of("items"), Map.of(), options),
+        null);
+  }
+
+  private void syncAt(long offset, Resume choice) throws Exception {
     kafka.awaitEnd(TOPIC, 0, offset);
     library.service.syncConnector(ConnectorSpec.Kind.SOURCE, "in", choice);
+  }
+
+  private void compareAt(long offset, Resume choice) throws Exception {
+    syncAt(offset, choice);
     library.service.run(Mode.AUTO, status -> {});
     List<JsonNode> table =
         database.rows(
