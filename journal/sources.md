@@ -59,6 +59,15 @@ Two changes followed. A folder now searches `/proc` only if a read lease gives n
 | the same, gzip | 326 | the run timed out | 2,009; 2,062 (0.16) | the run timed out | 2,221; 2,317 (0.15) |
 | 2,000 web pages, zstd | 211 to 224 | 514; 574 (0.44) | 439; 449 (0.48) | 735; 755 (0.30) | 599; 619 (0.35) |
 
-**Both sources still miss 0.7, and the cause is not traced.** Only the last row shows the two changes' gains cleanly: 15% and 19%.
+Both sources still missed 0.7. Only the last row shows the two changes' gains cleanly: 15% and 19%.
 In the other rows, both sources jump to about 2 s in later rounds, while uploads do not. That points to something that the sources share.
-A source's time includes `source add` and `source sync`, which is a request to the leader's scheduler. Next, time that request on an empty source, and time a source by its position alone. HDFS and S3 are not measured.
+The leader's scheduler was suspected, wrongly: a sync has a thread of its own, and one that finds nothing takes 12 to 34 ms.
+
+Two other suspects were removed together. All of a batch's threads queued for one output file, so a large local batch now has up to 8. And uploads always ran first, so the three ways now take turns.
+One run of six rounds, with 50,000 plain small pages on a shared machine, gave these median and worst milliseconds:
+
+| uploads | folder | Kafka |
+| --- | --- | --- |
+| 203; 339 | 219; 400 (0.92) | 394; 450 (0.51) |
+
+**Kafka misses 0.7, and the cause of the jump is not proven.** It did not show at this size. A comparison with 200,000 pages on a quiet machine hit its time limit, so neither change's own gain is known. HDFS and S3 are not measured.
