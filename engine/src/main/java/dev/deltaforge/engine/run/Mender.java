@@ -47,7 +47,22 @@ public final class Mender {
     this.run = run;
   }
 
+  /** Starts again whenever clean-up takes a version that it was reading. */
   public void mendBefore(long head) {
+    while (true) {
+      long oldest = store.kept().oldest();
+      try {
+        mendKeptBefore(head);
+        return;
+      } catch (DeltaForgeException e) {
+        if (e.code() != ErrorCode.EXPIRED || store.kept().oldest() == oldest) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void mendKeptBefore(long head) {
     List<Version> older =
         store.kept().history(Integer.MAX_VALUE).stream().filter(it -> it.number() < head).toList();
     if (damageIn(older).isEmpty()) {

@@ -16,8 +16,10 @@ import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.read.TableReader;
@@ -28,6 +30,7 @@ import dev.deltaforge.zset.Segment;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.Serializable;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old versions answer as they did when they were new, after clean-up has freed their files. */
 class KeptVersionsTest {
@@ -196,6 +200,45 @@ class KeptVersionsTest {
       driver.engine().mendBefore(5, version -> driver.job());
 
       assertThat(answersOf(store, uncached, 1)).isEqualTo(answers);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 8, 12, 16, 24})
+  void aCleanUpOfOlderVersionsDoesNotEndTheMending(int atCall) throws IOException {
+    Store others = Drivers.newStore(folder, 4);
+    AtomicLong callsLeft = new AtomicLong(Long.MAX_VALUE);
+    Storage hooked =
+        Intercepted.storage(
+            (proxy, method, arguments) -> {
+              if (callsLeft.decrementAndGet() == 0) {
+                others.clean(2);
+              }
+              try {
+                return method.invoke(others.storage(), arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+    try (JobDriver driver =
+            new JobDriver(
+                new Pages(new AtomicLong()),
+                Store.open(hooked),
+                new ThreadRunner(others.storage(), 1));
+        TableReader tables = new TableReader(others);
+        TableReader uncached = new TableReader(others)) {
+      for (int version = 1; version <= 4; version++) {
+        driver.submit("pages", Pages.range(0, 20 * version, Change::upsert));
+        driver.run(Mode.FULL);
+      }
+      List<String> answers = answersOf(others, tables, 3);
+      others.storage().delete(others.state(3).files().stream().filter(Folders::isDerived).toList());
+      callsLeft.set(atCall);
+
+      driver.engine().mendBefore(4, version -> driver.job());
+
+      assertThat(others.kept().oldest()).isEqualTo(3);
+      assertThat(answersOf(others, uncached, 3)).isEqualTo(answers);
     }
   }
 
