@@ -40,7 +40,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 ## Operating
 
 - Read: a late cancellation that spares a later deployment may restart its build. A late `deploy` that is repeated from a jar of another name never counts as repeated.
-- Seen: with clocks days apart, staged receipts keep getting 503. `run --on-poison quarantine` on a store failed on a pending poison record, probably while it built a deployment.
+- Seen: with clocks days apart, staged receipts keep getting 503. `run --on-poison quarantine` on a store fails a sound deployment if a pending record is poison to both jobs, since `DeploymentRunner.runOnce` builds over the pending batches, and a build quarantines nothing.
 - Read: a file with U+F03A in its name, inside a pending folder from a local inbox, makes `backup` fail if the store goes to HDFS and back before its next run. `Hdfs` lists that character as a colon.
 - Not tried: a run without the shuffle plug-in on links below the 1 Mbit/s [at which it ends](stock-spark.md#slow-links-and-frozen-peers).
 
