@@ -41,6 +41,7 @@ public record ConnectorRegistry(Store store) {
               .formatted(spec.kind(), LONGEST_DEFINITION));
     }
     if (SECRET_IN_URL.matcher(spec.url()).find()
+        || spec.options().values().stream().anyMatch(SECRET_IN_URL.asPredicate())
         || spec.options().keySet().stream().anyMatch(SECRET_NAME.asMatchPredicate())) {
       throw refusal(
           "The store would keep that password. Leave it out, and set %s for the servers."
