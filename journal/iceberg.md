@@ -25,6 +25,11 @@ These options were reasoned about, and not built:
 | Drop a table that the job no longer has | A drop takes no condition, so a frozen leader could drop a table that has come back. It is emptied instead. |
 | A version hint in a bucket | A late write could set it back, and pyiceberg trusts it. |
 
+## A catalog can go back
+
+An independent review put a lake's metadata back, as a restored catalog does. The sweep trusted its earlier list of unused files, and deleted those of the current snapshot. It now deletes only what is listed and still unused.
+If the files had been swept before the restore, the sink stopped for good, since its checkpoint's new snapshot read the old one's manifest list. That snapshot now has no parent, and a table without its manifest list is loaded again. Both fixes took about ten lines.
+
 ## Measured
 
 `qa/connector-tests/iceberg-cost PAGES` takes 48 ticks of `webindex` into a folder. It compares them with 48 times the cheapest of three Parquet exports.

@@ -3,7 +3,10 @@ package dev.deltaforge.iceberg;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SnapshotRef;
@@ -60,12 +63,6 @@ final class Draft implements TableOperations, LocationProvider {
     return MARK + table.uuid().substring(0, 8) + "-";
   }
 
-  /** Returns a separate draft, in which the table has no current snapshot. */
-  Draft withoutRows() {
-    return new Draft(
-        TableMetadata.buildFrom(metadata).removeRef(SnapshotRef.MAIN_BRANCH).build(), folder, step);
-  }
-
   Table table() {
     return new BaseTable(this, folder.location(), report -> {});
   }
@@ -75,6 +72,19 @@ final class Draft implements TableOperations, LocationProvider {
     summary.forEach(snapshot::set);
     snapshot.set(STEP, Long.toString(step));
     snapshot.commit();
+  }
+
+  /** Adds a snapshot without a parent. It needs no earlier file, which may be lost or another's. */
+  void replaceRows(Stream<DataFile> files, Map<String, String> summary) {
+    var orphan =
+        new Draft(
+            TableMetadata.buildFrom(metadata).removeRef(SnapshotRef.MAIN_BRANCH).build(),
+            folder,
+            step);
+    AppendFiles append = orphan.table().newFastAppend();
+    files.forEach(append::appendFile);
+    orphan.add(append, summary);
+    edit(it -> it.setBranchSnapshot(orphan.current().currentSnapshot(), SnapshotRef.MAIN_BRANCH));
   }
 
   /** Forgets all snapshots but the newest ones and those with a tag. Their files stay. */

@@ -105,12 +105,16 @@ final class IcebergSink implements Sink {
     return settings.versions();
   }
 
-  /** A table that somebody else has written to is loaded again, since its indexes no longer fit. */
+  /**
+   * A table that somebody else has written to is loaded again, since its indexes no longer fit. So
+   * is one that a restored catalog has put back to a snapshot whose files are swept.
+   */
   @Override
   public boolean has(SinkTable table) {
     return find(nameOf(table))
         .filter(it -> note(COMMITTED).equals(Optional.of(Long.toString(Draft.stepOf(it)))))
         .filter(it -> Schemas.fits(table.shape(), it))
+        .filter(it -> folderOf(it).readAll(it.currentSnapshot().manifestListLocation()).isPresent())
         .isPresent();
   }
 
@@ -272,7 +276,7 @@ final class IcebergSink implements Sink {
   /** Replaces the checkpoint that this sink has read. */
   private void save(Step step, Map<String, String> summary) {
     Draft draft = draft(checkpointTable, step.number());
-    draft.add(draft.table().newFastAppend(), summary);
+    draft.replaceRows(Stream.empty(), summary);
     draft.keepOnly(1);
     try {
       publish(checkpointTable, draft);

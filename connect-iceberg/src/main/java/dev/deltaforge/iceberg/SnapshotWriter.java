@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
@@ -43,7 +42,7 @@ final class SnapshotWriter {
 
   void write(int versionsKept) throws IOException {
     if (part.shape() == null) {
-      replaceRows(Map.of());
+      draft.replaceRows(Stream.empty(), Map.of());
       keepTags(0);
       draft.keepOnly(1);
       return;
@@ -55,7 +54,7 @@ final class SnapshotWriter {
         Schema schema = Schemas.next(part.shape(), draft.current());
         draft.edit(it -> it.setCurrentSchema(schema, schema.highestFieldId()));
       }
-      replaceRows(summary);
+      draft.replaceRows(added(), summary);
     } else {
       changeRows(summary);
     }
@@ -64,16 +63,6 @@ final class SnapshotWriter {
         SnapshotRef.tagBuilder(draft.current().currentSnapshot().snapshotId()).build();
     draft.edit(it -> it.setRef("v" + decision.version(), tag));
     draft.keepOnly(versionsKept);
-  }
-
-  /** The snapshot has no parent, so it needs no earlier file, which may be lost or another's. */
-  private void replaceRows(Map<String, String> summary) {
-    Draft orphan = draft.withoutRows();
-    AppendFiles append = orphan.table().newFastAppend();
-    added().forEach(append::appendFile);
-    orphan.add(append, summary);
-    draft.edit(
-        it -> it.setBranchSnapshot(orphan.current().currentSnapshot(), SnapshotRef.MAIN_BRANCH));
   }
 
   private void changeRows(Map<String, String> summary) throws IOException {

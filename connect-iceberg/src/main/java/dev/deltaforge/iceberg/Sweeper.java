@@ -7,6 +7,7 @@ import dev.deltaforge.store.io.Storage;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
@@ -32,31 +33,32 @@ record Sweeper(TableMetadata table, TableFolder folder) {
   }
 
   /**
-   * Deletes the files that were listed as unused at least {@code grace} ago, and then lists anew.
+   * Deletes the files that were listed as unused at least {@code grace} ago and still are, and
+   * lists the other unused ones. A listed file is in use again if a catalog has been restored.
    */
   void deleteUnused(Duration grace) {
     Storage storage = folder.storage();
-    String prefix = Draft.markOf(table) + "unused-";
+    String prefix = TableFolder.PRIVATE + "/" + Draft.markOf(table) + "unused-";
     long now = System.currentTimeMillis();
-    for (String name : storage.list(TableFolder.PRIVATE)) {
-      if (name.startsWith(prefix)) {
-        if (now - Long.parseLong(name.substring(prefix.length())) < grace.toMillis()) {
-          return;
-        }
-        String list = TableFolder.PRIVATE + "/" + name;
-        folder
-            .readAll(folder.location() + "/" + list)
-            .ifPresent(it -> storage.delete(new String(it, UTF_8).lines().toList()));
-        storage.delete(List.of(list));
+    List<String> lists = pathsIn(TableFolder.PRIVATE).filter(it -> it.startsWith(prefix)).toList();
+    Set<String> listed = new HashSet<>();
+    for (String list : lists) {
+      if (now - Long.parseLong(list.substring(prefix.length())) < grace.toMillis()) {
+        return;
       }
+      folder
+          .readAll(folder.location() + "/" + list)
+          .ifPresent(it -> new String(it, UTF_8).lines().forEach(listed::add));
     }
     Set<String> used = usedNames();
     long last = Draft.stepOf(table);
-    String unused =
+    Map<Boolean, List<String>> unusedByListed =
         filesOf(it -> it <= last)
             .filter(path -> !used.contains(Folders.nameOf(path)))
-            .collect(Collectors.joining("\n"));
-    storage.putIfAbsent(TableFolder.PRIVATE + "/" + prefix + now, unused.getBytes(UTF_8));
+            .collect(Collectors.partitioningBy(listed::contains));
+    storage.delete(unusedByListed.get(true));
+    storage.delete(lists);
+    storage.putIfAbsent(prefix + now, String.join("\n", unusedByListed.get(false)).getBytes(UTF_8));
   }
 
   private Set<String> usedNames() {
@@ -81,10 +83,13 @@ record Sweeper(TableMetadata table, TableFolder folder) {
   private Stream<String> filesOf(LongPredicate steps) {
     Pattern own = Pattern.compile("\\w+/" + Draft.markOf(table) + "(\\d+)-.*");
     return TableFolder.PARTS.stream()
-        .flatMap(
-            part ->
-                folder.storage().list(part).stream().map(name -> own.matcher(part + "/" + name)))
+        .flatMap(this::pathsIn)
+        .map(own::matcher)
         .filter(path -> path.matches() && steps.test(Long.parseLong(path.group(1))))
         .map(Matcher::group);
+  }
+
+  private Stream<String> pathsIn(String part) {
+    return folder.storage().list(part).stream().map(name -> part + "/" + name);
   }
 }

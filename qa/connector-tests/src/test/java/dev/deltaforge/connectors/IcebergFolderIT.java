@@ -28,10 +28,14 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Iceberg sink without a catalog, as pyiceberg and Spark SQL see it. */
 @Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class IcebergFolderIT {
+  private static final int STEPS_BETWEEN_SWEEPS = 16;
+
   @TempDir Path folder;
   private Path lake;
   private Library library;
@@ -170,6 +174,67 @@ class IcebergFolderIT {
     }
     library.sync("lake", /* reload= */ true, null);
     compare(library.export(), "v4");
+  }
+
+  /** One sweep lists the first version's files as unused, and the second deletes them. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void metadataThatIsPutBackLeadsToWholeTables(int sweeps) throws IOException {
+    add(lake, Map.of("versions", "1", "grace", "0"));
+    publishRandom(new Random(7), 600);
+    sync();
+    Map<Path, byte[]> backup = new HashMap<>();
+    for (Path file : metadataFiles()) {
+      backup.put(file, Files.readAllBytes(file));
+    }
+    for (int step = 0; step < sweeps * STEPS_BETWEEN_SWEEPS; step++) {
+      library.sync("lake", /* reload= */ true, null);
+    }
+    for (Path file : metadataFiles()) {
+      Files.delete(file);
+    }
+    for (var file : backup.entrySet()) {
+      Files.write(file.getKey(), file.getValue());
+    }
+
+    for (int step = 0; step < STEPS_BETWEEN_SWEEPS; step++) {
+      library.publish("new", "text" + step);
+      sync();
+    }
+
+    compare(library.export(), "main");
+  }
+
+  @Test
+  void aVersionThatTheWorkersRefuseIsLeftOutToo() throws IOException {
+    library.deploy(
+        "texts",
+        (pipeline, books) ->
+            pipeline.output(
+                "texts",
+                books.map(
+                    SinkContract.ByText.class, it -> new SinkContract.ByText(it.text(), it.id())),
+                "text"));
+    add(lake, Map.of());
+    library.publish("a", "red");
+    sync();
+    byte[] noise = new byte[300_000];
+    new Random(8).nextBytes(noise);
+    library.publish("b", "red", "large", Base64.getEncoder().encodeToString(noise));
+    library.publish("b", "blue");
+    sync();
+
+    assertThat(library.stages).hasPositiveValue();
+    compare(library.export(), "v3");
+  }
+
+  @Test
+  void refusesASecretInTheUrlOfAnOption() throws IOException {
+    String catalog = "http://127.0.0.1:" + ServerProcess.freePort();
+    for (String url : List.of(catalog + "/?client_secret=x", catalog.replace("//", "//id:x@"))) {
+      assertThatThrownBy(() -> add(catalog, Map.of("oauth2-server-uri", url)))
+          .hasMessageContaining("would keep that password");
+    }
   }
 
   @Test
@@ -368,6 +433,12 @@ class IcebergFolderIT {
 
   private List<JsonNode> rows(String table, String ref) throws IOException {
     return reader.rows(lake.resolve("deltaforge/" + table), ref);
+  }
+
+  private List<Path> metadataFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(lake)) {
+      return files.filter(file -> file.toString().endsWith(".metadata.json")).toList();
+    }
   }
 
   private List<Path> files(String under, String ending) throws IOException {

@@ -3,6 +3,7 @@ package dev.deltaforge.connectors;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -23,13 +24,17 @@ record TwiceRunner(Runner real, AtomicInteger stages) implements Runner {
             getClass().getClassLoader(),
             new Class<?>[] {Workflow.class},
             (proxy, method, arguments) -> {
-              if (method.getName().equals("run")) {
-                stages.incrementAndGet();
-                try (Workflow lost = real.open(job, shards)) {
-                  method.invoke(lost, arguments);
+              try {
+                if (method.getName().equals("run")) {
+                  stages.incrementAndGet();
+                  try (Workflow lost = real.open(job, shards)) {
+                    method.invoke(lost, arguments);
+                  }
                 }
+                return method.invoke(workflow, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
               }
-              return method.invoke(workflow, arguments);
             });
   }
 
