@@ -2,6 +2,7 @@ package dev.deltaforge.engine.job;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Rows;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.input.Input;
 import java.lang.reflect.Field;
@@ -83,6 +84,10 @@ public final class ValueHasher extends ObjectWalker {
   /** Which class the JDK picks for an interface may depend on the machine. */
   @Override
   protected String kindOf(Class<?> type) {
+    // Stores have recorded the hashes of maps from when this record was a lambda.
+    if (type == Node.OneToOne.class) {
+      return "lambda in " + Rows.class.getName();
+    }
     return isJdk(type) && !type.isHidden() ? "jdk" : nameOf(type);
   }
 
