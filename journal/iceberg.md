@@ -33,12 +33,16 @@ If the files had been swept before the restore, the sink stopped for good, since
 ## Measured
 
 `qa/connector-tests/iceberg-cost PAGES` takes 48 ticks of `webindex` into a folder. It compares them with 48 times the cheapest of three Parquet exports.
-No large file wears out within 48 ticks, so the ticks are also charged their share of later rewrites, about a tenth of a load. These are single runs.
+No large file wears out within 48 ticks, so the ticks are also charged their share of later rewrites, about a tenth of a load. The million pages had three runs, and the others one.
 
 | pages | design | core-seconds: 48 ticks; one export | share of the time | share of the bytes written |
 | --- | --- | --- | --- | --- |
 | 100,000, busy machine | first | 44; 8.5 | 1/9 | 1/25 |
 | 400,000, busy machine | second | 48; 26 | 1/23 | 1/32 |
+| 20,000, busy machine | third | 29; 2.4 | 1/4 | 1/25 |
+| 1,000,000, quiet machine of 32 cores, at 4b8444226 | third | 45, 43, 48; 61, 56, 61 | 1/54, 1/53, 1/52 | 1/34 |
+
+So a million pages meet the required 1/30, and miss the goal of 1/100. The time is processor time: by the clock a tick took 0.4 s, and an export on all cores 2.2 s.
 
 The first design split a small step by partition, as other sinks do, so each table got four tiny files a tick, which were soon merged. It also rewrote a small file once a fifth was deleted, which busy keys did at once.
 The second gives each table one writer, and lets small files wear down to a quarter. The third also stops looking for a key at the newest file that has it. What each of these changes gains by itself was not measured.
