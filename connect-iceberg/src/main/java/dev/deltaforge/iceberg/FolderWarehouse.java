@@ -112,7 +112,7 @@ final class FolderWarehouse implements Warehouse {
    * its number is the newest, and each later writer deletes it before moving its own into place.
    */
   private void writeHint(String table, long number) {
-    String staged = "%s/metadata/.hint-%d-%s".formatted(table, number, UUID.randomUUID());
+    String staged = "%s/metadata/.hint-%s-%s".formatted(table, number, UUID.randomUUID());
     if (storage.putIfAbsent(staged, bytesOf(number)) && newest(metadataFiles(table)) == number) {
       deleteBefore(table, STAGED_HINT, number);
       storage.renameOver().orElseThrow().accept(staged, table + HINT);
