@@ -94,6 +94,18 @@ class LateRequestsTest {
   }
 
   @Test
+  void aRepeatedRestoreFailsIfACleanUpBeganMeanwhile() throws IOException {
+    Store backup = backup();
+    store.restoreTo(target, backup, copy -> {});
+    advance(store, "a", 3);
+
+    Throwable refusal =
+        catchThrowable(() -> store.restoreTo(target, backup, copy -> Store.open(target).clean(1)));
+
+    assertThat(refusal).hasMessageContaining("Restore to another prefix");
+  }
+
+  @Test
   void aLateDeleteOfCleanUpTakesNoFileOfARepeatedRestore() throws IOException {
     Store backup = backup();
     advance(store, "a", 3);

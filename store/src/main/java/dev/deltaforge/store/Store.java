@@ -568,8 +568,12 @@ public final class Store implements AutoCloseable {
    */
   public Version restoreTo(Storage target, Store backup, Consumer<Store> check) {
     FolderCopier.requireNoCleanUp(target);
-    return new Backup(this, logs, target, new CopiedLogs(target), clock, check, Optional.empty())
-        .restore(backup.markOfRestore());
+    Version restored =
+        new Backup(this, logs, target, new CopiedLogs(target), clock, check, Optional.empty())
+            .restore(backup.markOfRestore());
+    // A clean-up that began meanwhile may take the new files for garbage.
+    FolderCopier.requireNoCleanUp(target);
+    return restored;
   }
 
   /** Returns whether {@link #restoreTo} made this store, with that backup. */
