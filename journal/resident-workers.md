@@ -1,7 +1,8 @@
 # Resident workers
 
 On 1,000 machines a tick's run took 5.2 s against a floor of 0.95. [Of that](thousand.md#freshness), 1.4 s lay in the stages beyond their slowest tasks, and the executors spent 78 core-seconds outside the tasks.
-A second way to run tasks was to stay only if it made the run 1.5 times faster on 125 machines or more.
+A second way to run tasks was to stay only if it made the run 1.5 times faster on 125 machines or more. It made it 1.3 times faster, so its 2,200 lines are gone again.
+They came with "Run small runs on resident workers" (`92d4358b3`), and `aaaf6f824` has their last form. The choice of fast hosts, the pause in filling caches and the standby's earlier rehearsal stay.
 
 ## The design
 
@@ -36,11 +37,11 @@ The extra wait for a fault is the median and range of five, with three to eight 
 | worker frozen | 3.5 (3.3 to 4.3) | 1.9 (1.4 to 2.1) | 2.1 (1.8 to 13.3) |
 | workers killed, one tick apart | | | 1.4 (1.2 to 2.4) |
 
-In two of those trials on 6 workers, every task that wrote a file took 1 to 2 s, and the substitute ran its two tasks in turn. It now runs them side by side, each with half of the memory. That was not timed.
+In two of those trials on 6 workers, every task that wrote a file took 1 to 2 s, and the substitute ran its two tasks in turn. It then ran them side by side, each with half of the memory. That was not timed.
 
 ## On 250 machines
 
-With 200 million pages and 125 shards, a run took 6.4 to 7.2 s. As Spark jobs it took 10.9, 10.8, 8.9 and 9.0 s, and was still warming up. That is only about 1.3 times.
+With 200 million pages and 125 shards, a run took 6.4 to 7.2 s. As Spark jobs it took 10.9, 10.8, 8.9 and 9.0 s, and was still warming up. That is only about 1.3 times. With 223 shards it was 1.15 to 1.25 times, and that width gained about a second.
 
 Each stage now ended within 0.1 s of its slowest task, but that took twice the median, and on the same hosts every time. So a full run now rates the hosts, and slow ones are not preferred.
 Ticks do not rate them, since a cold cache or a hot shard would look like a slow host, and each move would cause the next. The workers were also short of memory, which may explain much of the difference.
@@ -51,7 +52,7 @@ The first runs after the build took 46, 15, 10 and 8 s. The slowest task took 24
 
 A killed worker added 1.4 to 2.1 s. But if the last victim's new executor had just taken its shard back, a kill added 4 s, since that executor's map took 2.3 s in place of 0.16.
 Speculation made it worse: the standby replica won the first stage and kept the shard, so the new executor was still cold in the next run.
-It now repeats its shard's tasks after a run, with writes discarded, before it gets any that count. The standby also rehearses again at once if a third of its executors are new.
+So it repeated its shard's tasks after a run, with writes discarded, before it got any that counted. Spark jobs have no such warm-up. The standby also rehearses again at once if a third of its executors are new.
 
 ## Where a local tick's time goes
 

@@ -34,13 +34,7 @@ public record Replays(Plan plan, Map<Integer, Replay> byChannel) {
     Shards shards =
         new Shards(run.runner().roamingShards(bytes, run.partitions()), run.partitions());
     try (StageScheduler stages =
-        run.open(
-            plan,
-            new Parallelism(run.runner(), shards, bytes),
-            base,
-            PendingInput.of(List.of()),
-            destination,
-            true)) {
+        run.open(plan, shards, base, PendingInput.of(List.of()), destination, true)) {
       RunResult result = stages.backfill(this, kept, choice);
       if (remapped == run.job().graph().storedInputs().size()) {
         costs = costs.remapped(result.totals().mapped().fresh());

@@ -96,7 +96,7 @@ public record Run(
     RunResult.Prelude givenUp;
     Plan plan = Plan.of(job.graph());
     try (StageScheduler stages =
-        open(plan, parallelism, base, pending, destination, requested.isFull())) {
+        open(plan, parallelism.shards(), base, pending, destination, requested.isFull())) {
       Optional<Parallelism> wider =
           parallelism.widenedFor(choice, likelyBytes(stages.findChangedKeys(), pending));
       long allBytes = 0;
@@ -136,12 +136,11 @@ public record Run(
   /** Starts the plan's coordinators, and opens a workflow for its stages. */
   StageScheduler open(
       Plan plan,
-      Parallelism parallelism,
+      Shards shards,
       State base,
       PendingInput pending,
       Destination destination,
       boolean full) {
-    Shards shards = parallelism.shards();
     var context = new Coordinator.Context(store, runner, shards, base, destination, irreplaceable);
     SourceCoordinator<?, ?> source = Plan.startSource(job.graph(), context, pending);
     TaskBuilder tasks =
@@ -154,9 +153,7 @@ public record Run(
             base,
             full);
     Workflow workflow =
-        full
-            ? runner.open(job, shards.count())
-            : runner.openIncremental(job, shards.count(), parallelism.expectedBytes());
+        full ? runner.open(job, shards.count()) : runner.openIncremental(job, shards.count());
     return new StageScheduler(tasks, source, runner.slots(), workflow, tracker, job);
   }
 

@@ -152,8 +152,8 @@ public final class Cancellations {
     }
 
     @Override
-    public Workflow openIncremental(JobCode job, int shards, long inputBytes) {
-      return watched(runner.openIncremental(job, shards, inputBytes));
+    public Workflow openIncremental(JobCode job, int shards) {
+      return watched(runner.openIncremental(job, shards));
     }
 
     private Workflow watched(Workflow workflow) {

@@ -85,11 +85,8 @@ public interface Runner extends AutoCloseable {
   /** Starts a sequence of stages, whose tasks run {@code job}'s code. */
   Workflow open(JobCode job, int shards);
 
-  /**
-   * As {@link #open}, for an incremental run that is expected to map about {@code inputBytes}. It
-   * may turn out to map far more.
-   */
-  default Workflow openIncremental(JobCode job, int shards, long inputBytes) {
+  /** As {@link #open}, for an incremental run. */
+  default Workflow openIncremental(JobCode job, int shards) {
     return open(job, shards);
   }
 

@@ -58,7 +58,6 @@ final class SparkWorker extends Program {
         .environment("DELTAFORGE_FILES_DIR", scratch)
         .environment("DELTAFORGE_CACHE_DIR", scratch.resolve("cache"))
         .environment(SparkSettings.EXECUTOR_PORT, daemon.port("executor"))
-        .environment("DELTAFORGE_RESIDENT_PORT", daemon.residentPort())
         // Seats limit the number of executors, so memory need not.
         .arguments("--cores", new Seats(cluster.description()).coresOnOffer(), "--memory", "1t")
         .arguments("--work-dir", scratch.resolve("executors"), cluster.topology().sparkUrl());

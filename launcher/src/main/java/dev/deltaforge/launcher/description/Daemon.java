@@ -23,14 +23,6 @@ public record Daemon(Role role, int number, String host, int firstPort) {
     return ports().get(purpose);
   }
 
-  /**
-   * Returns the first of two ports for the resident workers in a worker's executors. A larger set
-   * would move the ports of clusters that exist, so they are the last two of another role.
-   */
-  public int residentPort() {
-    return firstPort - role.firstPort() + Role.FAILOVER.firstPort() + 2;
-  }
-
   public String address(String purpose) {
     return host + ":" + port(purpose);
   }

@@ -18,7 +18,7 @@ public record Capacity(int coresHere, int coresKnown, int preferredCores, long s
   /**
    * Above this much input for each core, a substitute's double share costs more than cold caches.
    */
-  public static final long BIG_RUN_BYTES = 64L << 20;
+  private static final long BIG_RUN_BYTES = 64L << 20;
 
   /**
    * A run that leaves the preferred workers gives each shard at least this fraction of a small

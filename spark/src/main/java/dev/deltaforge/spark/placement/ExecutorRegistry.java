@@ -355,16 +355,6 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
         .toList();
   }
 
-  /** Returns the executors of the worker that should run one of so many shards now. */
-  public synchronized List<String> preferredExecutors(int shard, int shards) {
-    return assignmentFor(shards).executors(shard, shards);
-  }
-
-  /** Returns the executors of a shard's standby replica. */
-  public synchronized List<String> standbyExecutors(int shard, int shards) {
-    return assignmentFor(shards).standby(shard, shards);
-  }
-
   /**
    * As {@link #preferredLocations}, for a shard of background work, which stays out of the way of
    * small runs.

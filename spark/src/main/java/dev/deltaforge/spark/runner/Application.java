@@ -9,7 +9,6 @@ import dev.deltaforge.spark.placement.StartupWait;
 import dev.deltaforge.spark.shuffle.HopChoices;
 import dev.deltaforge.spark.spi.ClusterManager;
 import dev.deltaforge.spark.worker.DriverSide;
-import dev.deltaforge.spark.worker.Residents;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.ServiceLoader;
@@ -43,7 +42,6 @@ final class Application implements AutoCloseable {
   private final SparkEnv environment = SparkEnv.get();
   private final ExecutorRegistry registry = DriverSide.current().registry();
   private final HopChoices hopChoices = DriverSide.current().hopChoices();
-  private final Residents residents = DriverSide.current().residents();
   private final Semaphore backgroundTurn = new Semaphore(1, true);
 
   /** There is one only on a shared cluster. */
@@ -137,10 +135,6 @@ final class Application implements AutoCloseable {
 
   Optional<ExecutorPool> pool() {
     return pool;
-  }
-
-  Residents residents() {
-    return residents;
   }
 
   HopChoices hopChoices() {

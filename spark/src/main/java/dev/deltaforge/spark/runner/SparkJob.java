@@ -28,7 +28,7 @@ import scala.runtime.BoxedUnit;
 final class SparkJob {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration LONGEST_CANCEL = Duration.ofSeconds(10);
-  static final Duration LONGEST_WITHOUT_EXECUTORS = Duration.ofSeconds(15);
+  private static final Duration LONGEST_WITHOUT_EXECUTORS = Duration.ofSeconds(15);
 
   private final Application application;
   private final String stage;

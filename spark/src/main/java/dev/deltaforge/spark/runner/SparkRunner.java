@@ -1,7 +1,6 @@
 package dev.deltaforge.spark.runner;
 
 import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
@@ -11,16 +10,15 @@ import dev.deltaforge.spark.placement.Capacity;
 import dev.deltaforge.spark.placement.FileToCache;
 import dev.deltaforge.spark.placement.PreferredWorkerCount;
 import dev.deltaforge.spark.placement.ReadLocality;
+import dev.deltaforge.spark.runner.SparkWorkflow.Kind;
 import dev.deltaforge.spark.spi.ClusterManager;
 import dev.deltaforge.spark.worker.Reads;
-import dev.deltaforge.spark.worker.Residents;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.State;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.SparkConf;
@@ -106,20 +104,12 @@ final class SparkRunner implements Runner {
 
   @Override
   public Workflow open(JobCode job, int shards) {
-    return workflow(job, shards, Reads.CACHED, /* isBackground= */ false);
+    return workflow(job, shards, Reads.CACHED, Kind.OTHER);
   }
 
   @Override
-  public Workflow openIncremental(JobCode job, int shards, long inputBytes) {
-    StageWorks works = works(job, shards, Reads.CACHED);
-    Application current = works.application();
-    boolean isSmall =
-        !current.registry().isLarge(shards)
-            && inputBytes <= Capacity.BIG_RUN_BYTES * shards
-            && Residents.areAllowed(conf)
-            && Trial.get("resident").map(Boolean::parseBoolean).orElse(true);
-    return (isSmall ? ResidentWorkflow.open(current, works) : Optional.<Workflow>empty())
-        .orElseGet(() -> new SparkWorkflow(current, works, SparkWorkflow.Kind.INCREMENTAL_RUN));
+  public Workflow openIncremental(JobCode job, int shards) {
+    return workflow(job, shards, Reads.CACHED, Kind.INCREMENTAL_RUN);
   }
 
   @Override
@@ -152,8 +142,7 @@ final class SparkRunner implements Runner {
   }
 
   private void sizeFor(State state) {
-    preferredWorkers =
-        Trial.get("width").map(Integer::parseInt).orElse(preferredCount.workersFor(state));
+    preferredWorkers = preferredCount.workersFor(state);
     application.registry().limitPreferredWorkers(preferredWorkers, Settings.smallRunBytes(conf));
   }
 
@@ -182,22 +171,14 @@ final class SparkRunner implements Runner {
     application.close();
   }
 
-  private Workflow workflow(JobCode job, int shards, Reads reads, boolean isBackground) {
-    StageWorks works = works(job, shards, reads);
-    return new SparkWorkflow(
-        works.application(),
-        works,
-        isBackground ? SparkWorkflow.Kind.BACKGROUND : SparkWorkflow.Kind.OTHER);
-  }
-
-  private StageWorks works(JobCode job, int shards, Reads reads) {
+  private Workflow workflow(JobCode job, int shards, Reads reads, Kind kind) {
     Application current = application();
     // Every executor reads them at the start of its first task.
     List<String> jars = List.copyOf(job.jars());
     if (announcedJars.addAll(jars)) {
       storage.expectReaders(jars, current.registry().present().size());
     }
-    return new StageWorks(current, storage::route, JobName.of(job), shards, reads);
+    return new SparkWorkflow(current, storage::route, job, shards, reads, kind);
   }
 
   private synchronized Application application() {
@@ -290,7 +271,7 @@ final class SparkRunner implements Runner {
 
     @Override
     public Workflow open(JobCode job, int shards) {
-      return workflow(job, shards, reads, isBackground);
+      return workflow(job, shards, reads, isBackground ? Kind.BACKGROUND : Kind.OTHER);
     }
 
     @Override

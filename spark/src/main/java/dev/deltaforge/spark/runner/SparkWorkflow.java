@@ -1,5 +1,7 @@
 package dev.deltaforge.spark.runner;
 
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Workflow;
@@ -16,6 +18,7 @@ import dev.deltaforge.spark.shuffle.ShufflePlanner;
 import dev.deltaforge.spark.shuffle.ShuffleStage;
 import dev.deltaforge.spark.spi.RunnerState;
 import dev.deltaforge.spark.worker.Outcome;
+import dev.deltaforge.spark.worker.Reads;
 import dev.deltaforge.spark.worker.StageFunction;
 import java.io.Serializable;
 import java.time.Duration;
@@ -28,6 +31,7 @@ import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.util.CollectionAccumulator;
 
@@ -53,7 +57,10 @@ final class SparkWorkflow implements Workflow {
   private final Kind kind;
   private final Application application;
   private final SparkContext spark;
-  private final StageWorks works;
+  private final Supplier<String> route;
+  private final JobName job;
+  private final int shards;
+  private final Reads reads;
   private final boolean isBackground;
   private final boolean isLarge;
   private final int gridShards;
@@ -76,12 +83,20 @@ final class SparkWorkflow implements Workflow {
   private volatile LongSupplier tasksDone = () -> 0;
   private volatile WorkflowStatus statusAtClose;
 
-  SparkWorkflow(Application application, StageWorks works, Kind kind) {
+  SparkWorkflow(
+      Application application,
+      Supplier<String> route,
+      JobCode job,
+      int shards,
+      Reads reads,
+      Kind kind) {
     this.kind = kind;
     isBackground = kind == Kind.BACKGROUND;
+    this.route = route;
     this.application = application;
-    this.works = works;
-    int shards = works.shards();
+    this.job = JobName.of(job);
+    this.shards = shards;
+    this.reads = reads;
     sent = new BlockCounts(shards);
     spark = application.spark();
     ExecutorRegistry registry = application.registry();
@@ -109,6 +124,9 @@ final class SparkWorkflow implements Workflow {
             this,
             isBackground || isLarge,
             isBackground ? registry.saturatesPreferred(shards) : isLarge);
+    if (kind == Kind.INCREMENTAL_RUN && !isLarge) {
+      registry.workInProgress().markAsSmallRun(this);
+    }
     if (isLarge && !isBackground) {
       application.pool().ifPresent(pool -> pool.borrowForRun(shards));
     }
@@ -263,7 +281,16 @@ final class SparkWorkflow implements Workflow {
   private <R extends Serializable> StageFunction<R> work(
       Stage<R> stage, CollectionAccumulator<Checksummed<Outcome<R>>> outcomes) {
     return new StageFunction<>(
-        works.of(stage, outcomes.id()), stage.tasks().size(), routing, outcomes);
+        job,
+        shards,
+        List.copyOf(stage.sendsTo()),
+        stage.tasks().size(),
+        routing,
+        application.registry().tasksPerHeap(),
+        reads,
+        route.get(),
+        Settings.faults(application.conf()),
+        outcomes);
   }
 
   private static <R extends Serializable> Map<Integer, Outcome.Done<R>> firstsOf(

@@ -93,19 +93,6 @@ public final class BundleWriter {
         });
   }
 
-  /** The bundles for one shard of one stage. They last as long as the writer's spool. */
-  public record ForShard(int stage, int shard, List<ShuffleBlock> bundles) {}
-
-  /** Ends the sending, and returns all bundles, for a shuffle other than Spark's. */
-  public synchronized List<ForShard> finishByShard() {
-    reached.stream().filter(address -> open[address] != null).forEach(this::seal);
-    List<ForShard> all = new ArrayList<>();
-    sealed.forEach(
-        (address, bundles) ->
-            all.add(new ForShard(layout.stageOf(address / shards), address % shards, bundles)));
-    return all;
-  }
-
   private void seal(int address) {
     byte[] bundle = Bundles.pack(address % shards, open[address]);
     sealed.computeIfAbsent(address, first -> new ArrayList<>()).add(spool.add(bundle));

@@ -74,8 +74,7 @@ public final class Bundles {
     return bundles.stream().map(bundle -> new Tuple2<>(bundle._1(), bytes(bundle._2()))).iterator();
   }
 
-  /** Returns a copy of a spooled bundle. */
-  public static byte[] bytes(ShuffleBlock block) {
+  private static byte[] bytes(ShuffleBlock block) {
     byte[] bytes = new byte[block.size()];
     block.read(0, bytes, 0, bytes.length);
     return bytes;

@@ -1,8 +1,11 @@
 package dev.deltaforge.spark.shuffle;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
+import java.io.ObjectStreamClass;
 import java.io.Serializable;
 import java.io.StreamCorruptedException;
 import java.util.zip.CRC32C;
@@ -27,7 +30,11 @@ public final class Checksummed<T> implements Serializable {
   }
 
   private void writeObject(ObjectOutputStream out) throws IOException {
-    byte[] bytes = Serialization.toBytes(value);
+    ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    try (ObjectOutputStream inner = new ObjectOutputStream(buffer)) {
+      inner.writeObject(value);
+    }
+    byte[] bytes = buffer.toByteArray();
     out.writeInt(checksum(bytes));
     out.writeObject(bytes);
   }
@@ -39,12 +46,29 @@ public final class Checksummed<T> implements Serializable {
     if (checksum(bytes) != expected) {
       throw new StreamCorruptedException("a task or its result fails its checksum");
     }
-    value = (T) Serialization.fromBytes(bytes);
+    value = (T) new InContext(bytes).readObject();
   }
 
   private static int checksum(byte[] bytes) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes);
     return (int) checksum.getValue();
+  }
+
+  /** Also finds the classes that only the thread's loader has, as Spark's own stream does. */
+  private static final class InContext extends ObjectInputStream {
+    InContext(byte[] bytes) throws IOException {
+      super(new ByteArrayInputStream(bytes));
+    }
+
+    @Override
+    protected Class<?> resolveClass(ObjectStreamClass type)
+        throws IOException, ClassNotFoundException {
+      try {
+        return super.resolveClass(type);
+      } catch (ClassNotFoundException e) {
+        return Class.forName(type.getName(), false, Thread.currentThread().getContextClassLoader());
+      }
+    }
   }
 }

@@ -19,21 +19,17 @@ record AttemptContext(
     int tasksPerHeap,
     List<ShuffleBlock> inbox,
     BundleWriter writer,
-    Attempt attempt)
+    org.apache.spark.TaskContext spark)
     implements TaskContext {
 
   @Override
   public FileIO files() {
-    return switch (reads) {
-      case CACHED -> resources.files();
-      case CACHED_WITHOUT_WRITES -> new DiscardedWrites(resources.files());
-      case ORIGINALS -> resources.storage();
-    };
+    return reads == Reads.CACHED ? resources.files() : resources.storage();
   }
 
   @Override
   public BlockCache lookupCache() {
-    return reads == Reads.ORIGINALS ? BlockCache.NONE : resources.lookupCache();
+    return reads == Reads.CACHED ? resources.lookupCache() : BlockCache.NONE;
   }
 
   @Override
@@ -53,12 +49,12 @@ record AttemptContext(
 
   @Override
   public boolean isRetry() {
-    return attempt.number() > 0;
+    return spark.attemptNumber() > 0;
   }
 
   @Override
   public void checkWanted() {
-    attempt.endIfKilled();
+    SparkCalls.endIfKilled(spark);
   }
 
   @Override

@@ -3,13 +3,10 @@ package dev.deltaforge.spark.worker;
 import dev.deltaforge.errors.Product;
 import dev.deltaforge.spark.placement.ExecutorRegistry;
 import dev.deltaforge.spark.shuffle.HopChoices;
-import dev.deltaforge.spark.shuffle.Serialization;
 import java.io.Serializable;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
-import java.util.Optional;
-import java.util.UUID;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.PluginContext;
@@ -17,7 +14,6 @@ import org.apache.spark.api.plugin.PluginContext;
 /** Answers the executors' questions, and keeps what the driver knows of them. */
 public final class DriverSide implements DriverPlugin {
   static final String RELEASE = "release";
-  static final String SECRET = "secret";
 
   /** A run on cold caches reads from the machines that the other workers fill their caches from. */
   private static final Duration LATE_RUN = Duration.ofSeconds(3);
@@ -28,7 +24,6 @@ public final class DriverSide implements DriverPlugin {
   private ExecutorRegistry registry;
   private MapAttempts mapAttempts;
   private CallLease callLease;
-  private Residents residents;
 
   DriverSide() {}
 
@@ -39,10 +34,6 @@ public final class DriverSide implements DriverPlugin {
 
   public ExecutorRegistry registry() {
     return registry;
-  }
-
-  public Residents residents() {
-    return residents;
   }
 
   public HopChoices hopChoices() {
@@ -59,28 +50,19 @@ public final class DriverSide implements DriverPlugin {
     mapAttempts = new MapAttempts(registry::isAlive);
     callLease = new CallLease(registry::isAlive, InstantSource.system());
     spark.addSparkListener(registry);
-    String secret = UUID.randomUUID() + "" + UUID.randomUUID();
-    residents = new Residents(secret);
-    spark.addSparkListener(residents);
     current = this;
-    return Map.of(RELEASE, Product.RELEASE, SECRET, secret);
-  }
-
-  @Override
-  public void shutdown() {
-    residents.close();
+    return Map.of(RELEASE, Product.RELEASE);
   }
 
   @Override
   public Object receive(Object message) {
     Serializable answer = answer(message);
-    return answer == null ? null : Serialization.toBytes(answer);
+    return answer == null ? null : SparkCalls.serialize(answer);
   }
 
   private Serializable answer(Object message) {
     if (message instanceof ExecutorMaintenance.Introduction first) {
       registry.hasRelease(first.executor(), first.release());
-      Optional.ofNullable(first.resident()).ifPresent(residents::introduce);
       registry.introduce(first.executor(), first.cache());
       return null;
     } else if (message instanceof MapAttempts.Report report) {
@@ -102,6 +84,6 @@ public final class DriverSide implements DriverPlugin {
             ? ExecutorMaintenance.PERIOD
             : ExecutorMaintenance.IDLE_PERIOD,
         registry.isSlow(executor, question.wasSlow()),
-        residents.hasWorkflowOlderThan(LATE_RUN));
+        registry.workInProgress().hasSmallRunOlderThan(LATE_RUN));
   }
 }

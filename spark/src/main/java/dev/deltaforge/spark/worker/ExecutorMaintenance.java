@@ -1,6 +1,5 @@
 package dev.deltaforge.spark.worker;
 
-import dev.deltaforge.spark.exchange.Address;
 import dev.deltaforge.spark.host.AbandonedFolders;
 import dev.deltaforge.spark.placement.CacheAssignment;
 import dev.deltaforge.store.cache.CachedFiles;
@@ -27,11 +26,8 @@ final class ExecutorMaintenance implements AutoCloseable {
   /**
    * What the driver hears first: in which folder of its host the executor has its cache. Before
    * 0.2.0 the release arrives as null.
-   *
-   * @param resident where its {@link ResidentWorker} listens, or null if it cannot
    */
-  record Introduction(String executor, String cache, String release, Address resident)
-      implements Serializable {}
+  record Introduction(String executor, String cache, String release) implements Serializable {}
 
   record Question(String executor, long freeBytes, boolean wasSlow) implements Serializable {}
 

@@ -23,7 +23,6 @@ final class ExecutorSide implements ExecutorPlugin {
   private ExecutorResources resources;
   private CacheWarmer warmer;
   private ExecutorMaintenance maintenance;
-  private ResidentWorker resident;
   private Path scratch;
 
   @Override
@@ -47,20 +46,16 @@ final class ExecutorSide implements ExecutorPlugin {
     // A storage's client takes seconds to load. If this fails, the first task says why.
     CompletableFuture.runAsync(resources::files);
     CompletableFuture.runAsync(Guard::install);
-    warmer = new CacheWarmer(resources);
-    resident = new ResidentWorker(resources, warmer, fromDriver.get(DriverSide.SECRET));
     try {
       scratch = Scratch.create(conf);
       context.send(
           new ExecutorMaintenance.Introduction(
-              context.executorID(),
-              cache.disk().folder().toString(),
-              Product.RELEASE,
-              Residents.areAllowed(conf) ? resident.listen().orElse(null) : null));
+              context.executorID(), cache.disk().folder().toString(), Product.RELEASE));
 
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    warmer = new CacheWarmer(resources);
     maintenance = new ExecutorMaintenance(resources, warmer, scratch);
   }
 
@@ -81,7 +76,6 @@ final class ExecutorSide implements ExecutorPlugin {
 
   @Override
   public void shutdown() {
-    resident.close();
     maintenance.close();
     warmer.close();
     resources.close();

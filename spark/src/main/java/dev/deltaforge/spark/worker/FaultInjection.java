@@ -1,11 +1,13 @@
 package dev.deltaforge.spark.worker;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.io.Serializable;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.spark.TaskContext;
 
 /**
  * Injects faults, for tests and benchmarks. Half come before an attempt's work, and half after it,
@@ -29,8 +31,16 @@ public record FaultInjection(double failShare, double stallShare) implements Ser
     AFTER_WORK
   }
 
-  void inject(Moment moment, Attempt attempt) {
-    SplittableRandom random = new SplittableRandom(attempt.seed());
+  void inject(Moment moment, TaskContext attempt) {
+    SplittableRandom random =
+        new SplittableRandom(
+            Hashing.komihash5_0()
+                .hashStream()
+                .putInt(attempt.stageId())
+                .putInt(attempt.stageAttemptNumber())
+                .putInt(attempt.partitionId())
+                .putInt(attempt.attemptNumber())
+                .getAsLong());
     if (random.nextBoolean() != (moment == Moment.BEFORE_WORK)) {
       return;
     }
@@ -38,12 +48,12 @@ public record FaultInjection(double failShare, double stallShare) implements Ser
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE, "A task failed on purpose, as spark.deltaforge.faults.fail asks.");
     }
-    if (attempt.number() == 0 && random.nextDouble() < stallShare) {
+    if (attempt.attemptNumber() == 0 && random.nextDouble() < stallShare) {
       long end = System.nanoTime() + LONGEST_STALL.toNanos();
-      while (!attempt.isKilled().getAsBoolean() && System.nanoTime() < end) {
+      while (!attempt.isInterrupted() && System.nanoTime() < end) {
         LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
       }
-      attempt.endIfKilled();
+      SparkCalls.endIfKilled(attempt);
     }
   }
 }

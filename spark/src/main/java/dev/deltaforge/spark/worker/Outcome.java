@@ -4,21 +4,12 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.spark.shuffle.BlockCounts;
 import dev.deltaforge.spark.shuffle.Sent;
 import java.io.Serializable;
-import java.util.BitSet;
-import java.util.Map;
 
-/** What an attempt reports to the driver, if there is no reason to try it again. */
+/** What an attempt reports to the driver, if Spark has no reason to try it again. */
 public sealed interface Outcome<R> extends Serializable {
   /** The attempt finished. */
   record Done<R>(int shard, R result, long blocks, BlockCounts counts, Sent sent)
       implements Outcome<R> {}
-
-  /**
-   * The attempt finished on a resident worker.
-   *
-   * @param reached for each later stage, the shards that it made a piece for
-   */
-  record Kept<R>(R result, long blocks, Map<Integer, BitSet> reached) implements Outcome<R> {}
 
   /** Every attempt that got the same blocks, {@code received} in number, would fail in this way. */
   record Failed<R>(int shard, int received, DeltaForgeException failure) implements Outcome<R> {}

@@ -1,7 +1,13 @@
 package dev.deltaforge.spark.worker;
 
+import dev.deltaforge.engine.job.JobName;
+import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.spark.shuffle.BundleWriter;
+import dev.deltaforge.spark.shuffle.Bundles;
 import dev.deltaforge.spark.shuffle.Checksummed;
 import dev.deltaforge.spark.shuffle.HopChoices;
 import dev.deltaforge.spark.shuffle.Routing;
@@ -9,11 +15,12 @@ import dev.deltaforge.spark.shuffle.Sent;
 import dev.deltaforge.spark.shuffle.TaskFunction;
 import dev.deltaforge.spark.shuffle.Traffic;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.util.CollectionAccumulator;
@@ -27,11 +34,18 @@ import scala.Tuple2;
  * instead, and the driver ends the workflow before any later stage can use what is missing.
  *
  * @param tasks how many the stage has
+ * @param route the driver's {@linkplain dev.deltaforge.store.io.Storage#route way to the storage}
  */
 public record StageFunction<R extends Serializable>(
-    StageWork work,
+    JobName job,
+    int shards,
+    List<Integer> sendsTo,
     int tasks,
     Routing routing,
+    int tasksPerHeap,
+    Reads reads,
+    String route,
+    FaultInjection faults,
     CollectionAccumulator<Checksummed<Outcome<R>>> outcomes)
     implements TaskFunction<Task<R>> {
 
@@ -41,34 +55,54 @@ public record StageFunction<R extends Serializable>(
     ExecutorResources resources = ExecutorResources.current();
     Spool sent = resources.spool();
     spark.addTaskCompletionListener((TaskCompletionListener) ended -> sent.close());
-    AtomicReference<Iterator<Tuple2<Integer, byte[]>>> output =
-        new AtomicReference<>(Collections.emptyIterator());
-    Outcome<R> outcome =
-        work.run(
-            task,
-            bundles,
-            Attempt.of(spark),
-            sent,
-            (result, writer) -> {
-              List<Traffic> destinations = writer.finish(routing.driverBytesOfEach(tasks));
-              BitSet twoHops = twoHops(task.shard(), destinations, resources.driver());
-              output.set(writer.bundles(twoHops));
-              return new Outcome.Done<>(
+    List<ShuffleBlock> inbox = new ArrayList<>();
+    try (Spool received = resources.spool()) {
+      resources.storage().follow(route);
+      faults.inject(FaultInjection.Moment.BEFORE_WORK, spark);
+      bundles.forEachRemaining(
+          bundle -> Bundles.unpack(bundle, block -> inbox.add(received.add(block))));
+      record Ran<T>(T result, BundleWriter writer) {}
+      Supplier<Ran<R>> attempt =
+          () -> {
+            BundleWriter empty = new BundleWriter(task.shard(), sendsTo, shards, sent);
+            return new Ran<>(
+                task.run(
+                    new AttemptContext(resources, reads, job, tasksPerHeap, inbox, empty, spark)),
+                empty);
+          };
+      Ran<R> ran =
+          new SupervisedAttempt(resources.driver(), spark, outcomes.id(), task).run(attempt);
+      BundleWriter writer = ran.writer();
+      R result = ran.result();
+      faults.inject(FaultInjection.Moment.AFTER_WORK, spark);
+      List<Traffic> destinations = writer.finish(routing.driverBytesOfEach(tasks));
+      BitSet twoHops = twoHops(task.shard(), destinations, resources.driver());
+      outcomes.add(
+          new Checksummed<>(
+              new Outcome.Done<>(
                   task.shard(),
                   result,
                   writer.blocks(),
                   writer.counts(),
-                  new Sent(destinations, twoHops));
-            });
-    outcomes.add(new Checksummed<>(outcome));
-    return output.get();
+                  new Sent(destinations, twoHops))));
+      return writer.bundles(twoHops);
+    } catch (DeltaForgeException e) {
+      // To kill an attempt, Spark interrupts it, and what it throws then means nothing.
+      SparkCalls.endIfKilled(spark);
+      DeltaForgeException failure = ForeignCause.replacedIn(e);
+      if (failure.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
+        throw failure;
+      }
+      outcomes.add(new Checksummed<>(new Outcome.Failed<>(task.shard(), inbox.size(), failure)));
+      return Collections.emptyIterator();
+    }
   }
 
   private BitSet twoHops(int shard, List<Traffic> destinations, PluginContext driver) {
     if (destinations.isEmpty() || !routing.allowsTwoHops(tasks)) {
       return new BitSet();
     }
-    BitSet wish = routing.twoHops(destinations, tasks, work.shards());
+    BitSet wish = routing.twoHops(destinations, tasks, shards);
     return SparkCalls.ask(
         driver, new HopChoices.Proposal(outcomes.id(), shard, wish), BitSet.class);
   }

@@ -16,7 +16,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.spark.TaskContext;
 import org.apache.spark.api.plugin.PluginContext;
+import org.apache.spark.util.TaskCompletionListener;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -32,19 +34,19 @@ final class SupervisedAttempt implements CrashReporter {
   private static final int MOST_PAUSES = 100;
 
   private final PluginContext driver;
-  private final Attempt own;
+  private final TaskContext spark;
   private final Task<?> task;
   private final MapAttempts.Id id;
   private Range suspects = Range.NONE;
   private boolean heapHadRoom;
 
   /** All attempts of a task must be given the same {@code stage}. */
-  SupervisedAttempt(PluginContext driver, Attempt own, long stage, Task<?> task) {
+  SupervisedAttempt(PluginContext driver, TaskContext spark, long stage, Task<?> task) {
     this.driver = driver;
-    this.own = own;
+    this.spark = spark;
     this.task = task;
     var taskId = new MapAttempts.TaskId(stage, task.shard());
-    id = new MapAttempts.Id(taskId, own.id(), driver.executorID());
+    id = new MapAttempts.Id(taskId, spark.taskAttemptId(), driver.executorID());
   }
 
   <R> R run(Supplier<R> attempt) {
@@ -105,11 +107,15 @@ final class SupervisedAttempt implements CrashReporter {
             .getTimeAsMs(
                 WorkerPlugin.RECORD_BUDGET, TaskSupervisor.DEFAULT_RECORD_BUDGET.toMillis() + "ms");
     return new TaskSupervisor(
-        Duration.ofMillis(budgetMillis), own::endIfKilled, crashReporter, giveUp);
+        Duration.ofMillis(budgetMillis),
+        () -> SparkCalls.endIfKilled(spark),
+        crashReporter,
+        giveUp);
   }
 
   private void awaitLease() {
-    own.atEnd().accept(succeeded -> tell(new CallLease.Release(id, succeeded)));
+    spark.addTaskCompletionListener(
+        (TaskCompletionListener) ended -> tell(new CallLease.Release(id, !ended.isFailed())));
     while (!SparkCalls.ask(driver, new CallLease.Request(id), Boolean.class)) {
       pause();
     }
@@ -117,7 +123,7 @@ final class SupervisedAttempt implements CrashReporter {
 
   private void pause() {
     LockSupport.parkNanos(PAUSE.toNanos());
-    own.endIfKilled();
+    SparkCalls.endIfKilled(spark);
   }
 
   private Instructions awaitInstructions() {

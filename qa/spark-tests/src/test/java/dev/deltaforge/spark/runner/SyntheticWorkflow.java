@@ -44,11 +44,7 @@ final class SyntheticWorkflow implements AutoCloseable {
   private final Map<Integer, long[]> due = new HashMap<>();
 
   SyntheticWorkflow(Runner runner, int shards, Load load) {
-    this(runner.open(NO_JOB, shards), shards, load);
-  }
-
-  SyntheticWorkflow(Workflow workflow, int shards, Load load) {
-    this.workflow = workflow;
+    this.workflow = runner.open(NO_JOB, shards);
     this.shards = shards;
     this.load = load;
   }
@@ -114,11 +110,10 @@ final class SyntheticWorkflow implements AutoCloseable {
           }
         }
       }
-      var spark = org.apache.spark.TaskContext.get();
       return new Receipt(
           received,
           sent,
-          spark == null ? 0 : spark.taskMetrics().shuffleReadMetrics().totalBytesRead(),
+          org.apache.spark.TaskContext.get().taskMetrics().shuffleReadMetrics().totalBytesRead(),
           SparkEnv.get().executorId(),
           ProcessHandle.current().pid());
     }
