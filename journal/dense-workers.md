@@ -12,7 +12,7 @@ A tick was 96 uploads with 1.1 million pages, of which 22,000 had changed. The b
 | with resident workers and datagrams for fingerprints; just restarted | 12 to 18 | 6 to 24 | 89, then 26, then 11.5 to 17 | 94, then 51, then 23 to 32 |
 | the same, warm | 19 to 34 | 4.7 to 8.2 | 10.9 to 18.1 | 18.4 to 24.9, with a median of 20.6 |
 
-**So the target of 20 s is missed, by a quarter in the worst tick.** A warm run's tasks computed for 3 s a worker. The rest is waiting for the disk, and for the slowest machine.
+**So the target of 20 s is missed, by a quarter in the worst tick.** Resident workers have since been removed. A warm run's tasks computed for 3 s a worker. The rest is waiting for the disk, and for the slowest machine.
 
 - **Memory goes to heaps and not to files.** After the build the executors held 2.5 GB and the ingest process 0.5, which left 0.6 GB of page cache for 7 GB of state.
 - **Read-ahead.** These machines read 8 MiB ahead, and a worker read up to 330 MB/s in a run. With 16 KiB, four runs took 10.9 to 11.5 s. We went back to 8 MiB for two minutes, and the fourth to eighth runs from then took 15 to 18 s.
