@@ -17,6 +17,9 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Limits of the newer parts
 
+- Read: a large `verify` or an abandoned full run also rates hosts, which can move shards off warm caches. A leader and its standby rate a worker differently once it has lost its disk.
+- Read: late runs in a row keep pausing the filling of caches that would cure them. A runner's first publication can race with its own choice of width.
+- The README in the archive links to files that only a checkout has.
 - A bare `approve` takes an unseen hold if the one that its operator saw has closed and another has opened. `--hold` names one exactly.
 - Read: beside a deployment's build, a run gets a quarter of the cores, and so takes over four times as long.
 - The leader looks up the kept pages of all revisits, and one process reads all keys of a snapshot that is not confirmed. `backup` runs on one machine.
