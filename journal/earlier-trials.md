@@ -42,7 +42,7 @@ The worst figure in each range is the first tick. The build is the run alone. Th
 | longest silence for readers, in those four faults | 1.2 s | 15 s | met | 2 s |
 
 Each fault was struck once. A frozen leader or NameNode, and the other daemons, were struck only [on 64 workers](scale.md#faults-on-64-workers), where they cost 45 s
-at most. Lost disks and power are in [reliability](../docs/internals/reliability.md). Two of the 8 ticks with failing tasks fell into two runs, which together took 1.7 and 1.9 times a calm run.
+at most. Lost disks and power are in [the results of fault tests](fault-campaigns.md#what-was-checked-up-to-release-02). Two of the 8 ticks with failing tasks fell into two runs, which together took 1.7 and 1.9 times a calm run.
 The two ticks that came before them, on the new leader's cold JVMs, are not counted: the second of them took 1.6 times as long, which is over the limit.
 
 The reads' 81 ms pools the 38 whole seconds inside ten runs. Run by run it was 51 to 120 ms, and with the seconds in which runs began and ended, 110.

@@ -1,6 +1,6 @@
-# The campaigns before the last
+# Fault campaigns
 
-[Reliability](../docs/internals/reliability.md) has the last campaigns, and lists the bugs under the numbers used here. These came before. The first had 843 faults on
+[Reliability](../docs/internals/reliability.md) has the method. [The last section](#what-was-checked-up-to-release-02) has the later campaigns, and lists the bugs under the numbers used here. The first campaigns had 843 faults on
 one machine and 104 on sixteen. None gave a wrong answer or doubled a batch, but several times something failed to recover.
 
 ## The first long run
@@ -166,7 +166,7 @@ only for logs that it can use. Rollbacks that come faster than one pass over the
 
 ## With differences, and without the plug-in
 
-An independent review ran these at `4cc1cbe`, once each, on 10 cores of a machine whose load average reached 135. [Reliability](../docs/internals/reliability.md#the-latest-campaigns) has their counts.
+An independent review ran these at `4cc1cbe`, once each, on 10 cores of a machine whose load average reached 135. [A table below](#the-latest-campaigns) has their counts.
 
 | command | campaigns | longest wait for a version |
 | --- | --- | --- |
@@ -209,7 +209,7 @@ Javalin ended the body with its last chunk. `export` counts the rows that it get
 
 ## Uploads that move, cold caches, and changes that fan out
 
-An independent review ran these at `d50d8fc`, once each, on 12 cores of a machine whose load average reached 130. Every promise held, and [Reliability](../docs/internals/reliability.md#the-latest-campaigns) has the counts.
+An independent review ran these at `d50d8fc`, once each, on 12 cores of a machine whose load average reached 130. Every promise held, and [a table below](#the-latest-campaigns) has the counts.
 In all, 23 backups were restored, and 34 new jobs went live.
 
 | command | campaigns | longest wait for a version |
@@ -264,7 +264,7 @@ In the next two campaigns with blob files and admin tasks, the oldest kept versi
 
 ## After the split into modules
 
-[The campaigns](../docs/internals/reliability.md#after-the-split-into-modules) found no bug.
+[The campaigns](#counts-after-the-split) found no bug.
 
 ### Features that the checker does not know
 
@@ -307,3 +307,324 @@ Each change was held against the old form by someone who had not made it.
 | `fault-tests` | an unconfirmed rollback may not list a pending batch in its own answer (`7ab0fa2`) | stricter. The older check stays, but cannot see batches that a run under way publishes: that was so for 3 of a campaign's 37 confirmed rollbacks. The new one raises no false alarm, since the answer is made from a confirmed newest version. Both miss a run that commits between the rollback and its answer |
 | `EverydayTypesTest` | a Parquet export drops an instant's digits below a microsecond, where it had failed (`1922250`) | the rule changed on purpose. As strict, by reading: it pins the exact value before 1970, where rounding would differ, and still demands the failure for a map's key |
 | `RandomEditsTest`, `RandomQuarantinesTest` | the composed steps got seeds of their own (`965fc51`) | that undid their change, but semi joins had also changed what every seed of `EditedJob` draws. The earlier pipelines are back, and those with semi joins run besides. Nobody else has checked that yet |
+
+## What was checked up to release 0.2
+
+These are the counts of the campaigns and independent trials, and the first 78 bugs under their numbers.
+The campaigns missed much: independent trials, which read the code behind each promise and forced the case, later found about 300 bugs, with lost data and wrong answers among them.
+
+**In [the latest campaigns](#the-latest-campaigns), 1,161 faults on one machine gave no wrong answer and lost no batch.** One of those 30 campaigns failed, because a backup was too slow.
+That is fixed in `2ebd647`, where only that campaign was repeated. The last six, at `d50d8fc`, held every promise. So did [all campaigns after the engine was split into modules](#counts-after-the-split).
+
+For release 0.1, **at `d3b20c7` every promise held, through 677 faults on one machine and 52 on sixteen.** Preparing those campaigns found two more bugs: [17](#bugs-found), which could
+have lost an acknowledged batch, and 18, which stopped backups. Both were fixed before them. One condition in the backup has changed since, in `d52f85d`.
+The run on one machine was repeated with it, and held through 548 faults; that on sixteen was not.
+
+### Independent trials
+
+Each was made by someone who had not written the code, on the unchanged programs. The later ones attacked the fixes of what the earlier ones had found. Every one found something, so more bugs remain.
+Their scripts have become JUnit tests, or are in `qa/defects`, and [the leads](leads.md) are what they had no time for.
+
+| code | part | finds | what held |
+| --- | --- | --- | --- |
+| `c24ba823` | eleven trials of all parts | over 100 | the algebra and the commit |
+| `c24ba823` | the core under faults, with a record of all requests | 5 | 20,987 events in three campaigns: no lost, doubled or wrong answer |
+| `c24ba823` | clients and connectors | 24 | WARC and Parquet on executors that were killed; 2,000 uploads beside frozen servers |
+| `c24ba823` | the operator's tools | 14 | 8,993 comparisons with a model, across rollbacks, deployments and restores |
+| `7f3e5a7e` | the fixes of the snapshot's guard, WARC, Parquet, headers and the election | 6 | 1,088 snapshots, 126 rollbacks and 150 races |
+| `b4818444` | those of retention, backup and export | 5 | upgrades from 0.1 and `c24ba823`; 17 backups under load |
+| `4a826bca` | those of the engine | 6 | 559 runs with damaged shuffle files |
+| `a7f45d2c` | those of sending batches | 9 | 6,830 repeats across deployments; 574 races for one inbox batch |
+| `a1bf8df7` | those of deployments and signatures | 13 | 13 subtle edits; a cancellation against a sleeping cutover |
+| `199c24d9` | those around a job's code | 7 | 28,829 classes of real libraries |
+| `721781e7` | those of clean-up | 5 | 498 batches with 21 full disks and 22 kills |
+| `721781e7` | those of a request's memory, and of long jobs | 8 | 6,657 mutated Parquet files; 630 tables against a model |
+| `ee8fc910` | the repairs of what those trials found | 6 | |
+| `1be098db` | the core under faults, with a record of all requests | 3 | five campaigns on a cluster, with 7,420 batches and 53 faults: no lost or wrong answer. One of two on a local store met [a loss](bugs/a-release-after-a-rollback-and-a-snapshot-loses-the-record.md) that the next trial also found |
+| `1be098db` | the operator's tools, and upgrades | 7 | 75,240 comparisons with a model; upgrades of a whole cluster from 0.1 and `c24ba823` |
+| `1be098db` | clients, connectors and jobs | 8 | 3,291 batches over TLS under 62 faults; 2,864 through faulty proxies |
+| `60087567` | the fixes around what a job reads and holds | 8 | ten jobs with real libraries stayed incremental |
+| `60087567` | those of input, copies and damaged files | 7 | 3,817 runs with rollbacks, snapshots and quarantines; 24 backups under rollbacks |
+| `60087567` | those of the engine and the server | 5 | 2,097 versions under poison streams and kills; 16,678 fuzzed Parquet files and 42,276 requests at 256 MB |
+| `7cb28aea` | the repairs around a job's code | 11 | |
+| `7cb28aea` | the repairs of the store and of input | 5 | 8,597 reads of versions under damage, copies and deployments |
+| `1feecad3` | clients and connectors, and the console in a browser | 7 | 2,295 batches over TLS through 1,468 cut connections; 121,532 fuzzed Parquet files and 111,889 requests at 192 MB |
+| `be7ed696` | the operator's tools, the runbook on a cluster, and Java 25 | 8 | two clusters upgraded under load, with nine machines replaced; 7,721 comparisons with a model |
+| `dc4a8764` | the fixes of WARC revisits, paths and repeats | 3 | 854 batches with revisits against a model, across rollbacks, deployments and kills |
+| `e746344e` | those around what a job reads | 9 | 22 of 35 jobs |
+| `04cac51c` | those of quarantine, clones and rolled-back disks | 3 | 3,509 uploads on linked folders; eight disks rolled back |
+| `d5982e04` | those of `tryMap`, shared arrays and long chains | 5 | eight versions against a model. The fixes of `tryMap` were undone |
+| `be7ed696`, `04cac51c` | the core under faults, with a record of all requests, checked against 78 promises | 3 | three campaigns on a cluster, with 5,821 batches and 72 faults, among them losses of power and wrong clocks: no lost or wrong answer |
+| `9c58d1ad` | the repairs of revisits, holds and the runbook | 4 | 10,025 batches on two servers that were paused and killed |
+| `33c210b9` | the repairs around what a job reads | 5 | six jobs stayed incremental on Java 17 and 25 |
+| `33c210b9` | the check at a cluster's restore | 3 | eight races of two backups |
+| `416f7b0e` | the core under faults, with a record of all requests | 0 | 10,050 batches and 115 faults; 83 random graphs |
+| `416f7b0e` | clients and connectors | 4 | 6,119 batches under 80 faults |
+| `416f7b0e` | the operator's tools | 4 | 27 restores |
+| `9e95c025` | the core under faults, with a record that reaches 82 of 159 promises | 3 | 8,119 batches and 95 faults: no lost batch or wrong version |
+| `9e95c025` | clients and connectors | 7 | 5,560 batches, each counted once; 70 crawls by wget |
+| `9e95c025` | the operator's tools, and upgrades | 6 | 10,491 comparisons with a model; clusters upgraded from three earlier builds |
+| `9e95c025` | four trials of the fixes of refusals, restores, the engine, and what a job reads | 24 | 1,182 batches under 30 faults; 14 jobs with real libraries |
+| `ff246c4a`, `d780b116` | five trials of the repairs of what those found | 18 | upgrades on HDFS; ten poison streams; eight upgrades with costly maps |
+
+The trials of the fixes ran little on HDFS or Spark, and many of their finds were caused by the fixes. The repairs after `d780b116` have had next to no trial.
+
+### Since the trials
+
+`long-run DIR 1 12` at `606f91ea` ran four campaigns, with repairs or blob files, and every promise held through 205 faults. `long-run DIR 2` at `1feecad3` ran nine, three at a time on a busy machine, and every promise held again.
+
+| campaign | minutes | faults | batches | reads |
+| --- | --- | --- | --- | --- |
+| `threes` | 10 | 46 | 7,423 | 53,141 |
+| `fives` | 10 | 68 | 8,268 | 55,537 |
+| `admin` | 10 | 58 | 8,930 | 60,652 |
+| `links` | 8 | 45 | 6,911 | 54,292 |
+| `stock-spark` | 8 | 23 | 7,353 | 47,077 |
+| `stock-links` | 10 | 56 | 9,114 | 70,471 |
+| `local` | 10 | 82 | 7,595 | 88,544 |
+| `local-blobs-admin` | 8 | 54 | 8,316 | 93,407 |
+| `local-blobs-repairs` | 10 | 73 | 10,607 | 76,438 |
+
+`long-run DIR 3 10` at `416f7b0e` ran `repairs` (36 faults, 10,451 batches) and `local-repairs` (75 and 11,580). It has not been run since, and nor have the suites tagged `long`.
+
+### The latest campaigns
+
+An independent review ran these on 16 cores of a very busy machine: `long-run DIR 83 12` at `55df876`, and `long-run DIR 84 11` at `403cc4e`, which changed how
+files are written to HDFS. The two with only some workers preferred ran for 10 minutes, with `--set spark.deltaforge.preferredWorkers=N`. Admin tasks are snapshots, pins, backups and deployments.
+The next four, `long-run DIR 171 10` at `a84647c` and `long-run DIR 172 10` at `ec32872`, ran two at a time on 12 cores. They are the first to combine backfills,
+background deployments and hedged HDFS reads and writes, and 73 new jobs went live in them.
+Those at `4cc1cbe` were run by [another independent review](#with-differences-and-without-the-plug-in), for 9 or 12 minutes, three at a time on 10 busy cores.
+They add bodies that are kept as differences, and clusters without the shuffle plug-in.
+A third review ran those at `d50d8fc`, for 11 minutes, three at a time on 12 busy cores. Their load is too small to move an upload between servers or to make a change fan out,
+so [separate trials](#uploads-that-move-cold-caches-and-changes-that-fan-out) struck those paths with 32 more faults. All their batches counted once, and all their versions were exact.
+
+| commit | deployment | faults | batches | reads | verdict |
+| --- | --- | --- | --- | --- | --- |
+| `55df876` | a cluster with repairs | 12 | 7,123 | 41,556 | **failed** `SERVED`, as described below; every other check passed |
+| | a cluster with blob files and admin tasks | 40 | 6,389 | 44,927 | every promise held |
+| | a cluster with damaged links | 48 | 5,521 | 39,685 | every promise held |
+| | a cluster in which one of three workers is preferred | 25 | 6,664 | 48,889 | every promise held |
+| | a cluster with two preferred workers, and faults in threes | 54 | 5,643 | 45,231 | every promise held |
+| | a local store with blob files | 64 | 5,798 | 28,186 | every promise held |
+| | the same with admin tasks | 53 | 8,846 | 45,281 | every promise held |
+| | the same with repairs | 52 | 11,367 | 46,285 | every promise held |
+| `403cc4e` | a cluster with repairs | 16 | 6,231 | 37,317 | every promise held |
+| | a cluster with blob files and admin tasks | 36 | 5,356 | 36,581 | every promise held |
+| | a cluster with damaged links | 40 | 4,328 | 29,139 | every promise held |
+| | a local store with blob files | 53 | 5,062 | 23,469 | every promise held |
+| | the same with repairs | 36 | 10,433 | 39,966 | every promise held |
+| `2ebd647` | the campaign that failed, with the same seed and limits | 34 | 5,826 | 40,123 | every promise held |
+| `a84647c` | a cluster with admin tasks | 60 | 6,182 | 43,330 | every promise held |
+| | a local store with repairs | 60 | 10,652 | 60,849 | every promise held |
+| `ec32872` | a cluster with repairs | 29 | 9,480 | 55,866 | every promise held |
+| | a local store with blob files and admin tasks | 62 | 10,965 | 107,050 | every promise held |
+| `4cc1cbe` | a cluster with blob files and admin tasks | 35 | 4,056 | 27,197 | every promise held |
+| | a cluster with damaged links | 30 | 2,542 | 21,238 | every promise held |
+| | a cluster without the plug-in | 36 | 3,680 | 26,297 | every promise held |
+| | the same with damaged links | 27 | 2,566 | 21,252 | every promise held |
+| | a local store with blob files and repairs | 30 | 9,656 | 40,886 | every promise held |
+| | a local store with blob files and admin tasks | 33 | 6,467 | 47,422 | every promise held |
+| `d50d8fc` | a cluster with blob files and admin tasks | 29 | 3,104 | 27,961 | every promise held |
+| | a cluster with repairs | 12 | 4,128 | 30,199 | every promise held |
+| | a cluster with damaged links | 43 | 3,945 | 34,266 | every promise held |
+| | a cluster without the plug-in | 25 | 4,083 | 32,383 | every promise held |
+| | the same with damaged links | 36 | 2,977 | 28,405 | every promise held |
+| | a local store with blob files and admin tasks | 51 | 9,483 | 58,877 | every promise held |
+
+**The failure.** The client that sends the poison page waits while a backup is being copied, and the campaign gives it four minutes. One backup took 245 s, because it copied
+the store's small files from HDFS one after another. Reads and new versions went on meanwhile, and the copy was right. A backup now copies 16 files or folders at a time.
+In that campaign backups had taken 153 to 245 s, and they now took 6 to 21 s.
+
+With one fault at a time, the longest wait for a version was 46 s, while the leader was behind a slow link. After a loss of power to all it was 58 s.
+
+### Counts after the split
+
+An independent review ran `long-run` with seeds that it had chosen beforehand, two campaigns at a time on a very busy machine. None was repeated.
+
+| commit | seed, minutes | deployment | faults | batches | reads | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `a295af2` | 2911, 10 | a cluster with blob files and admin tasks | 28 | 7,314 | 55,251 | every promise held |
+| | | a cluster with repairs | 30 | 7,992 | 47,280 | every promise held |
+| `4c43a2e` | 2912, 7 | a cluster with damaged links | 34 | 4,627 | 38,344 | every promise held |
+| | | a cluster without the plug-in | 18 | 4,970 | 34,633 | every promise held |
+| `5c9954e` | 2913, 8 | a cluster with faults in threes | 41 | 5,063 | 36,463 | every promise held |
+| | | a local store with blob files and admin tasks | 49 | 7,609 | 76,410 | every promise held |
+| | 2914, 6 | a cluster with damaged links, without the plug-in | 32 | 5,244 | 40,837 | every promise held |
+| | | a local store with blob files and repairs | 45 | 7,019 | 54,414 | every promise held |
+| | `strike --seed 29151`, 2 | a cluster in which all lose power, and no other fault | 3 | 1,268 | 9,587 | every promise held |
+| | | a local store, likewise | 24 | 1,317 | 5,036 | every promise held |
+
+The last two were added because the others had drawn only losses of power to single daemons. The longest wait for a version was 44 s. Once, a worker [took 140 s to find the new master](#a-worker-that-missed-the-new-master), while the others went on publishing.
+They drew no wrong clock, and the other seven campaigns of `long-run` were not run.
+
+The checker knows nothing of three new features. They were [tried separately](#features-that-the-checker-does-not-know):
+
+| promise | what was tried | what was not |
+| --- | --- | --- |
+| `run --on-poison quarantine` on a store quarantines the record at fault and no other | 27 kills in 29 rounds, half of them with two runs at once. The quarantine and the input were right after each | on Spark or HDFS, or with a loss of power |
+| An unconfirmed rollback does not remove more than half of an input | a rollback to version 0 was refused in each of those rounds | a race with other writers. The checker accepts any refusal of an unconfirmed rollback |
+| Any server lists the failed runs, also after a restart | each server was asked every 10 s during most of the first eight campaigns, and no answer was an error | that every failure is listed. A note may be dropped when the storage fails |
+
+### On one machine
+
+`long-run DIR 2 22` at `d3b20c7`, on 24 cores of a shared machine. *Admin tasks* are snapshots, pins, backups and deployments.
+
+| deployment | faults | batches | reads | verdict |
+| --- | --- | --- | --- | --- |
+| a cluster, one fault at a time | 55 | 12,156 | 87,391 | every promise held |
+| a cluster, in threes | 110 | 10,526 | 75,187 | every promise held |
+| a cluster, in fives | 121 | 10,333 | 74,880 | every promise held |
+| a cluster, in fours, with admin tasks | 123 | 10,490 | 78,155 | every promise held; 18 backups restored |
+| a local store | 141 | 14,566 | 115,923 | every promise held |
+| a local store, with admin tasks | 127 | 19,059 | 153,784 | every promise held; 22 backups restored |
+| before it, all six with seed 1, at `72eb4af` | 576 | 66,096 | 464,374 | every check passed, but on the cluster **44 backups in a row failed** (bug 18). That now fails a run |
+| that cluster and seed again, at `d3b20c7`, on 6 cores | 116 | 8,546 | 76,245 | every promise held; 26 backups restored, and none failed |
+| after it, all six with seed 3, at `dab035a`, on 22 very busy cores | 548 | 62,264 | | every promise held; 37 backups restored |
+
+The 677: 62 kills, 51 freezes, 29 wrong clocks, 112 partitions (69 one-way), 66 of loss or delay, 45 full disks, 35 losses of power (11 to all), 53 old or empty
+disks, 4 losses of two disks at once, 33 of flipped bits, 6 of failing tasks, 2 failovers with a forgotten worker, and 179 crashes or stalls at a
+`mkdir`, `fsync`, `link`, `rename` or `unlink`. A fault counts only if it is seen to strike. Each daemon has an ext4 disk of its own, which a loss of power
+shuts down without a flush. Clients still reach a server that is cut off, so it has the chance to tell them something stale.
+
+### On separate machines
+
+Sixteen virtual machines at `d3b20c7`: three control machines of 4 cores and 16 GiB, twelve workers of 1 core and 4 GiB, and one for the checker. A loss of power drops
+all unsynced writes, and came while batches were being acknowledged. After each round every daemon was healthy, and at the end `verify` found no difference.
+
+| round | faults | batches | reads | verdict |
+| --- | --- | --- | --- | --- |
+| a new cluster loses power twice; then two workers at once, and a control machine; with all admin tasks | 7 | 3,059 | 31,929 | every promise held, [once a stray batch is left out](#a-batch-that-nobody-had-sent); 10 backups restored |
+| one at a time, under 2,000 reads a second | 19 | 3,637 | 1,030,794 | every promise held |
+| overlapping, under that load, while a NameNode saves an image every 20 s; with snapshots and pins | 26 | 3,050 | 1,017,098 | every promise held |
+
+The 52: 12 losses of power (5 to all), 9 kills, 12 freezes, 5 partitions (2 one-way), 3 of loss or delay, 2 slow disks, 4 full disks, 2 wrong clocks, and 3 machines
+destroyed and replaced by empty ones. Signals, full disks and torn files were seen to strike. For the rest, the hosts' word was taken.
+
+### Time to recover on those machines
+
+The longest time without service from any server, in seconds, from one or two tries each on those sixteen machines. Meanwhile 2,000 keys a second were read, from
+three servers together. The rows for the leader predate [the standby](../docs/reference/benchmarks.md).
+
+| fault | read | acknowledgement | new version |
+| --- | --- | --- | --- |
+| the leading server is killed; frozen; told to end | under 2 | under 3 | 21; 15; 14 |
+| the active NameNode is killed; frozen | under 2; 4 | under 3; 5 | under 7 |
+| the Spark master, ZooKeeper's leader, a DataNode or an executor is killed | under 2 | under 3 | under 7 |
+| ZooKeeper's leader, a JournalNode or a DataNode is frozen | under 2 | under 3 | 8 at most |
+| a worker loses power, freezes or is cut off | under 2 | under 3 | 11 at most |
+| **must / goal,** for one daemon | 15 / 2 | | 60 / 10 |
+| one machine with the leader, the active NameNode, the master and ZooKeeper's leader is cut off | 12 | 10, then 8 | 31 |
+| power to all, of which 3 s were spent switched off | 22 | 26 | 44 |
+| the worst of the overlapping faults | 27 | 29 | 47 |
+
+Every must is met. The goal for reads is missed when the active NameNode freezes, and that for versions when the leader goes or a worker's machine freezes.
+The long run, at some 70 reads a second, adds two cases. Reads stopped for 9 s when the active NameNode was cut off. They stopped for 12 s when a JournalNode was killed 5 s after
+another had been cut off: that one had not yet caught up, though `cluster status` was healthy. In the last long run, on an overloaded machine, power to all stopped reads for 49 s and
+versions for 70, and three overlapping faults stopped versions for 85.
+
+### Fuzzing
+
+Fuzzing, at `d3b20c7` with `-Dfuzz.scale=8 -Dfuzz.seed=2`: 12,000 corrupted batches, each accepted exactly if the oracle accepts it; 2,400 corrupted
+archives; 24,000 corrupted HTTP requests; and every file of a store corrupted eight times. No crash, hang or wrong answer.
+
+### Bugs found
+
+Each is fixed. The sections above have the campaigns that found them.
+
+| | what happened | now |
+| --- | --- | --- |
+| 1 | A Spark master that had been replaced removed workers from the record, and they were lost for ever | such a worker ends after about two minutes, and is started afresh |
+| 2 | Each open file had three DataNodes reserve 128 MiB, so disks with 1 GB free refused six writers | smaller blocks. On your own HDFS, mind `dfs.blocksize` |
+| 3 | A server that started on a full disk could not unpack zstd, and stayed broken | it ends, and is started afresh |
+| 4 | A new leader waited 20 s for nothing, if no Spark master led yet | it waits for a master first |
+| 5 | No ZooKeeper started after a loss of power to all, as its [first snapshot was empty](separate-machines.md) | it starts from its log |
+| 6 | An application that registered during a master's recovery got no executors for 60 s | it waits for the recovery too |
+| 7 | A ZooKeeper that had promised a later epoch never rejoined | the launcher brings about an election |
+| 8 | A NameNode never started again, as a loss of power had emptied its newest image | a torn image is moved away |
+| 9 | A new Spark master [forgot the live application](forgotten-application.md), and no version came for 216 s | the driver notices, and starts afresh |
+| 10 | **An acknowledged batch could be lost:** a NameNode without its journal [answers a repeated call from memory](hdfs.md#an-answer-that-is-not-in-the-journal). Found by reasoning, and shown by `HdfsFaultsIT` | a change that met a failover is checked behind a barrier |
+| 11 | Five more kinds of [torn file](launcher.md#torn-files-planted), planted and not met, kept a daemon from starting | the launcher clears them away |
+| 12 | An interrupt broke Spark's logging for a server's whole life | that class is loaded at the start |
+| 13 | After a deployment, a run that had lost its race **published the old code's tables** over the new, until the next run | each try takes the job anew |
+| 14 | A backup that died held up clean-up for a day. Found by reading | for ten minutes |
+| 15 | A backup never ended while versions kept coming | it [halts clean-up](inbox-and-backup.md#backups), and needs no pause |
+| 16 | A full disk left a hole in a ZooKeeper's log. After a later loss of power it served a wrong tree, and no Spark master was elected | a ZooKeeper that joins takes its leader's whole tree |
+| 17 | **An acknowledged batch could be lost:** a block that was written, but never journalled, was [served as a later file with its id](hdfs.md#a-block-that-is-not-in-the-journal). Found by reasoning, and shown by `ReusedBlockIT` | a repeated request for a block passes a barrier first |
+| 18 | After a writer died on HDFS, [every backup failed](#backups-that-failed-unnoticed) on its unfinished file | a backup leaves such a file out |
+
+Independent reviews of the code found [more](safety-review.md), each now with a test.
+
+**Release 0.1 had the following bugs.** Independent trials found most of them, and we found the rest while looking for their siblings.
+Those in bold gave a wrong answer or lost data.
+
+| | what happened | now |
+| --- | --- | --- |
+| 19 | **A wrong `min`, `max` or `top` was published** when a key became hot and cooled down within one run, so that a [retraction took another route](routes-and-thresholds.md) than its row | a sender keeps spreading such a key, and a stray retraction stops the run |
+| 20 | **A decimal lost its scale,** so a job saw 1.5 for 1.50, and `verify` agreed | [scales are kept](values.md) |
+| 21 | **A line with `"deleted": "true"` was taken as an upsert** | it is refused as bad input |
+| 22 | **Without a UTF-8 locale** `get` found nothing for some keys, and a batch could be accepted twice | arguments are UTF-8, and hashes and names do not depend on the locale |
+| 23 | `get` lost the sign of -0.0, and failed on very long decimals | both are kept |
+| 24 | One bad response in a WARC had the whole batch refused, or made `submit` spin. Responses without `Content-Length` were skipped | a bad one is skipped and counted, and those without a length are read |
+| 25 | **A map that used `ServiceLoader` found no plug-ins,** and published wrong rows | a job runs under [its own class loader](job-identity.md) everywhere |
+| 26 | **A job whose plan had changed ran on the old state,** and filled a new table from the last batch alone | the job's identity covers its plan |
+| 27 | `verify` deployed a rebuilt jar into a backup, and an upgrade trusted a jar's size and time | commands that read never write, and jars are compared by their bytes |
+| 28 | **Clean-up emptied the folder behind a symbolic link.** It, `export` and `demo` also deleted files that they had not made | they [follow no link, and delete only their own](what-may-be-deleted.md) |
+| 29 | **The inbox deleted hidden and late files that no batch had read,** and a hard-linked or still open file could lose an accepted batch | unread files go back to the inbox; a linked file is copied, and an open one refused |
+| 30 | **A backup succeeded without the files of a pending batch** | it fails |
+| 31 | The launcher took a log in an unknown format for a torn one, and cut it without keeping a copy | it stops at an unknown format, and copies a file before it cuts it |
+| 32 | One page exhausted the heap and killed ten executors, or held a run for hours, without being named. A job's `System.exit` ended the server | [the record is named](../docs/guides/quarantine.md) within three attempts or 20 s of CPU time, and can be quarantined |
+| 33 | A join took quadratic time when a key lost many rows on one side and gained many on the other | it [pairs only rows that exist together](join-delta-rule.md) |
+| 34 | Clients without a token that never read their answers made `/healthz` answer 429 | an unread answer holds no thread |
+| 35 | On 1,000 machines `verify` never finished, as a few missing links made a whole stage start again and again | fetches [are relayed](damaged-network.md), long runs replicate their shuffle output, and healthy tasks run on. `verify` has since [finished there](../docs/reference/scale.md) |
+
+Independent reviews found these in the new code, before it was released.
+
+| | what happened | now |
+| --- | --- | --- |
+| 36 | **A job's function that was cut short left its static fields half updated,** and a later version had a wrong row. The causes were `cancel`, the time budget, an exhausted heap or stack, `exit`, and a later map's failure | the function runs to its end, or the job's classes are loaded afresh |
+| 37 | **With decimals that differ only in scale, a job's own reducer left rows behind** | the engine enforces the reducer's laws for scales |
+| 38 | **A delete that carried its record's tag was dropped by `--only-new`,** as if the record had been left out | such a line is refused |
+| 39 | A record of 0.1 that happened to end like a blob pointer was read as one, which stopped every run | a pointer carries a seal that a record cannot imitate |
+| 40 | A backup could lack the input of a pending rollback, and a rollback could starve under a stream of batches | a rollback first [takes a lease on its version](../docs/internals/store.md#accepting-a-rollback), and a backup checks for that lease |
+| 41 | A leader that had been overtaken could still quarantine a record | an overtaken run quarantines nothing |
+| 42 | A backup from HDFS copied one file at a time, and took minutes on a busy store. A campaign failed on it | it copies 16 at a time |
+| 43 | Refused uploads that overlapped could put a run off for ever | a run waits for uploads for 30 s at most |
+| 44 | A server that had just started froze for over a minute when a thousand requests came at once | its first requests [start a few at a time](slow-start.md) |
+| 45 | A store's very first batch, submitted while a `deploy` changed its schema, could be misread | the first batch seals the schemas, and `deploy` commits on condition that they have not changed |
+| 46 | With one corrupt replica and two that could not be reached, a file could be judged damaged. Found by reading | every replica must fail its checksum |
+| 47 | A preferred worker never fetched the rest of a file that a lookup had touched first, so its ticks kept waiting for HDFS | the cache counts the pages that it really holds |
+| 48 | A retried write to ZooKeeper could leave a server's count of uploads wrong, which delayed runs | the server writes its count again when it sees another |
+| 49 | **`--only-new` could omit a record that a rollback had undone,** in an input that only a job still being built had | a rollback drops the fingerprints of such an input |
+| 50 | **A server that stalled for ten minutes inside the commit that switches jobs could move away a costly map's published answers** | it leaves them if the commit may have taken effect |
+| 51 | **After a file that `define` reads had changed, `deploy` backfilled nothing,** and the tables mixed both | `deploy` [compares signatures](redeploying.md), and `run` and `status` warn |
+| 52 | **Four kinds of edit to a costly map kept its old answers,** and `verify` passed. Two maps with one name and label shared their answers | a costly map needs a version label, and such a pair is refused |
+| 53 | **One job's time zone or system property changed another job's rows** | such a job is refused |
+| 54 | **Edits to seven kinds of captured JDK object, such as a `Pattern`'s flags, kept stale state** | their state is part of the signature |
+| 55 | **An executor kept a job that it had defined during an edit of a file,** even after the edit was undone and the job deployed again | a deployment makes executors define it again |
+| 56 | **A new delete marker turned deletes into upserts** | it is refused |
+| 57 | **An upgrade made a cancelled job live** | an upgrade follows the live job |
+| 58 | **A job that was superseded just as it went live published null for its new field** | it gets its fields back |
+| 59 | **A WARC snapshot deleted pages** that were answered with a 304 or a revisit record, or whose fetch had failed | the first is refused, and the second needs `--confirm` |
+| 60 | **WARC pages were skipped or garbled:** Brotli, stacked encodings, a response after a 1xx, a late `<meta>`, legacy labels, UTF-16, and a `Content-Length` that was too small | they are [decoded as browsers do](web-archives.md) |
+| 61 | **A compressed file cut to nothing, or a pipe sent to a server, was accepted as an empty batch,** so a snapshot deleted its pages | both are refused |
+| 62 | **`verify` passed a backup that could not be restored** | it [reads all that a restore needs](restore-and-room.md) |
+| 63 | The backup before an upgrade stopped the running 0.1 server | a pin keeps the format that the store has |
+| 64 | A page on which jsoup throws failed every run of `webindex` | it has no terms and no links |
+| 65 | Large records exhausted the heap when they were quarantined, listed or compacted, and then every run failed | they lie in [blob files](quarantined-bodies.md) |
+| 66 | One page froze a server in garbage collection, and was never named | the watchdog stops a task when collections free nothing |
+| 67 | Killed runs could fill the disk for good. A failed rollback held up clean-up for a day. Deleted bodies that shared a file with another input were never freed | each gives its room back |
+| 68 | A job that was not live stopped the live one: by its failing costly map, its record's constructor, a cancelled field, or the name of a step | its code never runs in the live job's runs, and an unused schema version is [retired](jobs-that-are-not-live.md) |
+| 69 | Retired jobs filled a server's heap | they are unloaded |
+| 70 | The write token could test guesses against the kept input, and the read token saw errors that quote records | `--only-new` is withdrawn, receipts are encrypted, and such messages need the admin token |
+| 71 | Huge HTTP headers in a WARC stalled `submit` | a response's headers may take 256 KiB |
+| 72 | **A step whose rows depended on a logger's level kept its state** when that level changed | a step that can read the level is backfilled |
+| 73 | Work on a backup with `--spark` ended the application of the original's servers, since a copy has the same id | the application's name includes the store's location |
+| 74 | Executors of a team's own cluster lacked the libraries for WARC and Brotli | they are sent with the application |
+| 75 | **A streamed answer that met a Java `Error` could end as if it were whole** | the connection is broken first, whatever the failure |
+| 76 | A lease that ended on a full disk held up clean-up for ten minutes | its holder leaves an empty file, which clean-up honours |
+| 77 | Without the shuffle plug-in, a run on slow links never ended | Spark's own timeout applies |
+| 78 | On a busy machine, a `run` whose job had leaked the whole heap could die without its message | the heap's reserve is given up wherever an attempt runs out of memory |
+
+Bugs 38 and 49 were in `submit --only-new`, which is withdrawn. Independent reviews found four more in the fixes of bugs 65 to 68, before those were merged. A NameNode's failover could lose the
+marker of an abandoned draft, so that a version was published without its files. An earlier build could open an upgraded store, and miscount its quarantined bodies.
+The first detector of a thrashing collector blamed the records of jobs that were only slow. And a restored backup could retire a schema version that one of its batches had.

@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 **The problem.** The engine's audit and `verify` trust the engine's own input and code. Something had to check the promises with
-neither. [Reliability](../docs/internals/reliability.md) has the results. All times are from a shared machine whose load was two to
+neither. [Another page](fault-campaigns.md#what-was-checked-up-to-release-02) has the results. All times are from a shared machine whose load was two to
 five times its cores.
 
 **No search for an order.** A general linearizability checker tries orders until one fits. Here the system names the order

@@ -37,7 +37,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 - Read: a `define` that fails for a moment on one executor ends a deployment.
 - Read: on Spark, a speculation's loser that is stopped inside the job's code makes a calling task beside it drop its answers, which are then paid for twice. One answer counts.
-- Read: a class that is being initialized while one call of the JDK [exhausts the heap](../docs/internals/reliability.md#a-known-fault) stays unusable until the server restarts.
+- Read: a class that is being initialized while one call of the JDK [exhausts the heap](hostile-records.md#an-error-that-strikes-another-thread) stays unusable until the server restarts.
 
 ## Sending
 

@@ -1,7 +1,7 @@
 # Bugs
 
 One page for each bug: who found it, how it showed, its cause, its fix, its test, and what the fix cost. [The known issues](../../docs/known-issues.md) list those that are open,
-and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier ones.
+and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier ones.
 
 - [A Hive-style folder was missed from inside, or with a long line](hive-folder-is-missed-from-inside-or-with-a-long-line.md)
 - [A Hudi partition brought back deleted rows](a-hudi-partition-brings-back-deleted-rows.md)
