@@ -276,6 +276,13 @@
       <version>3.27.7</version>
       <scope>test</scope>
     </dependency>
+    <!-- Its @ExpectedToFail marks the test of an open bug. -->
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

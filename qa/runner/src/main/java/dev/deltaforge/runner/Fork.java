@@ -116,7 +116,14 @@ public final class Fork {
     public synchronized void executionFinished(TestIdentifier node, TestExecutionResult result) {
       switch (result.getStatus()) {
         case SUCCESSFUL -> record(node.isTest() ? Result.Kind.PASSED : Result.Kind.ENDED, node);
-        case ABORTED -> executionSkipped(node, "an assumption does not hold");
+        case ABORTED -> {
+          // JUnit Pioneer aborts with the failure as the cause. An assumption has no cause.
+          if (node.isTest() && result.getThrowable().map(Throwable::getCause).isPresent()) {
+            record(Result.Kind.OPEN_BUG, node);
+          } else {
+            executionSkipped(node, "an assumption does not hold");
+          }
+        }
         case FAILED -> {
           record(Result.Kind.FAILED, node);
           failures.println(node.getUniqueId() + " " + node.getDisplayName());

@@ -54,7 +54,8 @@ final class Report {
 
   /** Returns whether something passed and nothing failed. */
   synchronized boolean printTotals() {
-    for (Result.Kind kind : List.of(Result.Kind.SKIPPED, Result.Kind.FAILED)) {
+    for (Result.Kind kind :
+        List.of(Result.Kind.SKIPPED, Result.Kind.OPEN_BUG, Result.Kind.FAILED)) {
       results.stream()
           .filter(result -> result.kind() == kind)
           .forEach(result -> System.out.println(kind + " " + result.name()));

@@ -16,6 +16,8 @@ record Result(Kind kind, long seconds, String id) {
     PASSED,
     FAILED,
     SKIPPED,
+    /** The test of an open bug failed, as its {@code @ExpectedToFail} requires. */
+    OPEN_BUG,
     /** A class, or a method with parameters, came to its end. Its tests have their own results. */
     ENDED
   }
