@@ -53,10 +53,20 @@ so a `verify` that began in between was cut for executors that were gone, and th
 
 The least number of homes is 32 on our own cluster, where the cores are there anyway. On a shared one it is 2.
 
-We expected to hold far fewer core-hours than a rerun every 30 minutes uses. [The arithmetic](../docs/operations/cluster.md#holding-only-what-we-use) says that with the default cache of 8 GiB we hold 3.5 times as many,
+We expected to hold far fewer core-hours than a rerun every 30 minutes uses. The arithmetic below says that with the default cache of 8 GiB we hold 3.5 times as many,
 because the number of homes follows the size of the state and not the work. It takes caches of 32 GiB to come out ahead.
 We did not make that the default on shared clusters. A container's disk is not ours to assume, and a quarter of the homes would each have four times the state
 behind the same heap and lookup cache, which we have not measured.
+
+This is calculated for 200 million pages (400 GB), from [the run on 253 workers](earlier-trials.md). It leaves out borrowed executors and the servers.
+
+| | executors of one core | core-hours held in a day |
+| --- | --- | --- |
+| `cache.size` of 8 GiB | 128 | 3,072 |
+| the same, with `executors.max` left at 100 | 100, and none to borrow | 2,400 |
+| 32 GiB | 32 | 768 |
+| 64 GiB | 16 | 384 |
+| a plain Spark rerun every 30 minutes, at 66,000 core-seconds | | at least 880 |
 
 ### What asking costs
 
