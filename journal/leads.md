@@ -20,7 +20,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: a large `verify` or an abandoned full run also rates hosts, which can move shards off warm caches. A leader and its standby rate a worker differently once it has lost its disk.
 - Read: late runs in a row keep pausing the filling of caches that would cure them. A runner's first publication can race with its own choice of width.
 - Read: an Iceberg table with `gc.enabled=false` probably stops its sink. A catalog that is restored more than about eight versions back names deleted metadata, and its tables must be dropped.
-- Read: in a CSV file's fractional column, a grouped `1.234` is taken for a decimal.
 - Seen: a `run` that publishes one version and holds the next does not mention the first. An idle `POST /v1/runs` reports 0 records.
 - The README in the archive links to files that only a checkout has.
 - A bare `approve` takes an unseen hold if the one that its operator saw has closed and another has opened. `--hold` names one exactly.
@@ -38,10 +37,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: a `define` that fails for a moment on one executor ends a deployment.
 - Read: on Spark, a speculation's loser that is stopped inside the job's code makes a calling task beside it drop its answers, which are then paid for twice. One answer counts.
 - Read: a class that is being initialized while one call of the JDK [exhausts the heap](hostile-records.md#an-error-that-strikes-another-thread) stays unusable until the server restarts.
-
-## Sending
-
-- Seen: two Parquet files by DuckDB got another content hash than the same rows as JSON Lines, perhaps because its dictionary merges 0.0 and -0.0.
 
 ## Operating
 
@@ -73,6 +68,7 @@ YARN and a real Spark installation under faults; TLS on a cluster; an upgrade on
 
 ## Tried, and held
 
+- A Parquet file by DuckDB can get another content hash than its JSON Lines because it has other rows: DuckDB 1.5.5's dictionary merges -0.0 with 0.0, and DuckDB itself read back none of 500. Without the dictionary, the hashes are equal.
 - By reading only: a batch that waits under a quarantine's hold has been read to its end, so it [counts as accepted before](../docs/guides/schemas.md#what-else-a-change-of-schema-touches) a deployment that comes meanwhile, and lacks its new field.
 - A Parquet file of about 100 bytes that describes two billion rows wrote 1.1 GB in 24 s. A heap of 256 MB held, and other uploads took under 0.2 s. [There are no quotas](../docs/operations/security.md), and a limit on the ratio would refuse sound files.
 - A store whose folder inherits an erasure-coding policy: its own files are replicated all the same (`HdfsStorageIT.anErasureCodedFileIsNotTakenForAReplicatedOne`).

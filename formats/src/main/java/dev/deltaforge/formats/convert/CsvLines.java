@@ -65,7 +65,7 @@ public final class CsvLines extends Conversion {
     }
     List<String> cells = nextRow();
     if (cells == null) {
-      numbers.checkEnd();
+      numbers.checkEnd(columns::warn);
       return false;
     }
     long row = rows++;
@@ -168,7 +168,10 @@ public final class CsvLines extends Conversion {
     for (Column column : read) {
       String cell = decoded(cells.get(column.position));
       out.writeFieldName(column.name);
-      TextCells.write(column.isNumber ? numbers.read(cell, column.shape) : cell, column.shape, out);
+      TextCells.write(
+          column.isNumber ? numbers.read(cell, column.name, column.shape) : cell,
+          column.shape,
+          out);
     }
     columns.writeFolders(out);
     out.writeEndObject();

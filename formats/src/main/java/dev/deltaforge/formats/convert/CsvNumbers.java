@@ -2,14 +2,19 @@ package dev.deltaforge.formats.convert;
 
 import dev.deltaforge.api.codec.Shape;
 import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
  * Reads the numbers of one CSV file as a spreadsheet wrote them. One that separates cells by
  * semicolons has decimal commas, and any other has points. The other mark may group thousands, so
  * it counts as the decimal mark only if some number of the file rules that out. So does either mark
- * in a whole number.
+ * in a whole number. A column in which the usual mark, or another column's, may still group
+ * thousands is reported, since a sound file can have the same bytes.
  */
 final class CsvNumbers {
   private static final Set<Shape> WHOLE = Set.of(Shape.Scalar.INT, Shape.Scalar.LONG);
@@ -24,6 +29,11 @@ final class CsvNumbers {
   /** Excel saves a number of twelve digits or more as it shows it, with at most six. */
   private static final Pattern ROUNDED = Pattern.compile("-?\\d([.,]\\d{1,5})?E\\+1[1-9]");
 
+  private static final String READ_AS_DECIMALS =
+      """
+      has numbers such as %s in the column '%s', which were read as decimals. If that mark groups \
+      thousands, save the file without it and submit it again""";
+
   private final char unusualMark;
 
   /** The first number that had a mark, or null. */
@@ -35,6 +45,9 @@ final class CsvNumbers {
   /** The first number that needs {@link #isMarkDecimal}, or null. */
   private String doubted;
 
+  /** By column, its first number with a mark, or nothing once any of them cannot be grouped. */
+  private final Map<String, Optional<String>> ambiguous = new LinkedHashMap<>();
+
   CsvNumbers(char separator) {
     unusualMark = separator == ';' ? '.' : ',';
   }
@@ -45,7 +58,7 @@ final class CsvNumbers {
   }
 
   /** Returns a cell of a numeric column, with a decimal point if it has a mark. */
-  String read(String cell, Shape declared) throws IOException {
+  String read(String cell, String column, Shape declared) throws IOException {
     String text = cell.strip();
     if (text.indexOf('E') > 0 && isWhole(declared) && ROUNDED.matcher(text).matches()) {
       throw new IOException(
@@ -72,19 +85,27 @@ final class CsvNumbers {
           "the file has numbers with a point and with a comma, %s and %s"
               .formatted(shown(first), shown(text)));
     }
-    isMarkDecimal = isMarkDecimal || !MAYBE_GROUPED.matcher(text).matches();
+    if (ambiguous.computeIfAbsent(column, none -> Optional.of(text)).isPresent()
+        && !MAYBE_GROUPED.matcher(text).matches()) {
+      ambiguous.put(column, Optional.empty());
+      isMarkDecimal = true;
+    }
     if (!isMarkDecimal && doubted == null && (mark == unusualMark || isWhole(declared))) {
       doubted = text;
     }
     return number;
   }
 
-  /** Throws if the whole file has left the meaning of its mark open. */
-  void checkEnd() throws IOException {
+  /** Throws or warns if the whole file has left the meaning of its mark open. */
+  void checkEnd(Consumer<String> warnings) throws IOException {
     if (doubted != null && !isMarkDecimal) {
       throw grouped(
           "the file ends, and no number has shown whether the '%c' in %s marks thousands or decimals"
               .formatted(firstMark, doubted));
+    } else if (!isMarkDecimal || firstMark == unusualMark) {
+      ambiguous.forEach(
+          (column, number) ->
+              number.ifPresent(it -> warnings.accept(READ_AS_DECIMALS.formatted(it, column))));
     }
   }
 

@@ -131,6 +131,32 @@ class CsvTest extends SiteTest {
     assertThat(site.records().at("/0/amount").asDouble()).isEqualTo(1_234_567.5);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id\tshop\tamount\n1\ta\t850\n2\tb\t1.234\n",
+        "id,shop,amount\n1,a,1.234\n2,b,12.500\n",
+        "id;shop;amount\n1.0;a;1.234\n"
+      })
+  void aColumnThatMayBeGroupedIsReported(String text) throws IOException {
+    site.file("a.csv", text);
+    assertThat(site.submit("a.csv").warnings())
+        .asString()
+        .contains("'amount'", "1.234", "thousands");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id\tshop\tamount\n1\ta\t1.234\n2\tb\t0.125\n",
+        "id,shop,amount\n1.0,a,1.234\n",
+        "id;shop;amount\n1;a;1.234\n2;b;2.5\n"
+      })
+  void anotherNumberShowsThatItIsNot(String text) throws IOException {
+    site.file("a.csv", text);
+    assertThat(site.submit("a.csv").warnings()).asString().doesNotContain("thousands");
+  }
+
   @Test
   void anotherEncodingIsRefused() throws IOException {
     site.file("a.csv", CSV.getBytes(ISO_8859_1));
