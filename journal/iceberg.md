@@ -30,6 +30,17 @@ These options were reasoned about, and not built:
 An independent review put a lake's metadata back, as a restored catalog does. The sweep trusted its earlier list of unused files, and deleted those of the current snapshot. It now deletes only what is listed and still unused.
 If the files had been swept before the restore, the sink stopped for good, since its checkpoint's new snapshot read the old one's manifest list. That snapshot now has no parent, and a table without its manifest list is loaded again. Both fixes took about ten lines.
 
+A dropped or restored folder also frees numbers, of metadata files and of steps. A frozen writer that woke there could create the highest file, and so show readers the table that was gone.
+If its step's number had been used again, the sink built on those rows for good. So no number is trusted alone any more, which took 35 lines:
+
+- A commit stands only while its base's file still holds that base. The writer checks before and after it writes, and takes its file back if the second check fails.
+- The checkpoint names the version's id beside the step, and a table with another id is loaded again.
+
+A writer that freezes just between its check and its write still shows its file for a moment, or until the next version if it then dies. That snapshot has the right rows for its tag, or lacks its files.
+To stage the file and rename it would close that gap in a folder, but not in a bucket. No test freezes a writer at that point.
+
+Iceberg refuses to expire the snapshots of a table with `gc.enabled=false`, which stopped the sink. Such a table now keeps all its snapshots and files.
+
 ## Measured
 
 `qa/connector-tests/iceberg-cost PAGES` takes 48 ticks of `webindex` into a folder. It compares them with 48 times the cheapest of three Parquet exports.

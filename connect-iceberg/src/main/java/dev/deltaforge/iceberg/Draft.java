@@ -15,6 +15,7 @@ import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.LocationProvider;
 
 /**
@@ -59,6 +60,11 @@ final class Draft implements TableOperations, LocationProvider {
     return Optional.ofNullable(table.currentSnapshot()).map(it -> it.summary().get(key));
   }
 
+  /** A user or a catalog may forbid expiring a table's snapshots and deleting its files. */
+  static boolean allowsDeleting(TableMetadata table) {
+    return table.propertyAsBoolean(TableProperties.GC_ENABLED, TableProperties.GC_ENABLED_DEFAULT);
+  }
+
   static String markOf(TableMetadata table) {
     return MARK + table.uuid().substring(0, 8) + "-";
   }
@@ -89,6 +95,9 @@ final class Draft implements TableOperations, LocationProvider {
 
   /** Forgets all snapshots but the newest ones and those with a tag. Their files stay. */
   void keepOnly(int snapshots) {
+    if (!allowsDeleting(metadata)) {
+      return;
+    }
     table()
         .expireSnapshots()
         .expireOlderThan(Long.MAX_VALUE)

@@ -73,9 +73,25 @@ final class FolderWarehouse implements Warehouse {
             schema, PartitionSpec.unpartitioned(), location + "/" + table, properties));
   }
 
+  /**
+   * A commit stands only beside its base. A number is free again once the folder has been dropped
+   * or restored, which may also happen while this process is frozen between its check and its
+   * write.
+   */
   @Override
   public TableMetadata commit(String table, TableMetadata base, TableMetadata next) {
-    return write(table, numberIn(base.metadataFileLocation(), METADATA) + 1, next);
+    long number = numberIn(base.metadataFileLocation(), METADATA) + 1;
+    if (isInPlace(table, base)) {
+      TableMetadata written = write(table, number, next);
+      // Later commits delete the base in time. A file that is not the newest does no harm.
+      if (isInPlace(table, base) || newest(metadataFiles(table)) > number) {
+        return written;
+      }
+      if (isInPlace(table, written)) {
+        storage.delete(List.of(pathOf(table, number)));
+      }
+    }
+    throw changed(table);
   }
 
   @Override
@@ -99,12 +115,26 @@ final class FolderWarehouse implements Warehouse {
     // A process that has slept may find its number free again, and then later ones beside it.
     if (!storage.putIfAbsent(path, json.getBytes(UTF_8))
         || newest(metadataFiles(table)) != number) {
-      throw new CommitFailedException("Another process has changed the table %s.", table);
+      throw changed(table);
     }
     if (number % KEPT_FILES == 0) {
       deleteBefore(table, METADATA, number - KEPT_FILES);
     }
     return TableMetadataParser.fromJson(location + "/" + path, json);
+  }
+
+  /** Returns whether the file that this metadata came from still holds it. */
+  private boolean isInPlace(String table, TableMetadata metadata) {
+    try (var folder = new TableFolder(location + "/" + table)) {
+      return folder
+          .readAll(metadata.metadataFileLocation())
+          .map(json -> Decision.basisOf(TableMetadataParser.fromJson(new String(json, UTF_8))))
+          .equals(Optional.of(Decision.basisOf(metadata)));
+    }
+  }
+
+  private static CommitFailedException changed(String table) {
+    return new CommitFailedException("Another process has changed the table %s.", table);
   }
 
   /**

@@ -112,7 +112,7 @@ final class IcebergSink implements Sink {
   @Override
   public boolean has(SinkTable table) {
     return find(nameOf(table))
-        .filter(it -> note(COMMITTED).equals(Optional.of(Long.toString(Draft.stepOf(it)))))
+        .filter(it -> note(COMMITTED).equals(stampOf(it)))
         .filter(it -> Schemas.fits(table.shape(), it))
         .filter(it -> folderOf(it).readAll(it.currentSnapshot().manifestListLocation()).isPresent())
         .isPresent();
@@ -197,7 +197,7 @@ final class IcebergSink implements Sink {
             TABLES,
             String.join(" ", names),
             COMMITTED,
-            Long.toString(step.number()),
+            stamp(step.number(), step.versionId()),
             DECISION,
             draft.io().location() + "/" + path));
     carryOut(decision);
@@ -370,6 +370,16 @@ final class IcebergSink implements Sink {
 
   private String nameOf(SinkTable table) {
     return settings.prefix() + table.name();
+  }
+
+  private static Optional<String> stampOf(TableMetadata table) {
+    return Draft.summary(table, SnapshotWriter.VERSION_ID)
+        .map(id -> stamp(Draft.stepOf(table), id));
+  }
+
+  /** A lake that was dropped or restored uses the numbers of steps again, for other versions. */
+  private static String stamp(long step, String versionId) {
+    return step + " " + versionId;
   }
 
   private static DeltaForgeException changedMeanwhile(String table) {

@@ -28,7 +28,7 @@ final class SnapshotWriter {
   /** In a snapshot's summary. */
   static final String VERSION = "deltaforge.version";
 
-  private static final String VERSION_ID = "deltaforge.version-id";
+  static final String VERSION_ID = "deltaforge.version-id";
 
   private final Draft draft;
   private final Decision decision;

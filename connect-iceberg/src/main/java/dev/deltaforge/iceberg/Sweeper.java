@@ -81,6 +81,9 @@ record Sweeper(TableMetadata table, TableFolder folder) {
   }
 
   private Stream<String> filesOf(LongPredicate steps) {
+    if (!Draft.allowsDeleting(table)) {
+      return Stream.empty();
+    }
     Pattern own = Pattern.compile("\\w+/" + Draft.markOf(table) + "(\\d+)-.*");
     return TableFolder.PARTS.stream()
         .flatMap(this::pathsIn)

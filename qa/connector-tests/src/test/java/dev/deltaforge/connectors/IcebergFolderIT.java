@@ -205,6 +205,56 @@ class IcebergFolderIT {
     compare(library.export(), "main");
   }
 
+  /** So it is if a frozen process wakes in a restored lake, writes its file, and dies. */
+  @Test
+  void aSnapshotOfAnotherVersionUnderTheSameStepIsNotBuiltOn() throws IOException {
+    add(lake, Map.of());
+    library.publish("a", "red");
+    sync();
+    List<Path> backup = metadataFiles();
+    library.publish("a", "grey");
+    sync();
+    Path third = lake.resolve("deltaforge/books/metadata/v3.metadata.json");
+    byte[] stale = Files.readAllBytes(third);
+    for (Path file : metadataFiles()) {
+      if (!backup.contains(file)) {
+        Files.delete(file);
+      }
+    }
+    library.publish("a", "blue");
+    library.service.removeConnector(ConnectorSpec.Kind.SINK, "lake");
+    add(lake, Map.of("versions", "1"));
+    sync();
+    Files.write(third.resolveSibling("v4.metadata.json"), stale);
+
+    library.publish("b", "hen");
+    sync();
+
+    compare(library.export(), "v4");
+  }
+
+  @Test
+  void tablesThatForbidGarbageCollectionGoOnAndKeepTheirFiles() throws IOException {
+    add(lake, Map.of("versions", "1", "grace", "0"));
+    library.publish("a", "red");
+    sync();
+    List<Path> first = files("books/data", ".parquet");
+    for (Path file : metadataFiles()) {
+      Files.writeString(
+          file,
+          Files.readString(file)
+              .replace("\"properties\":{", "\"properties\":{\"gc.enabled\":\"false\","));
+    }
+
+    for (int step = 0; step < 2 * STEPS_BETWEEN_SWEEPS; step++) {
+      library.publish("a", "text" + step);
+      sync();
+    }
+
+    compare(library.export(), "main");
+    assertThat(first).isNotEmpty().allMatch(Files::exists);
+  }
+
   @Test
   void aVersionThatTheWorkersRefuseIsLeftOutToo() throws IOException {
     library.deploy(
