@@ -36,3 +36,7 @@ An independent review found three more guesses that gave wrong results:
 
 A repeated `restore` used to delete the copy's logs, and mirror the old store's folders, before it had new logs. If the old store was lost meanwhile, so were all batches since the backup.
 Now a repeat only adds files, and swaps the logs last. To delete the surplus files right afterwards was rejected: the check of the new logs may have passed thanks to one of them. Clean-up takes them later.
+
+A `clean` during the repeat took the added files for garbage. To look for a clean-up after the swap only reported that loss, and the next repeat found nothing left to do.
+Now each of the two makes a marker and then looks for the other's (`RestoreFence`), on folders too. The restore's marker names the logs that it replaces, so it also stops a process that opened those and cleans much later.
+A halting pin would have needed no new marker, but it lapses by the clock. The price: after a killed repeat, nothing is cleaned until the next repeat or the first version. It cost 55 lines.

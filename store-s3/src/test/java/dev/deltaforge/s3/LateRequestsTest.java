@@ -94,15 +94,19 @@ class LateRequestsTest {
   }
 
   @Test
-  void aRepeatedRestoreFailsIfACleanUpBeganMeanwhile() throws IOException {
+  void aCleanUpDuringARepeatedRestoreTakesNoFileThatItCopies() throws IOException {
     Store backup = backup();
-    store.restoreTo(target, backup, copy -> {});
     advance(store, "a", 3);
+    store.restoreTo(target, backup, copy -> {});
+    submit(store, "since");
 
-    Throwable refusal =
+    Throwable failure =
         catchThrowable(() -> store.restoreTo(target, backup, copy -> Store.open(target).clean(1)));
 
-    assertThat(refusal).hasMessageContaining("Restore to another prefix");
+    Store restored = Store.open(target);
+    assertThat(restored.history().neededFiles()).allMatch(file -> target.size(file).isPresent());
+    assertThat(failure).isNull();
+    assertThat(restored.clean(1).versionsExpired()).isPositive();
   }
 
   @Test

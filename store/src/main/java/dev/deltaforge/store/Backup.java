@@ -95,14 +95,17 @@ record Backup(
             .filter(
                 name -> name.matches("(\\.new|logs)-.*") && !installed.equals(Optional.of(name)))
             .toList());
-    FolderCopier copier = makeFolders(installed.map(home -> filesOfEarlierCopy()));
+    FolderCopier copier = makeFolders(installed.map(home -> fenceEarlierCopy()));
     return copyAtRest(copier).orElseGet(() -> copyPinned(copier));
   }
 
-  private Set<String> filesOfEarlierCopy() {
+  /** Keeps clean-up away from the store in the target, and returns the files that it needs. */
+  private Set<String> fenceEarlierCopy() {
     StoreLogs earlier = StoreLogs.open(target);
     try (BatchLog unused = earlier.batches()) {
-      return new Store(target, earlier, clock).history().neededFiles();
+      Store restored = new Store(target, earlier, clock);
+      new RestoreFence(restored).raise();
+      return restored.history().neededFiles();
     }
   }
 

@@ -6,7 +6,6 @@ import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.store.Draft.DraftFolders;
 import dev.deltaforge.store.clean.LeaseReleaser;
 import dev.deltaforge.store.clean.ReservedSpace;
-import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.OverlayStorage;
 import dev.deltaforge.store.io.Storage;
@@ -34,6 +33,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -45,6 +45,7 @@ import java.util.stream.Stream;
  * the call began. That takes one sync of the storage, which concurrent callers share.
  */
 public final class Store implements AutoCloseable {
+  private static final String RESTORED = "restored-";
 
   private final Storage storage;
   private final Clock clock;
@@ -55,7 +56,7 @@ public final class Store implements AutoCloseable {
   private final UploadHold hold;
   private final Outlooks outlooks;
   private final PackWriter packs;
-  private volatile boolean hasCleaned;
+  private volatile boolean isPastRestores;
 
   Store(Storage storage, StoreLogs logs, Clock clock) {
     this(storage, logs, clock, Limits.ofThisProcess());
@@ -521,11 +522,13 @@ public final class Store implements AutoCloseable {
 
   /** As {@link #clean(RetentionOptions)}, but versions after {@code upTo} displace none. */
   public CleanUp clean(RetentionOptions options, long upTo) {
-    if (!hasCleaned && storage.hasLateRequests() && mayBeUnusedBackup()) {
-      FolderCopier.noteCleanUp(storage);
+    Supplier<CleanUp> cleaner =
+        () -> new Cleaner(storage, logs, drafts, clock).clean(options, upTo);
+    if (!isPastRestores && mayBeUnusedBackup() && wasRestored()) {
+      return new RestoreFence(this).clean(cleaner);
     }
-    hasCleaned = true;
-    return new Cleaner(storage, logs, drafts, clock).clean(options, upTo);
+    isPastRestores = true;
+    return cleaner.get();
   }
 
   /** Makes the rules that the options give the store's own, for the clean-ups of all processes. */
@@ -567,13 +570,8 @@ public final class Store implements AutoCloseable {
    * @param backup this store, or the backup that makes it whole
    */
   public Version restoreTo(Storage target, Store backup, Consumer<Store> check) {
-    FolderCopier.requireNoCleanUp(target);
-    Version restored =
-        new Backup(this, logs, target, new CopiedLogs(target), clock, check, Optional.empty())
-            .restore(backup.markOfRestore());
-    // A clean-up that began meanwhile may take the new files for garbage.
-    FolderCopier.requireNoCleanUp(target);
-    return restored;
+    return new Backup(this, logs, target, new CopiedLogs(target), clock, check, Optional.empty())
+        .restore(backup.markOfRestore());
   }
 
   /** Returns whether {@link #restoreTo} made this store, with that backup. */
@@ -581,10 +579,14 @@ public final class Store implements AutoCloseable {
     return storage.size(backup.markOfRestore()).isPresent();
   }
 
+  private boolean wasRestored() {
+    return storage.list("").stream().anyMatch(name -> name.startsWith(RESTORED));
+  }
+
   /** The backups that early releases made of one store all have its lineage. */
   private String markOfRestore() {
     String backup = id() + " " + lineage() + " " + head().id() + " " + accepted();
-    return "restored-" + UUID.nameUUIDFromBytes(backup.getBytes(StandardCharsets.UTF_8));
+    return RESTORED + UUID.nameUUIDFromBytes(backup.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns this store as an {@link OverlayStorage} shows it. Close this store, not the view. */

@@ -117,6 +117,23 @@ class BackupTest extends OnAnyDisk {
     }
   }
 
+  @Test
+  void aCleanUpDuringARepeatedRestoreTakesNoFileThatItCopies() throws IOException {
+    Store old = Store.create(newDisk(0).connect(), 1);
+    Disk saved = newDisk(1);
+    old.copyTo(saved.connect());
+    Store backup = Store.open(saved.connect());
+    advance(old, "early", 3);
+    Disk disk = newDisk(2);
+    old.restoreTo(disk.connect(), backup, copy -> {});
+    Fixtures.submit(old, "since");
+
+    old.restoreTo(disk.connect(), backup, copy -> Fixtures.openLater(disk).clean(1));
+
+    Store restored = Store.open(disk.connect());
+    assertThat(Fixtures.wordsOf(restored, Fixtures.run(restored).number())).contains("since");
+  }
+
   private static void tryBackup(Store store, FaultyStorage target, List<Store> done) {
     try {
       store.copyTo(target);

@@ -6,6 +6,7 @@ import dev.deltaforge.lifecycle.BackupCheck;
 import dev.deltaforge.lifecycle.deploy.DeploymentCatchUp;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.store.Limits;
+import dev.deltaforge.store.RestoreFence;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Folders;
@@ -81,7 +82,7 @@ public record Restore(Store backup, String location) {
     // A copy would take the place of versions that readers may have seen, or write files again
     // whose deletes are on their way. A replay accepts no file that clean-up has given up.
     boolean mayCopy =
-        ifRestored(it -> isUnused(it, old) && !FolderCopier.wasCleaned(it.storage())).orElse(true);
+        ifRestored(it -> isUnused(it, old) && !new RestoreFence(it).mayDelete()).orElse(true);
     Optional<Store> whole =
         mayCopy && options.skipped().isEmpty() && old.partitions() == backup.partitions()
             ? repaired(damaged)

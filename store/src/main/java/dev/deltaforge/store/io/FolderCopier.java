@@ -37,9 +37,6 @@ public record FolderCopier(
   /** Starts the name of an empty file that is in a bucket until a delete is known to have ended. */
   private static final String DELETING = "delete-under-way-";
 
-  /** No copy inherits this empty file, since a bucket's logs have their home elsewhere. */
-  private static final String CLEANED = Folders.LOGS + "/cleaned";
-
   public FolderCopier(Storage source, Storage target, Predicate<String> leftOut) {
     this(source, target, leftOut, Optional.empty());
   }
@@ -51,26 +48,6 @@ public record FolderCopier(
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           "An earlier copy to %s sent a delete that may yet arrive. Restore to another prefix."
-              .formatted(target.location()));
-    }
-  }
-
-  /** Must come before the first clean-up of a copy in a bucket. */
-  public static void noteCleanUp(Storage copy) {
-    copy.putIfAbsent(CLEANED, new byte[0]);
-  }
-
-  /** Returns whether a clean-up's deletes may yet arrive, and take files that are copied again. */
-  public static boolean wasCleaned(Storage copy) {
-    return copy.size(CLEANED).isPresent();
-  }
-
-  /** Refuses a target that {@link #wasCleaned}. */
-  public static void requireNoCleanUp(Storage target) {
-    if (wasCleaned(target)) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "A clean-up of %s sent deletes that may yet arrive. Restore to another prefix."
               .formatted(target.location()));
     }
   }

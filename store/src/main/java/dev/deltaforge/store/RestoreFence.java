@@ -1,0 +1,78 @@
+package dev.deltaforge.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.CleanUp;
+import dev.deltaforge.store.clean.ReservedSpace;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the clean-up of a restored store apart from a repeated restore into that store. Until the
+ * restore replaces the logs, clean-up would take the copied files for garbage.
+ *
+ * <p>Each makes a marker and then looks for the other's, so at least one of the two gives way. No
+ * restore replaces the logs of a store that has published a version, so that store needs neither.
+ */
+public record RestoreFence(Store restored) {
+  private static final Logger LOG = LoggerFactory.getLogger(RestoreFence.class);
+  private static final String CLEANED = "cleaned";
+
+  /** Returns whether a clean-up's deletes may yet arrive, and take files that are copied now. */
+  public boolean mayDelete() {
+    return restored.storage().list(Folders.LOGS).stream().anyMatch(it -> it.startsWith(CLEANED));
+  }
+
+  /** Keeps out every later clean-up by these logs, and throws if an earlier one may yet delete. */
+  void raise() {
+    restored.storage().putIfAbsent(fence(), new byte[0]);
+    if (restored.storage().confirm(this::mayDelete)) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "A clean-up of %s may yet delete files, so none were copied. Restore to another prefix."
+              .formatted(restored.storage().location()));
+    }
+  }
+
+  /** Runs a clean-up, unless a restore has begun to replace these logs. */
+  CleanUp clean(Supplier<CleanUp> cleaner) {
+    Storage storage = restored.storage();
+    // A bucket's deletes may arrive at any later time, so its marker stays.
+    boolean stays = storage.hasLateRequests();
+    String marker = Folders.LOGS + "/" + CLEANED + (stays ? "" : "-" + UUID.randomUUID());
+    if (isRaised()) {
+      return nothingCleaned();
+    }
+    try {
+      new ReservedSpace(storage).spendIfNeeded(() -> storage.putIfAbsent(marker, new byte[0]));
+      return storage.confirm(this::isRaised) ? nothingCleaned() : cleaner.get();
+    } finally {
+      if (!stays) {
+        storage.delete(List.of(marker));
+      }
+    }
+  }
+
+  private CleanUp nothingCleaned() {
+    LOG.warn(
+        "A restore to {} has not ended. Nothing is cleaned until it has, or a version is published.",
+        restored.storage().location());
+    return new CleanUp(restored.kept().oldest(), 0, 0);
+  }
+
+  private boolean isRaised() {
+    return restored.storage().size(fence()).isPresent();
+  }
+
+  /** The logs that take the place of these have another lineage. */
+  private String fence() {
+    return "replacing-" + UUID.nameUUIDFromBytes(restored.lineage().getBytes(UTF_8));
+  }
+}
