@@ -5,6 +5,7 @@ import dev.deltaforge.benchmarks.baseline.BaselineCommand;
 import dev.deltaforge.benchmarks.baseline.DuckDbCommand;
 import dev.deltaforge.benchmarks.cluster.BatchRateCommand;
 import dev.deltaforge.benchmarks.cluster.RecrawlCommand;
+import dev.deltaforge.benchmarks.cluster.RevisitsCommand;
 import dev.deltaforge.benchmarks.cluster.SustainedCommand;
 import dev.deltaforge.benchmarks.cluster.TicksCommand;
 import dev.deltaforge.benchmarks.commit.CommitCommand;
@@ -38,6 +39,7 @@ public final class Main {
             .addSubcommand(new RecrawlCommand())
             .addSubcommand(new S3Command())
             .addSubcommand(new TicksCommand())
+            .addSubcommand(new RevisitsCommand())
             .addSubcommand(new SustainedCommand())
             .addSubcommand(new CommitCommand())
             .addSubcommand(new TpchCommand())
