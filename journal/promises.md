@@ -24,7 +24,7 @@ sent and got on a cluster, with the features at work together, and compared each
 No loss and no wrong answer, in two campaigns on HDFS, two on MinIO and one on S3Proxy, each with three workers on one machine. They had 6,924 batches, 354 versions, 50 rollbacks and 35 cutovers.
 There were 49 faults, such as kills, freezes, cut links, lost disks and a failing bucket, and 285 short pauses of a process or kills of an executor.
 
-- **A clean-up ended the mending of older versions,** if a version expired while `Mender` listed its tables. It showed only as a warning in the log. Mending now starts again, which took 15 lines.
+- **A clean-up ended the mending of older versions,** if a version expired while `VersionRepairer` listed its tables. It showed only as a warning in the log. Mending now starts again, which took 15 lines.
 - **Open:** `run STORE --on-poison quarantine` fails a sound deployment if a pending record is poison to both jobs.
 
 Two alarms were the review's own mistakes. Its first record lacked the sizes of some of the source's batches, which clean-up drops from the list, so that campaign could not be judged.

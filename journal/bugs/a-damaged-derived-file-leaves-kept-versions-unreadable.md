@@ -6,7 +6,7 @@
 
 **Cause.** An old version is read from a newer one's files, and nothing ever computed those again.
 
-**Fix.** A full run that was asked for then checks the files of all kept tables. `Mender` computes the newest unreadable version's tables from its input, compares their digests, and saves them beside the drafts. Readers already asked again for a version's files after a failure, and now get these. No log names them, so the protocol of clean-up is as it was. It deletes them when their version expires.
+**Fix.** A full run that was asked for then checks the files of all kept tables. `VersionRepairer` computes the newest unreadable version's tables from its input, compares their digests, and saves them beside the drafts. Readers already asked again for a version's files after a failure, and now get these. No log names them, so the protocol of clean-up is as it was. It deletes them when their version expires.
 
 We did not let a reader's request start this: it would let anyone hold up new versions for the length of a full run. A version is mended with the job that made it. One from before an upgrade cannot be, as this process cannot run that job as it was.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The store is then bit for bit what it once was, so no mark inside it can tell.
 
-**Fix.** A process that publishes notes the number outside the store, in its user's state folder (`Witness`). If a store's next number has been noted, it jumps as a copy does.
+**Fix.** A process that publishes notes the number outside the store, in its user's state folder (`VersionHighWaterMark`). If a store's next number has been noted, it jumps as a copy does.
 That also covers files that `distcp -update` writes over their original, and a copy without a mark that takes its original's place, if the same user and machine publish next.
 
 Still open: the notes may be rolled back too, as with a whole virtual machine, or be out of reach, as in a new container (`a-machine-that-is-rolled-back-uses-version-numbers-again`).

@@ -39,7 +39,7 @@ import dev.deltaforge.cli.terminal.Output;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.Product;
 import dev.deltaforge.guard.Guard;
-import dev.deltaforge.store.metadata.Witness;
+import dev.deltaforge.store.metadata.VersionHighWaterMark;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -105,7 +105,7 @@ public final class Main {
     startGuardFor(args);
     divertJobOutput();
     bindLogger();
-    Witness.keepInHome();
+    VersionHighWaterMark.keepInHome();
     System.exit(run(Output.standard(), Output.standardError(), args));
   }
 

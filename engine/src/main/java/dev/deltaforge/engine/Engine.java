@@ -4,13 +4,13 @@ import dev.deltaforge.engine.compaction.Compactor;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.ProgressTracker;
 import dev.deltaforge.engine.run.Explainer;
-import dev.deltaforge.engine.run.Mender;
 import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.Phases;
 import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.RunPhase;
 import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.run.Verifier;
+import dev.deltaforge.engine.run.VersionRepairer;
 import dev.deltaforge.engine.slice.RunSize;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DamagedFileException;
@@ -246,7 +246,7 @@ public final class Engine {
     try {
       JobCode job = makerOf.apply(store.head());
       Run run = Run.on(store, runner.uncached(), job, ProgressTracker.unwatched());
-      new Mender(store, run, makerOf).mendBefore(head);
+      new VersionRepairer(store, run, makerOf).repairBefore(head);
     } catch (RuntimeException e) {
       LOG.warn(
           "Version {} is published, but older ones may be unreadable. {}", head, e.getMessage());

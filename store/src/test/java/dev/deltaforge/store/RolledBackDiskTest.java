@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.LocalStorage;
-import dev.deltaforge.store.metadata.Witness;
+import dev.deltaforge.store.metadata.VersionHighWaterMark;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -24,13 +24,13 @@ class RolledBackDiskTest {
 
   @BeforeEach
   void publishOneVersion() {
-    Witness.keepIn(notes);
+    VersionHighWaterMark.keepIn(notes);
     advance(Store.create(new LocalStorage(folder.resolve("store")), 1), "monday", 1);
   }
 
   @AfterEach
   void keepNoNotes() {
-    Witness.keepIn(null);
+    VersionHighWaterMark.keepIn(null);
   }
 
   @Test
@@ -105,7 +105,7 @@ class RolledBackDiskTest {
 
   @Test
   void aStoreNeedsNoPlaceForNotes() throws Exception {
-    Witness.keepIn(Files.createFile(notes.resolve("file")));
+    VersionHighWaterMark.keepIn(Files.createFile(notes.resolve("file")));
 
     assertThat(publish("store", "tuesday")).isEqualTo(2);
   }

@@ -146,7 +146,7 @@ public record StoreLogs(
               new Manifests(storage),
               new Origin.Place(storage, logs, home),
               origin,
-              new Witness(storage.location(), metadata.summary(), origin.backup()),
+              new VersionHighWaterMark(storage.location(), metadata.summary(), origin.backup()),
               () -> retentionState.get().oldestKept()),
           retentionState,
           new Register<>(log.apply(DEPLOYMENT), Deployment.class));

@@ -34,7 +34,7 @@ public final class VersionLog {
   private final Cache<Long, Optional<TableDelta>> deltas;
   private final String lineage;
   private final Origin.Place place;
-  private final Witness witness;
+  private final VersionHighWaterMark highWaterMark;
   private final LongSupplier oldestKept;
   private final AtomicReference<Checked> checked;
   private final AtomicLong knownInputVersion = new AtomicLong();
@@ -48,13 +48,13 @@ public final class VersionLog {
       Manifests manifests,
       Origin.Place place,
       Origin origin,
-      Witness witness,
+      VersionHighWaterMark highWaterMark,
       LongSupplier oldestKept) {
     this.oldestKept = oldestKept;
     this.log = log;
     this.manifests = manifests;
     this.place = place;
-    this.witness = witness;
+    this.highWaterMark = highWaterMark;
     checked = new AtomicReference<>(new Checked(origin.numbers(), 0));
     lineage = origin.lineageOrNumbers();
     versions = Caffeine.newBuilder().maximumSize(CACHED_VERSIONS).build();
@@ -177,8 +177,8 @@ public final class VersionLog {
   /** The numbers of another copy that stood here count only if this one would soon reach them. */
   private long highestUsed() {
     // Read before the log, which in a sound store can then only be further on.
-    long used = witness.highest();
-    for (long number : witness.numbersOfPlace()) {
+    long used = highWaterMark.highest();
+    for (long number : highWaterMark.numbersOfPlace()) {
       if (number > used && number < numberIn(log.headUnshared() + 1) + LEAST_JUMP) {
         used = number;
       }
@@ -260,7 +260,7 @@ public final class VersionLog {
       // A copy, which the caller cannot change, and which equals what any other process reads.
       versions.put(version.number(), SavedJson.read(summary, Version.class));
       states.put(version.number(), state);
-      witness.note(version.number());
+      highWaterMark.note(version.number());
       place.markAsOriginal();
     }
     return outcome;

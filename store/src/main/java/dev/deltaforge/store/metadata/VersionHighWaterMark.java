@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * <p>A backup that is restored in its original's place has a note of its own, since the original
  * may come back.
  */
-public final class Witness {
+public final class VersionHighWaterMark {
   /** Null if this process keeps no notes. */
   private static volatile Path folderOfProcess;
 
@@ -38,9 +38,9 @@ public final class Witness {
    * @param store tells this store from others that were made at its location
    * @param backup tells a backup from its original and from other backups; empty for the original
    */
-  Witness(String location, byte[] store, Optional<String> backup) {
+  VersionHighWaterMark(String location, byte[] store, Optional<String> backup) {
     prefixOfPlace = prefixFor(location + new String(store, UTF_8));
-    prefix = prefixOfPlace + backup.map(Witness::prefixFor).orElse("");
+    prefix = prefixOfPlace + backup.map(VersionHighWaterMark::prefixFor).orElse("");
   }
 
   private static String prefixFor(String text) {

@@ -24,13 +24,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the tables of older versions readable again after damage. It computes those of the newest
- * unreadable version from its kept input, and the versions before it are then read from these.
+ * Makes the tables of older versions readable again after damage. Recomputes the newest unreadable
+ * version's tables from its kept input. Earlier versions are then read from those tables.
  */
-public final class Mender {
-  private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
+public final class VersionRepairer {
+  private static final Logger LOG = LoggerFactory.getLogger(VersionRepairer.class);
 
-  /** Each costs a full run. One file can take two: it may be in both a base and a delta. */
+  /** Each repair costs a full run. A file that is in both a base and a delta needs two repairs. */
   private static final int MOST_VERSIONS = 2;
 
   private final Store store;
@@ -41,18 +41,18 @@ public final class Mender {
   /**
    * {@code makerOf} is asked only for damaged versions, and may give a job that did not make one.
    */
-  public Mender(Store store, Run run, Function<Version, JobCode> makerOf) {
+  public VersionRepairer(Store store, Run run, Function<Version, JobCode> makerOf) {
     this.makerOf = makerOf;
     this.store = store;
     this.run = run;
   }
 
   /** Starts again whenever clean-up takes a version that it was reading. */
-  public void mendBefore(long head) {
+  public void repairBefore(long head) {
     while (true) {
       long oldest = store.kept().oldest();
       try {
-        mendKeptBefore(head);
+        repairKeptBefore(head);
         return;
       } catch (DeltaForgeException e) {
         if (e.code() != ErrorCode.EXPIRED || store.kept().oldest() == oldest) {
@@ -62,13 +62,13 @@ public final class Mender {
     }
   }
 
-  private void mendKeptBefore(long head) {
+  private void repairKeptBefore(long head) {
     List<Version> older =
         store.kept().history(Integer.MAX_VALUE).stream().filter(it -> it.number() < head).toList();
     if (damageIn(older).isEmpty()) {
       return;
     }
-    int mended = 0;
+    int repaired = 0;
     for (Version version : older) {
       // A whole folder is gone if clean-up came between, or a plain copy left derived state out.
       Optional<DamagedFileException> damage =
@@ -85,7 +85,7 @@ public final class Mender {
             damage.get().getMessage());
         continue;
       }
-      if (mended++ == MOST_VERSIONS) {
+      if (repaired++ == MOST_VERSIONS) {
         LOG.warn("Version {} cannot be read yet. Make another full run.", version.number());
         return;
       }
