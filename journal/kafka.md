@@ -16,6 +16,22 @@
 
 `DebeziumIT` confirms the placeholder of eight types. For `double precision[]` Debezium sent null instead, with a warning in its own log.
 
+## A null that means "unchanged"
+
+At first the docs only warned of that null. Now a null in a declared array, map or struct stops the source if its event may be an update and does not prove the full replica identity.
+`nulls=take` goes on, and the snapshot that the message asks for repairs the rows. It cost about 110 lines.
+
+| first guess | why it was wrong |
+| --- | --- |
+| Only `op: u` is at risk | An update of the key is a delete and a create, and the create has the same null. A header tells it from an insert. |
+| A `before` proves the full identity | `REPLICA IDENTITY USING INDEX` sends one too. An index's columns are `NOT NULL`, so only the old value of a nullable column is proof. A table that has the full identity can therefore stop once, and then needs only the option. |
+| Spare the arrays that have a placeholder | Debezium picks it by the type's name in PostgreSQL, and the schema of `text[]` is also that of `citext[]`. |
+| Let `--skip-changed` pass these events | It would also skip real nulls that come after the snapshot. |
+
+A flattened event is known by Debezium's header, `__op` or `__deleted`. With none of those it is a plain record.
+
+## Memory, and other options
+
 The merge needs a message of each partition, and a broker sends a producer's batch whole. So 200 partitions with batches of 1 MB overran a heap of 256 MB.
 A partition now keeps only its share of a fetch, and fetches the rest again. Those 400 MB then took 18 s on a busy machine.
 

@@ -20,11 +20,17 @@ import java.util.regex.Pattern;
  * A schema of Kafka Connect. It tells which numbers are dates and times, and which strings are
  * decimals or JSON, so that they can be written as the input's fields take them.
  */
-record ConnectType(String type, String name, int scale, Map<String, ConnectType> children) {
+record ConnectType(
+    String type,
+    String name,
+    int scale,
+    boolean defaultsToNull,
+    Map<String, ConnectType> children) {
   /** That of a message which has no schema. */
-  static final ConnectType UNKNOWN = new ConnectType("", "", 0, Map.of());
+  static final ConnectType UNKNOWN = new ConnectType("", "", 0, false, Map.of());
 
   private static final String ITEMS = "items";
+  private static final Set<String> COMPOSITES = Set.of("array", "map", "struct");
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
   static final Set<Shape.Scalar> NUMBERS =
       Set.of(
@@ -47,11 +53,25 @@ record ConnectType(String type, String name, int scale, Map<String, ConnectType>
     JsonSpan parameters = schema.fields().get("parameters");
     String scale = parameters == null ? "" : parameters.text("scale");
     return new ConnectType(
-        type, schema.text("name"), scale.isEmpty() ? 0 : Integer.parseInt(scale), children);
+        type,
+        schema.text("name"),
+        scale.isEmpty() ? 0 : Integer.parseInt(scale),
+        schema.text("optional").equals("true") && !schema.fields().containsKey("default"),
+        children);
   }
 
   ConnectType child(String field) {
     return children.getOrDefault(field, UNKNOWN);
+  }
+
+  /** Returns whether a value has parts. If there is no schema, its field's shape tells. */
+  boolean isComposite(Shape shape) {
+    if (shape instanceof Shape.Maybe maybe) {
+      return isComposite(maybe.value());
+    } else if (shape instanceof Shape.Reversed reversed) {
+      return isComposite(reversed.value());
+    }
+    return type.isEmpty() ? !(shape instanceof Shape.Scalar) : COMPOSITES.contains(type);
   }
 
   /**
@@ -67,7 +87,7 @@ record ConnectType(String type, String name, int scale, Map<String, ConnectType>
     } else if (shape instanceof Shape.SetOf set && !value.elements().isEmpty()) {
       writeElements(value, set.element(), out);
     } else {
-      String json = value.startsWith('n') ? null : converted(value, shape);
+      String json = value.isNull() ? null : converted(value, shape);
       if (json == null) {
         value.copyTo(out);
       } else {

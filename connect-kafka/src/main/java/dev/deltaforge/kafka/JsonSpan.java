@@ -87,6 +87,10 @@ final class JsonSpan {
     return bytes[from] == first;
   }
 
+  boolean isNull() {
+    return startsWith('n');
+  }
+
   boolean is(byte[] json) {
     return Arrays.equals(bytes, from, to, json, 0, json.length);
   }

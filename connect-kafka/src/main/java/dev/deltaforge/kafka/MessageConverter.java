@@ -36,7 +36,7 @@ final class MessageConverter {
   private static final Pattern OBJECT = Pattern.compile("\\s*\\{");
 
   /** The field by which Debezium can mark a flattened event as a delete. */
-  private static final String DELETED = "__deleted";
+  static final String DELETED = "__deleted";
 
   private final Input<?> input;
   private final MessageFormat format;
@@ -137,7 +137,12 @@ final class MessageConverter {
     if (message.key() != null && !evidence.hasOtherKey() && !hasKeyOf(record, message)) {
       evidence.addOtherKey(message);
     }
-    return isComplete(message, record) ? message.value() : null;
+    if (!isComplete(message, record)) {
+      return null;
+    } else if (!format.takesNulls() && DoubtfulNulls.mayBeInFlattened(message, record)) {
+      refuseNullComposites(message, new Payload(record, ConnectType.UNKNOWN));
+    }
+    return message.value();
   }
 
   private boolean hasKeyOf(JsonSpan record, ConsumerRecord<byte[], byte[]> message) {
@@ -161,7 +166,12 @@ final class MessageConverter {
         // Under any other key, an update could leave the row's old record behind.
         var unused = keyOf(message);
         Payload row = event.child("after");
-        yield isComplete(message, row.value()) ? objectOf(row, /* isDelete= */ false) : null;
+        if (!isComplete(message, row.value())) {
+          yield null;
+        } else if (!format.takesNulls() && DoubtfulNulls.mayBeIn(message, event)) {
+          refuseNullComposites(message, row);
+        }
+        yield objectOf(row, /* isDelete= */ false);
       }
       case "d" -> deleteOf(keyOf(message));
       case "t" ->
@@ -188,6 +198,23 @@ final class MessageConverter {
       }
     }
     return true;
+  }
+
+  /** Some arrays have a placeholder, but their schemas are also those of arrays that have none. */
+  private void refuseNullComposites(ConsumerRecord<?, ?> message, Payload row) {
+    for (Map.Entry<String, JsonSpan> column : row.value().fields().entrySet()) {
+      Shape shape = column.getValue().isNull() ? shapes.get(column.getKey()) : null;
+      if (shape != null && row.type().child(column.getKey()).isComposite(shape)) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_INPUT,
+            """
+            %s has null in the column '%s', which Debezium also sends for a large value that an \
+            update left alone, so the source has stopped. Unless the table had REPLICA IDENTITY FULL \
+            by then, set that, and have Debezium snapshot the table again. Then remove the source, \
+            and add it again with --option nulls=take."""
+                .formatted(nameOf(message), column.getKey()));
+      }
+    }
   }
 
   /** Returns a message's key as an object with the input's key fields. */

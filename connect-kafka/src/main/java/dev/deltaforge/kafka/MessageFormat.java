@@ -20,18 +20,24 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 /**
  * The options that say how messages become records.
  *
+ * @param takesNulls whether the operator vouches for {@link DoubtfulNulls}
  * @param placeholders the JSON that Debezium sends in place of an unchanged column, for each type
  * @param skipped the messages that the operator has chosen to go on without
  */
 record MessageFormat(
-    boolean isDebezium, Tombstones tombstones, List<byte[]> placeholders, List<Range> skipped) {
+    boolean isDebezium,
+    Tombstones tombstones,
+    boolean takesNulls,
+    List<byte[]> placeholders,
+    List<Range> skipped) {
   private static final String FORMAT = "format";
+  private static final String NULLS = "nulls";
   private static final String PLACEHOLDER = "placeholder";
   private static final String SKIP = "skip";
   private static final String TOMBSTONES = "tombstones";
   private static final Pattern RANGE = Pattern.compile("(\\d{1,9}):(\\d{1,18})(?:-(\\d{1,18}))?");
 
-  static final Set<String> OPTIONS = Set.of(FORMAT, PLACEHOLDER, SKIP, TOMBSTONES);
+  static final Set<String> OPTIONS = Set.of(FORMAT, NULLS, PLACEHOLDER, SKIP, TOMBSTONES);
 
   /** What a tombstone does. */
   enum Tombstones {
@@ -55,9 +61,12 @@ record MessageFormat(
     require(
         tombstones.matches("check|delete|skip"),
         "The option 'tombstones' is check, delete or skip.");
+    String nulls = options.getOrDefault(NULLS, "check");
+    require(nulls.matches("check|take"), "The option 'nulls' is check or take.");
     return new MessageFormat(
         format.equals("debezium"),
         Tombstones.valueOf(tombstones.toUpperCase(Locale.ROOT)),
+        nulls.equals("take"),
         formsOf(options.getOrDefault(PLACEHOLDER, "__debezium_unavailable_value")),
         Stream.ofNullable(options.get(SKIP))
             .flatMap(ranges -> Stream.of(ranges.split(",", -1)))

@@ -11,17 +11,14 @@ import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** JSON is written with single quotes here. */
 class MessageConverterTest {
   record Item(long id, String text, BigDecimal price, Map<String, String> tags) {}
 
-  private final MessageConverter converter =
-      new MessageConverter(
-          Input.of("items", Item.class, "id"),
-          MessageFormat.of(Map.of("format", "debezium")),
-          Resume.NONE);
+  private MessageConverter converter = converter(Map.of("format", "debezium"), Resume.NONE);
 
   @Test
   void declaredColumnsAreCopiedAsTheyWereWritten() {
@@ -64,6 +61,41 @@ class MessageConverterTest {
         .hasMessageContaining("unchanged column 'TEXT'");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          debezium | {'op':'u','before':null,'after':{'id':1,'tags':null}}
+          debezium | {'op':'u','before':{'id':1,'text':''},'after':{'id':1,'tags':null}}
+          json     | {'id':1,'tags':null,'__deleted':'false'}
+          json     | {'id':1,'tags':null,'__op':'u'}
+          """)
+  void aNullThatMayMeanUnchangedIsNeitherTakenNorSkippedUnasked(String format, String event) {
+    converter = converter(Map.of("format", format), Resume.SKIP_CHANGED);
+    assertThatThrownBy(() -> line("{'id':1}", event))
+        .hasMessageContainingAll("'tags'", "REPLICA IDENTITY FULL", "nulls=take");
+    converter = converter(Map.of("format", format, "nulls", "take"), Resume.NONE);
+    assertThat(line("{'id':1}", event)).startsWith("{'id':1,'tags':null");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          debezium | {'op':'c','after':{'id':1,'tags':null}}
+          debezium | {'op':'r','after':{'id':1,'tags':null}}
+          debezium | {'op':'u','after':{'id':1,'text':null,'other':null}}
+          debezium | {'op':'u','after':{'id':1,'tags':null},'source':{'connector':'mysql'}}
+          json     | {'id':1,'tags':null}
+          json     | {'id':1,'tags':null,'__op':'r'}
+          """)
+  void aNullThatCannotMeanUnchangedIsTaken(String format, String event) {
+    converter = converter(Map.of("format", format), Resume.NONE);
+    assertThat(line("{'id':1}", event)).contains(":null");
+  }
+
   @Test
   void eachMessageIsReadByItsOwnSchema() {
     String decimal =
@@ -93,6 +125,11 @@ class MessageConverterTest {
   void whatIsNoChangeEventIsRefusedByItsOffset(String value) {
     assertThatThrownBy(() -> line("{'id':1}", value))
         .hasMessageContainingAll("offset 5 of partition 3", "skip=3:5");
+  }
+
+  private static MessageConverter converter(Map<String, String> options, Resume choice) {
+    return new MessageConverter(
+        Input.of("items", Item.class, "id"), MessageFormat.of(options), choice);
   }
 
   private String typed(String field, String type, String value) {

@@ -54,6 +54,8 @@ class DebeziumIT {
       Optional<String> blob,
       Optional<Map<String, String>> tags) {}
 
+  record Scored(long id, Optional<String> note, Optional<List<Double>> scores) {}
+
   @TempDir Path folder;
   private KafkaBroker kafka;
   private PostgresServer database;
@@ -155,6 +157,67 @@ class DebeziumIT {
         assertThatThrownBy(() -> syncAt(offset + 1, Resume.NONE))
             .hasMessageContaining("unchanged column '%s'", columns.get(row));
       }
+    }
+  }
+
+  @Test
+  void aNullThatMayStandForAnUnchangedArrayStopsTheSource(
+      @TempDir Path databaseHome, @TempDir Path kafkaHome, @TempDir Path connectHome)
+      throws Exception {
+    try (var postgres = new PostgresServer(databaseHome);
+        var broker = new KafkaBroker(kafkaHome);
+        var store = new Library(folder);
+        var connect = new Connect(connectHome)) {
+      database = postgres;
+      kafka = broker;
+      library = store;
+      library.deploy(
+          "items",
+          (pipeline, books) ->
+              pipeline.output(
+                  "items", pipeline.input(Input.of("items", Scored.class, "id")), "id"));
+      String url = kafka.create(TOPIC, 1);
+      add(url, Map.of("format", "debezium"));
+      database.sql(
+          """
+          CREATE TABLE items (id bigint PRIMARY KEY, shop int NOT NULL, note text,
+            scores double precision[], CONSTRAINT wide UNIQUE (id, shop));
+          ALTER TABLE items ALTER scores SET STORAGE EXTERNAL;
+          INSERT INTO items SELECT 1, 1, 'new', array_agg(i + 0.5) FROM generate_series(1, 3000) i""");
+      connect.snapshot("first");
+      kafka.awaitEnd(TOPIC, 0, 1);
+      database.sql(
+          """
+          INSERT INTO items VALUES (2, 1, 'new', NULL);
+          ALTER TABLE items REPLICA IDENTITY FULL;
+          UPDATE items SET note = 'full'""");
+      syncAt(4, Resume.NONE);
+
+      database.sql(
+          """
+          ALTER TABLE items REPLICA IDENTITY DEFAULT;
+          UPDATE items SET note = 'default' WHERE id = 1;
+          UPDATE items SET id = 3 WHERE id = 1;
+          ALTER TABLE items REPLICA IDENTITY USING INDEX wide;
+          UPDATE items SET shop = 2 WHERE id = 3""");
+      for (int offset : List.of(4, 7, 8)) {
+        add(url, Map.of("format", "debezium", "skip", "0:0-" + (offset - 1)));
+        assertThatThrownBy(() -> syncAt(9, Resume.NONE))
+            .hasMessageContainingAll("offset " + offset, "'scores'", "REPLICA IDENTITY FULL");
+      }
+
+      database.sql("ALTER TABLE items REPLICA IDENTITY FULL");
+      connect.kill();
+      connect.snapshot("second");
+      kafka.awaitEnd(TOPIC, 0, 11);
+      database.sql("UPDATE items SET id = 4 WHERE id = 3");
+      add(url, Map.of("format", "debezium", "nulls", "take"));
+      syncAt(14, Resume.NONE);
+      library.service.run(Mode.AUTO, status -> {});
+      assertThat(library.export().get("items"))
+          .hasSize(2)
+          .containsExactlyInAnyOrderElementsOf(
+              database.rows("(SELECT id, note, scores FROM items)"));
     }
   }
 
