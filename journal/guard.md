@@ -24,6 +24,7 @@ A hook walks the stack, and the nearest frame outside the JDK decides. A flag on
 - Workers do not report missing files to the driver. A file that is missing wherever a task succeeds cannot mix rows.
 - `deploy` does not search a job's literals for paths and variables, although that would refuse some jobs sooner. It would be guessing again, and would refuse sound jobs.
   So a costly map's prompt in a file or variable is refused by the first run. An independent review's script, `a-prompt-in-a-static-field-mixes-answers-for-good`, expected that run to succeed; the last rows of `sealed-jobs.txt` replace it.
+  A second review compared the two. `SealedJobsTest` accepted a refusal at any of three runs, and so after a mixed version. It now requires that no version is published, not even by a full run.
 
 ## Starting the agent
 

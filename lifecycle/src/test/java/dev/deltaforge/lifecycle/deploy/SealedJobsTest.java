@@ -120,6 +120,11 @@ class SealedJobsTest {
           .hasMessageContainingAll("may not", "Mine", outcome);
       assertThat(store.accepted() - store.head().inputVersion())
           .isEqualTo(store.deployment().isEmpty() ? 0 : 1);
+      if (PLACES.get(place).startsWith("ask")) {
+        // Saved answers outlast a full run, so not even the first prompt may have been used.
+        assertThatThrownBy(() -> words.publish(Mode.FULL)).hasMessageContaining(outcome);
+        assertThat(store.head().number()).isZero();
+      }
     }
   }
 
