@@ -53,7 +53,7 @@ final class Delivery {
     return isDue;
   }
 
-  /** An earlier release does not say, nor does a server whose proxy drops the header. */
+  /** A server whose proxy drops the header does not say. */
   synchronized void noteAnswer(HttpResponse<?> answer) {
     Optional<String> holds = answer.headers().firstValue("DeltaForge-Holds");
     String process = answer.headers().firstValue("DeltaForge-Process").orElse("").split(";", -1)[0];

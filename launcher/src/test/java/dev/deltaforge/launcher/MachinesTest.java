@@ -11,7 +11,6 @@ import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Description;
 import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.description.Topology;
-import dev.deltaforge.launcher.settings.SparkSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,7 +69,7 @@ class MachinesTest {
     Descriptions.create(folder, withControl("127.0.9.[1-3]"));
     ClusterFolder cluster = ClusterFolder.open(folder);
     Daemon server = cluster.topology().of(Role.SERVER).get(0);
-    Files.createFile(Files.createDirectories(cluster.conf(server)).resolve(SparkSettings.FILE));
+    Files.createFile(Files.createDirectories(cluster.conf(server)).resolve("RELEASE"));
 
     assertThatThrownBy(Program.of(cluster, server)::state).hasMessageContaining("another release");
   }

@@ -38,7 +38,6 @@ public final class CancelRequests {
    * Asks every run and verification on the store to stop, and returns the names of those that did.
    */
   public static List<String> cancelAll(Storage storage) {
-    // Only earlier releases take the number for a time.
     String request = PREFIX + System.currentTimeMillis();
     storage.putIfAbsent(request, new byte[0]);
     try {

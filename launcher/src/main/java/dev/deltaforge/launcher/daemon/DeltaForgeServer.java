@@ -76,12 +76,7 @@ public final class DeltaForgeServer extends Program {
 
   @Override
   public String state() throws IOException {
-    Path release = cluster.conf(daemon).resolve("RELEASE");
-    // Only the machine that started it has its settings. Before 0.2.0 they named no release.
-    if (Files.exists(release.resolveSibling(SparkSettings.FILE))
-        && !(Files.exists(release) && Files.readString(release).equals(Product.RELEASE))) {
-      throw new IOException("a restart, since another release of DeltaForge started it");
-    }
+    checkRelease();
     if (ClientAccess.usesTls(cluster)) {
       // The launcher may not trust the certificate, so it only checks that the port is open.
       Probe.say(daemon, "http", "");

@@ -1,5 +1,6 @@
 package dev.deltaforge.launcher.daemon;
 
+import dev.deltaforge.errors.Product;
 import dev.deltaforge.launcher.catchup.CatchUp;
 import dev.deltaforge.launcher.catchup.Disks;
 import dev.deltaforge.launcher.description.ClusterFolder;
@@ -8,6 +9,7 @@ import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.process.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -63,6 +65,14 @@ public abstract class Program {
         .filter(Files::notExists)
         .findFirst()
         .map(file -> file + " is gone");
+  }
+
+  /** Throws if another release started the daemon. Only the machine that started it can tell. */
+  final void checkRelease() throws IOException {
+    Path release = cluster.conf(daemon).resolve("RELEASE");
+    if (Files.exists(release) && !Files.readString(release).equals(Product.RELEASE)) {
+      throw new IOException("a restart, since another release of DeltaForge started it");
+    }
   }
 
   /** Throws unless some daemon of {@code role} is in a state that is {@code wanted}. */

@@ -76,10 +76,7 @@ final class SparkWorker extends Program {
 
   @Override
   public String state() throws IOException {
-    Path release = cluster.conf(daemon).resolve("RELEASE");
-    if (Files.exists(release) && !Files.readString(release).equals(Product.RELEASE)) {
-      throw new IOException("a restart, since another release of DeltaForge started it");
-    }
+    checkRelease();
     if (Probe.get(daemon, "/json/").path("masterurl").asText().isEmpty()) {
       throw new IOException("a Spark master to accept it");
     }

@@ -112,10 +112,10 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
     return mostExecutors > 0;
   }
 
-  /** Notes an executor's release, which is null if it is too old to say. */
+  /** Notes an executor's release. */
   public synchronized void hasRelease(String executor, String release) {
     if (!Product.RELEASE.equals(release)) {
-      otherReleases.put(executor, release == null ? "an earlier release" : "release " + release);
+      otherReleases.put(executor, release);
     }
   }
 
@@ -127,7 +127,7 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
             throw new DeltaForgeException(
                 ErrorCode.UNAVAILABLE,
                 """
-                The executor on %s runs %s of DeltaForge, and this server runs %s. Nothing was \
+                The executor on %s runs DeltaForge %s, and this server runs %s. Nothing was \
                 published. Upgrade and restart every worker, and run again."""
                     .formatted(membership.hostOf(executor), release, Product.RELEASE));
           }

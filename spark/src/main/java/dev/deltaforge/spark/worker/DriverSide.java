@@ -13,8 +13,6 @@ import org.apache.spark.api.plugin.PluginContext;
 
 /** Answers the executors' questions, and keeps what the driver knows of them. */
 public final class DriverSide implements DriverPlugin {
-  static final String RELEASE = "release";
-
   /** A run on cold caches reads from the machines that the other workers fill their caches from. */
   private static final Duration LATE_RUN = Duration.ofSeconds(3);
 
@@ -51,7 +49,8 @@ public final class DriverSide implements DriverPlugin {
     callLease = new CallLease(registry::isAlive, InstantSource.system());
     spark.addSparkListener(registry);
     current = this;
-    return Map.of(RELEASE, Product.RELEASE);
+    // Without this, an executor of 0.2.0 would end before the registry could report its release.
+    return Map.of("release", Product.RELEASE);
   }
 
   @Override

@@ -23,10 +23,7 @@ final class ExecutorMaintenance implements AutoCloseable {
   /** The period of an executor that caches no state, as most in a large cluster do. */
   static final Duration IDLE_PERIOD = Duration.ofSeconds(15);
 
-  /**
-   * What the driver hears first: in which folder of its host the executor has its cache. Before
-   * 0.2.0 the release arrives as null.
-   */
+  /** What the driver hears first: in which folder of its host the executor has its cache. */
   record Introduction(String executor, String cache, String release) implements Serializable {}
 
   record Question(String executor, long freeBytes, boolean wasSlow) implements Serializable {}

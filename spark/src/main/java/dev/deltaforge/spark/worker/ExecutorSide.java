@@ -27,12 +27,6 @@ final class ExecutorSide implements ExecutorPlugin {
 
   @Override
   public void init(PluginContext context, Map<String, String> fromDriver) {
-    if (!fromDriver.containsKey(DriverSide.RELEASE)) {
-      // Any later driver compares the releases itself, and can say so to its users.
-      throw new IllegalStateException(
-          "This executor is of DeltaForge %s, and its driver of an earlier release."
-              .formatted(Product.RELEASE));
-    }
     NativeCode.load();
     WorkerPlugin.loadLogContext();
     SparkConf conf = context.conf();

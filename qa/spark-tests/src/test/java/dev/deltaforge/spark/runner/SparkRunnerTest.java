@@ -648,11 +648,11 @@ class SparkRunnerTest {
     start();
     try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, 1)) {
       workflow.run(new Stage<>(0, "first", List.of(), List.of(new Senders(0))));
-      DriverSide.current().registry().hasRelease("driver", null);
+      DriverSide.current().registry().hasRelease("driver", "0.0.1");
 
       assertThatThrownBy(
               () -> workflow.run(new Stage<>(1, "next", List.of(), List.of(new Senders(0)))))
-          .hasMessageContaining("runs an earlier release of DeltaForge");
+          .hasMessageContaining("runs DeltaForge 0.0.1");
     }
   }
 
