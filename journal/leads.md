@@ -20,7 +20,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: a large `verify` or an abandoned full run also rates hosts, which can move shards off warm caches. A leader and its standby rate a worker differently once it has lost its disk.
 - Read: late runs in a row keep pausing the filling of caches that would cure them. A runner's first publication can race with its own choice of width.
 - Read: an Iceberg catalog that is restored more than about eight versions back names deleted metadata, and its tables must be dropped.
-- Seen: a `run` that publishes one version and holds the next does not mention the first. An idle `POST /v1/runs` reports 0 records.
 - The README in the archive links to files that only a checkout has.
 - A bare `approve` takes an unseen hold if the one that its operator saw has closed and another has opened. `--hold` names one exactly.
 - Read: beside a deployment's build, a run gets a quarter of the cores, and so takes over four times as long.
@@ -41,7 +40,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 ## Operating
 
 - Read: a late cancellation that spares a later deployment may restart its build. A late `deploy` that is repeated from a jar of another name never counts as repeated.
-- Seen: with clocks days apart, staged receipts keep getting 503. `run --on-poison quarantine` on a store fails a sound deployment if a pending record is poison to both jobs, since `DeploymentRunner.runOnce` builds over the pending batches, and a build quarantines nothing.
+- Seen: with clocks days apart, staged receipts keep getting 503.
 - Read: a file with U+F03A in its name, inside a pending folder from a local inbox, makes `backup` fail if the store goes to HDFS and back before its next run. `Hdfs` lists that character as a colon.
 - Not tried: a run without the shuffle plug-in on links below the 1 Mbit/s [at which it ends](stock-spark.md#slow-links-and-frozen-peers).
 

@@ -47,3 +47,9 @@ batch can still suffer this; the batch is then visible, and a release undoes it.
 A record that is being retracted is already on its way out, so there is nothing to set aside, and quarantining its key would remove the good
 record that replaces it. The run becomes a full one instead. Saving each record's mapped rows would avoid that cost, and
 [was rejected earlier](retraction.md).
+
+## Poison to the old job and the new one
+
+A single `run` builds a new deployment over the pending batches, and a build quarantines nothing. So a record that both jobs fail on ended a sound deployment.
+To run the old job first, as a server does, would quarantine a record that the new job was deployed to read. Now the old job runs only once the build has met a poison record,
+and the build is repeated if that run has quarantined any. That is 30 lines, and in this case a second build.

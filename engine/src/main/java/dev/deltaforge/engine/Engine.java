@@ -122,9 +122,32 @@ public final class Engine {
     RunReport report = publishOne(job, progress, upTo, asked(mode));
     while (report.inputVersion() < goal.get()) {
       Mode later = mode == Mode.FULL ? Mode.AUTO : mode;
-      report = report.followedBy(publishOne(job, progress, upTo, asked(later)));
+      report =
+          report.followedBy(after(report, () -> publishOne(job, progress, upTo, asked(later))));
     }
     return report;
+  }
+
+  /** Makes a request's next run. If a check holds it, the error names the version before. */
+  public static RunReport after(RunReport earlier, Supplier<RunReport> next) {
+    try {
+      return next.get();
+    } catch (DeltaForgeException e) {
+      if (earlier.mode() == Mode.NONE || e.code() != ErrorCode.CHECK_FAILED) {
+        throw e;
+      }
+      throw new DeltaForgeException(
+          e.code(),
+          "Version %d (input version %d) was published first. %s"
+              .formatted(earlier.version(), earlier.inputVersion(), e.getMessage()),
+          e);
+    }
+  }
+
+  /** Returns the report of a run that found nothing to add to this version. */
+  public static RunReport idleAt(Version head) {
+    return RunReport.none(head.number(), head.inputVersion(), head.report())
+        .withVersionId(head.id());
   }
 
   private interface ModeChooser {
@@ -284,7 +307,7 @@ public final class Engine {
     List<Batch> batches = attempt.batches;
     ModeChoice choice = attempt.choice;
     if (choice.mode() == Mode.NONE) {
-      return RunReport.none(head.number(), head.inputVersion()).withVersionId(head.id());
+      return idleAt(head);
     }
     boolean mayHaveSlices =
         !hasPublished

@@ -1,6 +1,7 @@
 package dev.deltaforge.protocol;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.util.List;
@@ -44,14 +45,13 @@ public record RunReport(
     Machines machines,
     @JsonInclude(JsonInclude.Include.NON_NULL) StorageRequests requests) {
 
-  /** A server of version 0.1 reports no machines. */
+  /** The reports that release 0.1 stored name no machines. */
   public RunReport {
     machines = Objects.requireNonNullElse(machines, Machines.NONE);
   }
 
-  /** Returns the report of a run that found nothing to do. */
-  public static RunReport none(long version, long inputVersion) {
-
+  /** Returns the report of a run that found nothing to do, with the totals of the version's own. */
+  public static RunReport none(long version, long inputVersion, JsonNode ofVersion) {
     return new RunReport(
         version,
         null,
@@ -59,15 +59,15 @@ public record RunReport(
         Mode.NONE,
         "no batch is pending",
         0,
-        0,
-        0,
+        ofVersion.path("records").asLong(),
+        ofVersion.path("quarantined_records").asLong(),
         0,
         0,
         TaskCounts.NONE,
         0,
         0,
         0,
-        0,
+        ofVersion.path("segments").asLong(),
         List.of(),
         Machines.NONE,
         null);

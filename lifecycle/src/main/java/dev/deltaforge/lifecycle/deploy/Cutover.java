@@ -64,8 +64,7 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
         ProgressTracker tracker =
             new ProgressTracker(store.numberAfter(branch.base().number()), progress)) {
       if (isOf(request, branch.base())) {
-        return RunReport.none(branch.base().number(), branch.base().inputVersion())
-            .withVersionId(branch.base().id());
+        return Engine.idleAt(branch.base());
       }
       try (ShadowBuild shadow =
           new ShadowBuild(store, branch, request.job(), tracker, engine.inEachAttempt())) {
@@ -153,7 +152,7 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
   private RunReport commit(Request request, ShadowBuild shadow) {
     Version head = store.head();
     if (isOf(request, head)) {
-      return RunReport.none(head.number(), head.inputVersion()).withVersionId(head.id());
+      return Engine.idleAt(head);
     }
     shadow.catchUp(runner, head);
     shadow.enforceChecks(request.deployment());

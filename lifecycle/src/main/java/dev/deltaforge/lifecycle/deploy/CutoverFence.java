@@ -34,11 +34,9 @@ final class CutoverFence {
 
   private static Version repeat(Store store, Version head) {
     long number = store.numberAfter(head.number());
-    ObjectNode report = (ObjectNode) WIRE.tree(RunReport.none(number, head.inputVersion()));
+    ObjectNode report =
+        (ObjectNode) WIRE.tree(RunReport.none(number, head.inputVersion(), head.report()));
     report.put("reason", "a deployment ended just before its cutover, whose place this takes");
-    for (String total : List.of("records", "quarantined_records", "segments")) {
-      report.put(total, head.report().path(total).asLong());
-    }
     SourcePoint.addTo(report, head, List.of());
     var same =
         new Version(

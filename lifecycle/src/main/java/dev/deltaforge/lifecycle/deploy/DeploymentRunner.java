@@ -6,6 +6,7 @@ import dev.deltaforge.engine.task.Cancellations;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.lifecycle.check.Holds;
 import dev.deltaforge.lifecycle.deploy.Deployments.Build;
 import dev.deltaforge.protocol.Hold;
@@ -13,6 +14,7 @@ import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
 import java.util.Optional;
@@ -128,7 +130,7 @@ public final class DeploymentRunner {
             engine.inTurn(
                 () ->
                     build(build, Mode.AUTO, false, held -> false, progress)
-                        .orElseGet(() -> RunReport.none(0, 0))))
+                        .orElseGet(() -> Engine.idleAt(store.head()))))
         .filter(it -> it.mode() != Mode.NONE);
   }
 
@@ -149,9 +151,12 @@ public final class DeploymentRunner {
       }
       throw e;
     }
-    return cutOver
-        .filter(report -> report.inputVersion() >= accepted)
-        .orElseGet(() -> engine.run(publisher(), cutOver.isEmpty() ? mode : Mode.AUTO, progress));
+    if (cutOver.isEmpty()) {
+      return engine.run(publisher(), mode, progress);
+    }
+    return cutOver.get().inputVersion() >= accepted
+        ? cutOver.get()
+        : Engine.after(cutOver.get(), () -> engine.run(publisher(), Mode.AUTO, progress));
   }
 
   private Optional<RunReport> buildUnlessOthersDo(Mode mode, Progress progress) {
@@ -203,7 +208,7 @@ public final class DeploymentRunner {
             awaitsRelease);
     RunReport report;
     try {
-      report = whileWanted(build, () -> cutover.to(request, progress));
+      report = whileWanted(build, () -> cutOver(request, progress));
     } catch (DeltaForgeException e) {
       if (!deployments.wants(build)) {
         return Optional.empty();
@@ -227,6 +232,36 @@ public final class DeploymentRunner {
     }
     deployments.settleAfterCommit();
     return Optional.of(report).filter(it -> it.mode() != Mode.NONE);
+  }
+
+  /**
+   * A build quarantines nothing. So a pending record counts against the new job only once the old
+   * job has had its chance to quarantine that record, as it has on a server.
+   */
+  private RunReport cutOver(Cutover.Request request, Progress progress) {
+    long published = store.head().inputVersion();
+    try {
+      return cutover.to(request, progress);
+    } catch (PoisonRecordException e) {
+      if (!request.takesPending() || !oldJobQuarantinesAfter(published)) {
+        throw e;
+      }
+      return cutover.to(request, progress);
+    }
+  }
+
+  private boolean oldJobQuarantinesAfter(long inputVersion) {
+    try {
+      RunReport report = engine.run(publisher(), Mode.AUTO, Progress.IGNORED);
+      return store.batches(inputVersion, report.inputVersion()).stream()
+          .anyMatch(batch -> batch.kind() == Batch.Kind.QUARANTINE);
+    } catch (DeltaForgeException e) {
+      if (isCancellation(e)) {
+        throw e;
+      }
+      LOG.debug("The old job fails too.", e);
+      return false;
+    }
   }
 
   private RunReport whileWanted(Build build, Supplier<RunReport> work) {

@@ -9,6 +9,8 @@ import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.Progress;
+import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
@@ -23,6 +25,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class QuarantineBesideABuildTest {
@@ -67,6 +71,35 @@ class QuarantineBesideABuildTest {
 
       assertThat(run.join().inputVersion()).isEqualTo(4);
       assertThat(run.join().quarantinedRecords()).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPendingRecordThatIsPoisonToBothJobsDoesNotFailTheDeployment(boolean hasVersion)
+      throws IOException {
+    List<Path> jars = List.of(JobJars.build(folder, folder.resolve("a.jar"), SOURCE));
+    try (Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
+        ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {
+      Engine engine = Lifecycle.engine(store, runner, new PoisonPolicy(1));
+      var command = new DeploymentRunner(store, engine, runner, runner);
+      Jobs.deploy(store, "Mine", jars, Map.of("inputs", "old"));
+      submit(store, "old", "a");
+      if (hasVersion) {
+        command.runOnce(Mode.AUTO, Progress.IGNORED);
+      }
+      JobCode next = Jobs.deploy(store, "Mine", jars, Map.of("inputs", "old new"));
+      submit(store, "old", Files.createDirectories(folder.resolve("poison/go")).getParent());
+
+      RunReport cutover = command.runOnce(Mode.AUTO, Progress.IGNORED);
+      RunReport idle = command.runOnce(Mode.AUTO, Progress.IGNORED);
+
+      assertThat(store.head().job()).isEqualTo(next.identity());
+      assertThat(idle.mode()).isEqualTo(Mode.NONE);
+      for (RunReport report : List.of(cutover, idle)) {
+        assertThat(report.records()).isEqualTo(1);
+        assertThat(report.quarantinedRecords()).isEqualTo(1);
+      }
     }
   }
 

@@ -64,6 +64,20 @@ class ChecksTest {
   }
 
   @Test
+  void aHeldRunNamesTheVersionThatItPublishedFirst() {
+    try (JobDriver driver = JobDriver.of(shrinkingAtMost(0.1, docs -> docs))) {
+      publishAHundred(driver);
+      driver.submit("docs", changes(0, 20, Change::delete));
+      assertThatThrownBy(driver::run).hasMessageStartingWith("A check holds");
+      driver.approve();
+      driver.submit("docs", changes(20, 60, Change::delete));
+
+      assertThatThrownBy(driver::run)
+          .hasMessageStartingWith("Version 2 (input version 2) was published first. A check holds");
+    }
+  }
+
+  @Test
   void aHeldRunKeepsTheAnswersThatItPaidFor() {
     var model =
         CostlyMap.of("model", Long.class, String.class, id -> "call " + CALLS.incrementAndGet())
