@@ -2,6 +2,7 @@ package dev.deltaforge.dist;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.launcher.process.ClassArchive;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -36,5 +37,27 @@ class ClassArchiveIT {
         .singleElement()
         .asString()
         .contains("shared objects file");
+  }
+
+  /** Only clusters of many machines make the executors' archive, so no other test runs on it. */
+  @Test
+  void aGuardedJobRunsOnTheExecutorsArchive() throws Exception {
+    Product product = new Product(folder);
+    var archive = new ClassArchive(folder.resolve("executor.jsa"), product.lib("core") + "/*");
+    archive.ensure();
+
+    Product.system(
+        Path.of(System.getProperty("java.home"), "bin", "java"),
+        "-Xmx1g",
+        "-Xshare:on",
+        "-XX:SharedArchiveFile=" + archive.file(),
+        "-XX:ErrorFile=" + folder.resolve("crash.log"),
+        "-Ddeltaforge.home=" + folder.resolve("deltaforge"),
+        "-cp",
+        archive.classPath(),
+        "dev.deltaforge.cli.Main",
+        "demo",
+        "--pages=100",
+        "--out=" + folder.resolve("demo"));
   }
 }

@@ -8,6 +8,9 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -28,6 +31,9 @@ import org.slf4j.LoggerFactory;
  * @param classPath how the executor's begins. Any folder in it must be empty
  */
 public record ClassArchive(Path file, String classPath) {
+  /** The major version of its class files. */
+  private static final int JAVA_6 = 50;
+
   /** Makes it, which takes half a minute, unless a sound one is there. */
   public void ensure() throws IOException, InterruptedException {
     if (isSound()) {
@@ -37,15 +43,8 @@ public record ClassArchive(Path file, String classPath) {
     Files.writeString(checksumFile(), checksumOfJars());
     Path list = Path.of(file + ".list");
     Path draft = Path.of(file + ".draft");
-    try (InputStream names = ClassArchive.class.getResourceAsStream("executor.classlist")) {
-      // Those lines have the archive generate classes that have no file. Java 17 crashes if a
-      // thread loads such a class while the guard is being installed.
-      Files.write(
-          list,
-          new String(names.readAllBytes(), UTF_8)
-              .lines()
-              .filter(line -> !line.contains("[SPECIES_RESOLVE]"))
-              .toList());
+    try {
+      Files.write(list, safeLines());
       if (java(draft, "-Xshare:dump", "-XX:SharedClassListFile=" + list)) {
         DiskFiles.sync(draft);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
@@ -70,16 +69,46 @@ public record ClassArchive(Path file, String classPath) {
     return Path.of(file + ".jars");
   }
 
-  private String checksumOfJars() throws IOException {
-    CRC32C checksum = new CRC32C();
+  /**
+   * Leaves out two kinds of classes on which Java 17 crashes once the guard has redefined a class
+   * of the JDK: those that the archive generates, and those compiled for Java 5 or earlier, such as
+   * ASM's. See journal/class-archives.md.
+   */
+  private List<String> safeLines() throws IOException {
+    List<URL> urls = new ArrayList<>();
+    for (File jar : jars()) {
+      urls.add(jar.toURI().toURL());
+    }
+    List<String> safe = new ArrayList<>();
+    try (InputStream names = ClassArchive.class.getResourceAsStream("executor.classlist");
+        var files = new URLClassLoader(urls.toArray(URL[]::new), null)) {
+      for (String line : new String(names.readAllBytes(), UTF_8).lines().toList()) {
+        try (InputStream code = files.getResourceAsStream(line + ".class")) {
+          boolean isOld = code != null && ByteBuffer.wrap(code.readNBytes(8)).getShort(6) < JAVA_6;
+          if (!isOld && !line.contains("[SPECIES_RESOLVE]")) {
+            safe.add(line);
+          }
+        }
+      }
+    }
+    return safe;
+  }
+
+  private List<File> jars() {
+    List<File> jars = new ArrayList<>();
     for (String entry : classPath.split(File.pathSeparator)) {
       File place = new File(entry);
-      File[] jars = entry.endsWith("*") ? place.getParentFile().listFiles() : new File[] {place};
-      for (File jar :
-          Stream.ofNullable(jars).flatMap(Stream::of).filter(File::isFile).sorted().toList()) {
-        try (InputStream in = new CheckedInputStream(new FileInputStream(jar), checksum)) {
-          in.transferTo(OutputStream.nullOutputStream());
-        }
+      File[] files = entry.endsWith("*") ? place.getParentFile().listFiles() : new File[] {place};
+      Stream.ofNullable(files).flatMap(Stream::of).filter(File::isFile).sorted().forEach(jars::add);
+    }
+    return jars;
+  }
+
+  private String checksumOfJars() throws IOException {
+    CRC32C checksum = new CRC32C();
+    for (File jar : jars()) {
+      try (InputStream in = new CheckedInputStream(new FileInputStream(jar), checksum)) {
+        in.transferTo(OutputStream.nullOutputStream());
       }
     }
     return Long.toHexString(checksum.getValue());
