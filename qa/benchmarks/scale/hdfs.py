@@ -7,6 +7,7 @@ import time
 # The operator's settings are a server's, whose deadlines are too short for machines that all write at once.
 LONG_TIMEOUTS = {"ipc.client.rpc-timeout.ms": 60_000, "dfs.client.socket-timeout": 10_000}
 TRIES = 5
+STRAGGLER_S = 30
 
 
 class Hdfs:
@@ -27,8 +28,14 @@ class Hdfs:
         self.do("-mkdir", "-p", folder)
         self.do("-put", "-f", *files, folder)
 
-    def await_files(self, folder, count):
-        """Returns once so many files are whole. Until it is, a file's name ends in _COPYING_."""
+    def await_files(self, folder, count, quorum=1.0):
+        """Returns once so many files are whole, or that share of them and no more come. Deletes unfinished files."""
         self.do("-mkdir", "-p", folder)
-        while self.do("-ls", "-C", folder).count(".zst\n") < count:
+        most, grown = 0, time.time()
+        while (whole := self.do("-ls", "-C", folder).count(".zst\n")) < count:
+            if whole > most:
+                most, grown = whole, time.time()
+            elif whole >= quorum * count and time.time() - grown > STRAGGLER_S:
+                self.do("-rm", "-f", f"{folder}/*._COPYING_")
+                return
             time.sleep(1)

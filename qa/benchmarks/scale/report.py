@@ -4,7 +4,7 @@
 import argparse
 import gzip
 import json
-from bisect import bisect
+from bisect import bisect, bisect_left
 from collections import Counter, defaultdict
 from pathlib import Path
 
@@ -36,9 +36,15 @@ def cost(meters, start, end):
             f"{busy:.0f}", f"{min(free_mb) / 1024:.1f}"]
 
 
-def describe(records, meters, after):
+def runs_of(records, versions):
+    """Returns the runs that published a load's batches."""
+    inputs = [version["input_version"] for version in versions]
+    places = {bisect_left(inputs, record["input_version"]) for record in records if "seen" in record}
+    return [versions[place]["run"] for place in sorted(places) if place < len(versions)]
+
+
+def describe(records, runs, meters, after):
     batches = [record for record in records if "seen" in record]
-    runs = [record["published"]["run"] for record in records if "published" in record]
     assert len({batch["input_version"] for batch in batches}) == len(batches), "two batches in one place"
     # A batch from the inbox began when the first of its files did.
     first = min(record["begun"] for record in records if "begun" in record)
@@ -103,13 +109,15 @@ def main():
             loads[record["load"]].append(record)
     meters = [samples for samples in map(lines, args.folder.glob("*/meter.jsonl*")) if samples]
     verifications = loads["verify"] + loads["full"]
-    runs = [record["published"]["run"] for name in args.stages for record in loads[name] if "published" in record]
+    versions = sorted((record["published"] for record in loads["versions"]), key=lambda version: version["version"])
+    runs = [run for name in args.stages for run in runs_of(loads[name], versions)]
+    runs += [record["published"]["run"] for record in loads["full"] if "full" in args.stages]
     struck = [record for records in loads.values() for record in records if "struck" in record]
     loads = {name: records for name, records in sorted(loads.items()) if any("seen" in record for record in records)}
     print_heads("load", "batches", "runs, s", "changed", "ack p99, s", "fresh p50, s", "fresh p99, s",
                 "core-s", "of which", "core-s of whole machines", "least free disk, GiB")
     for name, records in loads.items():
-        print_row(name, *describe(records, meters, args.after))
+        print_row(name, *describe(records, runs_of(records, versions), meters, args.after))
     for record in verifications:
         start, end = record["begun"], record["verified"]
         print_row(record["load"], "equal" if record["result"]["ok"] else "DIFFERENT", f"{end - start:.1f}",

@@ -2,7 +2,8 @@
 """Plays a list of loads against a cluster that runs with `--every now`, and prints a JSON line for each batch.
 
 Start it with the same options on one control machine, and with --shard on each worker; the script `machine` does
-that. Nothing passes between them: the list tells which input version each load ends at, and a load starts --pause after the one before is published.
+that. Nothing passes between them: the loads follow a timetable, which begins when the build is published. So a lost
+machine costs only its share of each load, and a load that is late runs into the next.
 
 A tick or a day is a burst of uploads, one for each file. A bigger load is one batch: the workers put its files
 in the store's inbox, and the control machine submits them.
@@ -42,7 +43,10 @@ UPLOADED = ("tick", "noisy", "day")
 TIMEOUT_S = 12
 VERIFY_TIMEOUT_S = 3600
 SAMPLED_PAGES = 5000
-VICTIMS = {"worker": ("launcher", "worker", "executor", "ingest", "datanode"), "leader": ("server",)}
+# A load counts as complete once this share of it has arrived, and then nothing more comes.
+QUORUM = 0.9
+VICTIMS = {"worker": ("launcher", "worker", "executor", "ingest", "datanode"), "leader": ("server",),
+           "standby": ("server",)}
 SIGNALS = {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP}
 SERVERS = os.environ.get("DELTAFORGE_SERVERS")
 STORE = os.environ.get("DELTAFORGE_STORE")
@@ -52,8 +56,7 @@ STORE = os.environ.get("DELTAFORGE_STORE")
 class Load:
     number: int
     kind: str
-    first_input: int
-    last_input: int
+    due_s: float
 
     @property
     def name(self):
@@ -65,13 +68,33 @@ class Load:
 
 
 def plan(args):
-    loads = [Load(0, "build", 1, 1)]
-    for kind, _, times in (word.partition("x") for word in args.loads.split(",")):
-        for _ in range(int(times or 1)):
-            before = loads[-1].last_input
-            batches = args.shards * args.files if kind.startswith(UPLOADED) else 1
-            loads.append(Load(len(loads), kind, before + 1, before + batches))
+    """Returns the loads from --first on, each with its place in the timetable."""
+    kinds = ["build"] + [kind for kind, _, times in (word.partition("x") for word in args.loads.split(","))
+                         for _ in range(int(times or 1))]
+    allowed = {0: args.pause, **dict(args.allow)}
+    loads, due_s = [], 0
+    for number in range(args.first, len(kinds)):
+        loads.append(Load(number, kinds[number], due_s))
+        due_s += allowed.get(number, args.period)
     return loads
+
+
+def timetable_start(args, servers):
+    if args.start:
+        return args.start
+    build = servers.ask("GET", f"/v1/versions/{await_published(servers, 1)}")
+    return datetime.fromisoformat(build["published"][:19] + "+00:00").timestamp()
+
+
+def on_time(args, loads, early_s=0):
+    """Yields each load when it is due. The build is due once the servers answer."""
+    start = None
+    connect().ask("GET", "/v1/status")
+    for load in loads:
+        if load.number > 0:
+            start = start or timetable_start(args, connect())
+            time.sleep(max(0, start + load.due_s - early_s - time.time()))
+        yield load
 
 
 def emit(**record):
@@ -121,12 +144,8 @@ def put(args, name, folder):
 
 def crawl(args, loads):
     """A worker's part."""
-    servers = connect()
     client = Client(sorted(SERVERS.split(","), key=lambda _: random.random()), retry_seconds=VERIFY_TIMEOUT_S)
-    for load in loads[args.first:]:
-        head = servers.ask("GET", f"/v1/versions/{await_published(servers, load.first_input - 1)}")
-        published = datetime.fromisoformat(head["published"][:19] + "+00:00").timestamp()
-        time.sleep(max(0, max(args.start, published + args.pause) - time.time()))
+    for load in on_time(args, loads):
         if load.is_uploaded:
             with ThreadPoolExecutor(args.files) as pool:
                 list(pool.map(lambda file: upload(args, load, client, file), (args.work / load.name).iterdir()))
@@ -135,34 +154,40 @@ def crawl(args, loads):
             put(args, load.name, f"{STORE}/inbox/{load.name}")
 
 
-def conduct(args, loads):
-    """The control machine's part. It records each version before clean-up takes it."""
+def record_versions():
+    """Records each new version before clean-up takes it."""
     servers = connect()
     recorded = servers.ask("GET", "/v1/status")["version"]
-    for load in loads[args.first:]:
+    while True:
+        if servers.ask("GET", f"/v1/status?after={recorded}")["version"] > recorded:
+            for version in reversed(servers.ask("GET", "/v1/versions")["versions"]):
+                if version["version"] > recorded:
+                    emit(load="versions", published={**version, "batches": len(version["batches"])})
+                    recorded = version["version"]
+
+
+def conduct(args, loads):
+    """The control machine's part."""
+    threading.Thread(target=record_versions, daemon=True).start()
+    servers = connect()
+    for load in on_time(args, loads):
         if not load.is_uploaded:
             folder = f"{STORE}/inbox/{load.name}"
-            Hdfs(args.home).await_files(folder, args.shards * args.files)
+            Hdfs(args.home).await_files(folder, args.shards * args.files, QUORUM)
             begun = time.time()
             subprocess.run([args.home / "deltaforge", "submit", SERVERS, folder, "--id", load.name],
                            check=True, stdout=subprocess.DEVNULL)
-            acknowledged = time.time()
-            version = await_published(servers, load.last_input)
+            acknowledged, accepted = time.time(), servers.ask("GET", "/v1/status")["accepted"]
+            version = await_published(servers, accepted)
             emit(load=load.name, begun=begun, acknowledged=acknowledged, seen=time.time(),
-                 input_version=load.last_input, version=version)
-        published = 0
-        while published < load.last_input:
-            await_published(servers, max(published + 1, load.first_input))
-            for version in reversed(servers.ask("GET", "/v1/versions")["versions"]):
-                if version["version"] > recorded:
-                    emit(load=load.name, published={**version, "batches": len(version["batches"])})
-                recorded, published = max(recorded, version["version"]), version["input_version"]
+                 input_version=accepted, version=version)
+    time.sleep(args.period)
+    await_published(servers, servers.ask("GET", "/v1/status")["accepted"])
 
 
 def verify(args, _):
     """Has the last version computed again from its input, and compared."""
     for _ in range(args.verify):
-        time.sleep(args.pause)
         servers = Servers(SERVERS, 0, VERIFY_TIMEOUT_S)
         version, begun = servers.ask("GET", "/v1/status")["version"], time.time()
         result = servers.ask("POST", f"/v1/versions/{version}/verifications", retry_for_s=VERIFY_TIMEOUT_S)
@@ -181,41 +206,40 @@ def full(*_):
 
 def play(args, loads):
     if args.shard is None:
-        # One machine that never uploads its shard would hold up all later loads for good.
-        conductor = threading.Thread(target=conduct, args=(args, loads), daemon=True)
-        conductor.start()
-        await_published(connect(), loads[0].last_input)
-        conductor.join(args.verify_within)
+        conduct(args, loads)
         verify(args, loads)
     else:
         crawl(args, loads)
 
 
-def keys(args, loads):
+def keys(args, _):
     args.shard, args.shards, args.files = 0, max(1, args.pages // SAMPLED_PAGES), 1
     args.work = args.work / "sample"
     write_files(args, "plain", "--final")
     with next((args.work / "final").iterdir()).open() as pages:
         domains = {urlsplit(json.loads(page)["url"]).hostname.removeprefix("www.") for page in pages}
     shutil.rmtree(args.work)
-    await_published(connect(), loads[0].last_input)
+    await_published(connect(), 1)
     for domain in domains:
         emit(domain=domain)
 
 
-def strike_when_accepted(servers, load, action, victim):
-    """Signals this machine's daemons once the whole load is accepted, and wakes frozen ones once it is published."""
+def strike_when_accepted(args, servers, load, action, victim):
+    """Signals this machine's daemons once the load is accepted, and wakes frozen ones once it is published."""
     pids = [int(pid) for role, pid, _, _ in processes() if role in VICTIMS[victim]]
-    while (status := servers.ask("GET", "/v1/status"))["accepted"] < load.last_input:
-        time.sleep(0.05)
-    if status["input_version"] >= load.last_input:
+    batches = args.shards * args.files if load.is_uploaded else 1
+    enough, accepted = servers.ask("GET", "/v1/status")["accepted"] + QUORUM * batches, 0
+    while (status := servers.ask("GET", "/v1/status"))["accepted"] > accepted or accepted < enough:
+        accepted = status["accepted"]
+        time.sleep(0.2)
+    if status["input_version"] >= accepted:
         raise SystemExit(f"{load.name} was published before it could be struck")
     for pid in pids:
         os.kill(pid, SIGNALS[action])
     emit(load=load.name, struck=time.time(), fault=f"{action} {victim}")
     if action == "freeze":
         others = [url for url in SERVERS.split(",") if urlsplit(url).hostname != socket.gethostname()]
-        await_published(Servers(",".join(others), 0, TIMEOUT_S), load.last_input)
+        await_published(Servers(",".join(others), 0, TIMEOUT_S), accepted)
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
 
@@ -223,18 +247,23 @@ def strike_when_accepted(servers, load, action, victim):
 def strike(args, loads):
     """A worker that is struck is a preferred worker, since a tick would not notice the loss of any other."""
     servers, here = connect(), socket.gethostbyname(args.host)
-    for number, action, victim in sorted(args.faults):
-        await_published(servers, loads[number].first_input - 1)
-        # Every machine asks, so they spread their questions over the pause.
-        time.sleep(random.random() * args.pause / 2)
+    faults = {number: (action, victim) for number, action, victim in args.faults}
+    # Every machine asks who the victim is, so they spread their questions.
+    for load in on_time(args, [load for load in loads if load.number in faults], early_s=1 + 3 * random.random()):
+        action, victim = faults[load.number]
         if victim == "worker":
             workers = servers.ask("GET", "/v1/workers")["preferred_workers"]
-            hosts = [workers[number % len(workers)].partition("/")[0]]
+            hosts = [workers[load.number % len(workers)].partition("/")[0]]
         else:
             hosts = [urlsplit(server["url"]).hostname for server in servers.ask("GET", "/v1/activity")["servers"]
-                     if server["leader"]]
+                     if server[victim]]
         if here in map(socket.gethostbyname, hosts):
-            strike_when_accepted(servers, loads[number], action, victim)
+            strike_when_accepted(args, servers, load, action, victim)
+
+
+def allowance(text):
+    number, seconds = text.split(":")
+    return int(number), float(seconds)
 
 
 def fault(text):
@@ -263,13 +292,14 @@ def main():
     parser.add_argument("--shards", type=int, required=True, help="how many workers play a part")
     parser.add_argument("--shard", type=int, help="this worker's part, from 0")
     parser.add_argument("--files", type=int, default=5, help="of each load, on each worker")
-    parser.add_argument("--start", type=float, default=0, help="Unix time before which no load begins")
-    parser.add_argument("--pause", type=float, default=12, help="seconds of quiet between loads")
-    parser.add_argument("--faults", type=fault, nargs="+", default=[], metavar="LOAD:kill|freeze:worker|leader",
+    parser.add_argument("--start", type=float, help="with --first: the Unix time at which that load begins")
+    parser.add_argument("--pause", type=float, default=10, help="seconds from the build's version to the next load")
+    parser.add_argument("--period", type=float, default=25, help="seconds from the start of a load to the next")
+    parser.add_argument("--allow", type=allowance, nargs="+", default=[], metavar="LOAD:SECONDS",
+                        help="another period for that load")
+    parser.add_argument("--faults", type=fault, nargs="+", default=[], metavar="LOAD:kill|freeze:worker|leader|standby",
                         help="what strikes once that load is acknowledged. A killed worker stays dead")
     parser.add_argument("--verify", type=int, default=1, metavar="TIMES", help="how often to verify at the end")
-    parser.add_argument("--verify-within", type=float, metavar="SECONDS",
-                        help="verify this long after the build at the latest, even if loads are left")
     parser.add_argument("--host", default=socket.gethostname(), help="this machine's name in the cluster's description")
     parser.add_argument("--rerun", action="store_true", help="also generate the final crawl, for the step `final`")
     parser.add_argument("--folder", default="hdfs://deltaforge/final", help="for the final crawl")
@@ -277,6 +307,8 @@ def main():
                         help="the installed DeltaForge. Default: the folder above this script's")
     parser.add_argument("--work", type=Path, default=Path("crawl"), help="for generated files")
     args = parser.parse_args()
+    if args.first and not args.start:
+        parser.error("--first needs --start")
     steps[args.step](args, plan(args))
 
 
