@@ -37,4 +37,5 @@ None of these is written or read yet. The rule for each is that its absence mean
 | Split manifests | version's body: section `manifests` | Built, [by age and not by range](manifests.md): the path, size and checksum of each immutable file in the layout of a body, and a bitmap of its removed items. All lie under `input/`. The note `dead bytes` became many small ones. |
 | A version names a range of batches | version's summary: `first_batch`, without `batch_ids`; archive: `numbered` | Built. The range ends at `input_version`. The archive of ids has a further Z-set, by number, of all that format 6 archives. |
 | Early cutoff (built) | a row of the fingerprints: 8 more bytes before its output hash | The row's length tells. Without them, all maps of a changed record run. |
+| Slow hosts (built) | note `lasting/slow hosts` | Without it no host is slow. |
 | Another kind of log | charter: `log` | It names the protocol and the prefix of the logs. Without it they are folders under `logs/`. |

@@ -17,8 +17,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Limits of the newer parts
 
-- Read: a large `verify` or an abandoned full run also rates hosts, which can move shards off warm caches. A leader and its standby rate a worker differently once it has lost its disk.
-- Read: late runs in a row keep pausing the filling of caches that would cure them. A runner's first publication can race with its own choice of width.
 - Read: an Iceberg catalog that is restored more than about eight versions back names deleted metadata, and its tables must be dropped.
 - The README in the archive links to files that only a checkout has.
 - A bare `approve` takes an unseen hold if the one that its operator saw has closed and another has opened. `--hold` names one exactly.

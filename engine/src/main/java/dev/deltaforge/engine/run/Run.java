@@ -152,8 +152,7 @@ public record Run(
             destination,
             base,
             full);
-    Workflow workflow =
-        full ? runner.open(job, shards.count()) : runner.openIncremental(job, shards.count());
+    Workflow workflow = runner.open(job, shards.count());
     return new StageScheduler(tasks, source, runner.slots(), workflow, tracker, job);
   }
 

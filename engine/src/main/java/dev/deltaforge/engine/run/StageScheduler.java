@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.run;
 
 import dev.deltaforge.engine.cost.MapWork;
+import dev.deltaforge.engine.cost.SlowHosts;
 import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.input.MapShare;
 import dev.deltaforge.engine.input.PendingInput;
@@ -114,7 +115,9 @@ final class StageScheduler implements AutoCloseable {
         pending.share().isPresent() && !choice.isFull()
             ? guard.costs().resized(totals.mapped()).savedIn(withDependencies(next))
             : guard.recordCosts(withDependencies(next), choice, totals);
-    if (!choice.isFull()) {
+    if (choice.isFull()) {
+      measured = SlowHosts.rate(measured, workflow.paces());
+    } else {
       measured = Parallelism.recordForecast(measured, pending, source.found().work.mappedBytes());
     }
     return new RunResult(start, measured, choice, totals, workflow.counts());

@@ -151,11 +151,6 @@ public final class Cancellations {
       return watched(runner.open(job, shards));
     }
 
-    @Override
-    public Workflow openIncremental(JobCode job, int shards) {
-      return watched(runner.openIncremental(job, shards));
-    }
-
     private Workflow watched(Workflow workflow) {
       Operation operation = underWay.get(Thread.currentThread());
       if (operation != null) {

@@ -85,11 +85,6 @@ public interface Runner extends AutoCloseable {
   /** Starts a sequence of stages, whose tasks run {@code job}'s code. */
   Workflow open(JobCode job, int shards);
 
-  /** As {@link #open}, for an incremental run. */
-  default Workflow openIncremental(JobCode job, int shards) {
-    return open(job, shards);
-  }
-
   /** Returns the names of the other processes that are ready to run its tasks, if any. */
   default List<String> workers() {
     return List.of();

@@ -35,7 +35,6 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
   private final WorkInProgress workInProgress = new WorkInProgress();
   private final CacheAssignment cacheAssignment = new CacheAssignment();
   private final DiskSpace disks = new DiskSpace();
-  private final SlowHosts slowHosts = new SlowHosts();
   private final WorkerMembership membership;
   private final Exclusions exclusions;
   private final Map<String, Instant> excludedUntil = new HashMap<>();
@@ -43,6 +42,7 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
   private volatile BooleanSupplier standsBy = () -> false;
   private int preferredWorkers = Integer.MAX_VALUE;
   private long smallRunBytes = Long.MAX_VALUE;
+  private Set<String> slowHosts = Set.of();
 
   /** How many executors a shared cluster may be asked for, or 0 if the cluster is ours. */
   private int mostExecutors;
@@ -51,7 +51,6 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
   private List<Worker> workers = List.of();
   private List<Worker> withBorrowed = List.of();
   private Set<String> excluded = Set.of();
-  private Set<String> slow = Set.of();
   private ShardAssignment assignment;
   private ShardAssignment largeRuns;
   private BackgroundPlacement background;
@@ -254,15 +253,12 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
     return workInProgress;
   }
 
-  public SlowHosts slowHosts() {
-    return slowHosts;
-  }
-
-  /** Takes the rating that an executor's machine remembers, and returns the one to remember. */
-  public synchronized boolean isSlow(String executor, boolean wasSlow) {
-    return membership.executors().contains(executor)
-        ? slowHosts.recall(membership.hostOf(executor), executor, wasSlow)
-        : wasSlow;
+  /** Prefers no worker on these hosts, if the others have enough cores. */
+  public synchronized void avoid(Set<String> slowHosts) {
+    if (!slowHosts.equals(this.slowHosts)) {
+      this.slowHosts = slowHosts;
+      assignment = null;
+    }
   }
 
   public DiskSpace disks() {
@@ -401,7 +397,8 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
     if (assignment == null) {
       Capacity capacity = capacity();
       background = null;
-      assignment = ShardAssignment.ofState(partitions, workers, capacity.preferredCores(), slow);
+      assignment =
+          ShardAssignment.ofState(partitions, workers, capacity.preferredCores(), slowHosts);
       largeRuns = capacity.hasOtherWorkers(partitions) ? null : assignment;
     }
     return assignment;
@@ -429,9 +426,7 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
     // If there are no others, a poor executor is better than none.
     Set<String> excludedNow =
         candidates.size() < membership.executors().size() ? candidates : Set.of();
-    Set<String> slowNow = slowHosts.current();
-    if (membership.update() || !excludedNow.equals(excluded) || !slowNow.equals(slow)) {
-      slow = slowNow;
+    if (membership.update() || !excludedNow.equals(excluded)) {
       excluded = excludedNow;
       workers = membership.list(excluded);
       withBorrowed =

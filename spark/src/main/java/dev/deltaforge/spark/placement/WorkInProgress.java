@@ -9,7 +9,6 @@ public final class WorkInProgress {
   private record Open(long startNanos, boolean usesAnyWorker, boolean saturatesPreferred) {}
 
   private final Map<Object, Open> open = new ConcurrentHashMap<>();
-  private final Map<Object, Long> smallRunStarts = new ConcurrentHashMap<>();
 
   /**
    * Notes a workflow.
@@ -22,17 +21,7 @@ public final class WorkInProgress {
     open.put(work, new Open(System.nanoTime(), usesAnyWorker, saturatesPreferred));
   }
 
-  public void markAsSmallRun(Object work) {
-    smallRunStarts.put(work, System.nanoTime());
-  }
-
-  public boolean hasSmallRunOlderThan(Duration age) {
-    return smallRunStarts.values().stream()
-        .anyMatch(start -> System.nanoTime() - start > age.toNanos());
-  }
-
   public void ended(Object work) {
-    smallRunStarts.remove(work);
     open.remove(work);
   }
 

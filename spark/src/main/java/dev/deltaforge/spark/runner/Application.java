@@ -12,6 +12,7 @@ import dev.deltaforge.spark.worker.DriverSide;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -55,7 +56,8 @@ final class Application implements AutoCloseable {
     spark.addSparkListener(new FailureLog());
   }
 
-  static Application start(SparkConf settings, int preferredWorkers, ExecutorWait wait) {
+  static Application start(
+      SparkConf settings, int preferredWorkers, Set<String> slowHosts, ExecutorWait wait) {
     SparkConf conf = settings.clone();
     if (wait.standsBy()) {
       conf.setAppName(ClusterManager.standbyOf(conf.get("spark.app.name")));
@@ -74,6 +76,7 @@ final class Application implements AutoCloseable {
     try {
       spark = connect(conf, manager);
       application = new Application(spark, preferredWorkers);
+      application.registry.avoid(slowHosts);
       application.registry.standByWhile(wait::standsBy);
       ClusterOffer offer = new ClusterOffer(application.registry, wait);
       if (manager.isPresent()) {

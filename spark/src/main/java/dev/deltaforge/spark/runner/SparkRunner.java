@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.runner;
 
+import dev.deltaforge.engine.cost.SlowHosts;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
@@ -10,7 +11,6 @@ import dev.deltaforge.spark.placement.Capacity;
 import dev.deltaforge.spark.placement.FileToCache;
 import dev.deltaforge.spark.placement.PreferredWorkerCount;
 import dev.deltaforge.spark.placement.ReadLocality;
-import dev.deltaforge.spark.runner.SparkWorkflow.Kind;
 import dev.deltaforge.spark.spi.ClusterManager;
 import dev.deltaforge.spark.worker.Reads;
 import dev.deltaforge.store.Store;
@@ -34,6 +34,8 @@ final class SparkRunner implements Runner {
   private final Set<String> announcedJars = ConcurrentHashMap.newKeySet();
   private final PreferredWorkerCount preferredCount;
   private volatile int preferredWorkers;
+  private volatile Set<String> slowHosts;
+  private final Object placementLock = new Object();
   private volatile boolean hasBeenToldAState;
   private volatile Application application;
   private boolean closed;
@@ -61,7 +63,7 @@ final class SparkRunner implements Runner {
     this.store = store;
     storage = store.storage();
     preferredCount = Settings.preferredCount(conf);
-    preferredWorkers = preferredCount.workersFor(latestState());
+    choosePlacement(latestState());
     application = start();
   }
 
@@ -104,12 +106,7 @@ final class SparkRunner implements Runner {
 
   @Override
   public Workflow open(JobCode job, int shards) {
-    return workflow(job, shards, Reads.CACHED, Kind.OTHER);
-  }
-
-  @Override
-  public Workflow openIncremental(JobCode job, int shards) {
-    return workflow(job, shards, Reads.CACHED, Kind.INCREMENTAL_RUN);
+    return workflow(job, shards, Reads.CACHED, /* isBackground= */ false);
   }
 
   @Override
@@ -124,15 +121,23 @@ final class SparkRunner implements Runner {
 
   @Override
   public void expect(State state) {
-    hasBeenToldAState = true;
-    sizeFor(state);
+    synchronized (placementLock) {
+      hasBeenToldAState = true;
+      placeFor(state);
+    }
     application.registry().cacheAssignment().want(FileToCache.of(state));
   }
 
   /** A standby's runner publishes nothing, and the store may have grown since its start. */
   private Capacity capacity() {
     if (!hasBeenToldAState) {
-      sizeFor(latestState());
+      State latest = latestState();
+      synchronized (placementLock) {
+        // A newer state may have been published during that read.
+        if (!hasBeenToldAState) {
+          placeFor(latest);
+        }
+      }
     }
     return application().registry().capacity();
   }
@@ -141,8 +146,14 @@ final class SparkRunner implements Runner {
     return store.atHead(head -> store.state(head.number()));
   }
 
-  private void sizeFor(State state) {
+  private void choosePlacement(State state) {
     preferredWorkers = preferredCount.workersFor(state);
+    slowHosts = Set.copyOf(SlowHosts.of(state).names());
+  }
+
+  private void placeFor(State state) {
+    choosePlacement(state);
+    application.registry().avoid(slowHosts);
     application.registry().limitPreferredWorkers(preferredWorkers, Settings.smallRunBytes(conf));
   }
 
@@ -171,14 +182,14 @@ final class SparkRunner implements Runner {
     application.close();
   }
 
-  private Workflow workflow(JobCode job, int shards, Reads reads, Kind kind) {
+  private Workflow workflow(JobCode job, int shards, Reads reads, boolean isBackground) {
     Application current = application();
     // Every executor reads them at the start of its first task.
     List<String> jars = List.copyOf(job.jars());
     if (announcedJars.addAll(jars)) {
       storage.expectReaders(jars, current.registry().present().size());
     }
-    return new SparkWorkflow(current, storage::route, job, shards, reads, kind);
+    return new SparkWorkflow(current, storage::route, job, shards, reads, isBackground);
   }
 
   private synchronized Application application() {
@@ -196,7 +207,7 @@ final class SparkRunner implements Runner {
   }
 
   private Application start() {
-    Application started = Application.start(conf, preferredWorkers, wait);
+    Application started = Application.start(conf, preferredWorkers, slowHosts, wait);
     // The thread of Spark's events cannot stop its application, nor can one with its thread locals.
     var unused =
         started
@@ -271,7 +282,7 @@ final class SparkRunner implements Runner {
 
     @Override
     public Workflow open(JobCode job, int shards) {
-      return workflow(job, shards, reads, isBackground ? Kind.BACKGROUND : Kind.OTHER);
+      return workflow(job, shards, reads, isBackground);
     }
 
     @Override

@@ -45,16 +45,6 @@ import org.apache.spark.util.CollectionAccumulator;
 final class SparkWorkflow implements Workflow {
   private static final long TURN_POLL_MILLIS = 200;
 
-  /** What a workflow is opened for. */
-  enum Kind {
-    INCREMENTAL_RUN,
-    BACKGROUND,
-
-    /** A full run, or work that sends no blocks, such as a compaction. */
-    OTHER
-  }
-
-  private final Kind kind;
   private final Application application;
   private final SparkContext spark;
   private final Supplier<String> route;
@@ -89,9 +79,8 @@ final class SparkWorkflow implements Workflow {
       JobCode job,
       int shards,
       Reads reads,
-      Kind kind) {
-    this.kind = kind;
-    isBackground = kind == Kind.BACKGROUND;
+      boolean isBackground) {
+    this.isBackground = isBackground;
     this.route = route;
     this.application = application;
     this.job = JobName.of(job);
@@ -124,9 +113,6 @@ final class SparkWorkflow implements Workflow {
             this,
             isBackground || isLarge,
             isBackground ? registry.saturatesPreferred(shards) : isLarge);
-    if (kind == Kind.INCREMENTAL_RUN && !isLarge) {
-      registry.workInProgress().markAsSmallRun(this);
-    }
     if (isLarge && !isBackground) {
       application.pool().ifPresent(pool -> pool.borrowForRun(shards));
     }
@@ -249,6 +235,12 @@ final class SparkWorkflow implements Workflow {
   }
 
   @Override
+  public Map<String, Double> paces() {
+    attempts.catchUp(jobs);
+    return isLarge && !isBackground ? attempts.paces() : Map.of();
+  }
+
+  @Override
   public WorkflowStatus status() {
     WorkflowStatus last = statusAtClose;
     return last != null
@@ -259,9 +251,6 @@ final class SparkWorkflow implements Workflow {
   @Override
   public void close() {
     statusAtClose = status();
-    if (kind == Kind.OTHER && isLarge && blocks > 0 && jobs == stageIds.size()) {
-      application.registry().slowHosts().rate(attempts.paces());
-    }
     application.registry().workInProgress().ended(this);
     stageIds.forEach(application.hopChoices()::close);
     spark.removeSparkListener(attempts);

@@ -46,7 +46,6 @@ final class CacheWarmer implements AutoCloseable {
   /** No file is fetched twice, or a cache that is too small would be refilled for ever. */
   private final Set<FileToCache> fetched = ConcurrentHashMap.newKeySet();
 
-  private volatile boolean isHeldBack;
   private volatile long lastTaskEndNanos = System.nanoTime();
 
   CacheWarmer(ExecutorResources resources) {
@@ -67,11 +66,6 @@ final class CacheWarmer implements AutoCloseable {
 
   boolean hasHadNoTaskFor(Duration time) {
     return runningTasks.get() == 0 && System.nanoTime() - lastTaskEndNanos >= time.toNanos();
-  }
-
-  /** Makes it wait, as for a task of its own executor. */
-  void holdBack(boolean isHeldBack) {
-    this.isHeldBack = isHeldBack;
   }
 
   void taskStarted() {
@@ -117,9 +111,7 @@ final class CacheWarmer implements AutoCloseable {
     byte[] step = new byte[STEP_BYTES];
     try (OpenFile open = cache.open(file.path())) {
       for (long at = 0; at < file.length(); at += STEP_BYTES) {
-        while (isHeldBack
-            || runningTasks.get() > 0
-            || System.nanoTime() - lastTaskEndNanos < QUIET.toNanos()) {
+        while (runningTasks.get() > 0 || System.nanoTime() - lastTaskEndNanos < QUIET.toNanos()) {
           Thread.sleep(QUIET.toMillis());
         }
         long start = System.nanoTime();

@@ -4,7 +4,6 @@ import dev.deltaforge.errors.Product;
 import dev.deltaforge.spark.placement.ExecutorRegistry;
 import dev.deltaforge.spark.shuffle.HopChoices;
 import java.io.Serializable;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
 import org.apache.spark.SparkContext;
@@ -13,9 +12,6 @@ import org.apache.spark.api.plugin.PluginContext;
 
 /** Answers the executors' questions, and keeps what the driver knows of them. */
 public final class DriverSide implements DriverPlugin {
-  /** A run on cold caches reads from the machines that the other workers fill their caches from. */
-  private static final Duration LATE_RUN = Duration.ofSeconds(3);
-
   private static volatile DriverSide current;
 
   private final HopChoices hopChoices = new HopChoices();
@@ -81,8 +77,6 @@ public final class DriverSide implements DriverPlugin {
         registry.updateFor(executor),
         registry.cachesState(executor)
             ? ExecutorMaintenance.PERIOD
-            : ExecutorMaintenance.IDLE_PERIOD,
-        registry.isSlow(executor, question.wasSlow()),
-        registry.workInProgress().hasSmallRunOlderThan(LATE_RUN));
+            : ExecutorMaintenance.IDLE_PERIOD);
   }
 }

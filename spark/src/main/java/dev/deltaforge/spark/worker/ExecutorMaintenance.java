@@ -4,10 +4,7 @@ import dev.deltaforge.spark.host.AbandonedFolders;
 import dev.deltaforge.spark.placement.CacheAssignment;
 import dev.deltaforge.store.cache.CachedFiles;
 import dev.deltaforge.store.io.Daemons;
-import java.io.File;
-import java.io.IOException;
 import java.io.Serializable;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
@@ -26,18 +23,15 @@ final class ExecutorMaintenance implements AutoCloseable {
   /** What the driver hears first: in which folder of its host the executor has its cache. */
   record Introduction(String executor, String cache, String release) implements Serializable {}
 
-  record Question(String executor, long freeBytes, boolean wasSlow) implements Serializable {}
+  record Question(String executor, long freeBytes) implements Serializable {}
 
   /**
    * What the driver answers.
    *
    * @param files those that the cache should hold, or none if they are as before
    * @param pause how long to wait before the next question
-   * @param isSlow the rating for the machine to keep
-   * @param runIsLate whether a small run needs the disks and the network
    */
-  record Answer(CacheAssignment.FileList files, Duration pause, boolean isSlow, boolean runIsLate)
-      implements Serializable {}
+  record Answer(CacheAssignment.FileList files, Duration pause) implements Serializable {}
 
   private final ExecutorResources resources;
   private final CacheWarmer warmer;
@@ -78,23 +72,14 @@ final class ExecutorMaintenance implements AutoCloseable {
   private Duration round() {
     try {
       resources.cache().ifPresent(CachedFiles::shrinkIfDiskIsFull);
-      File slowMark = resources.cacheFolder().resolve("slow-machine").toFile();
       Question question =
-          new Question(
-              resources.driver().executorID(),
-              scratch.toFile().getUsableSpace(),
-              slowMark.exists());
+          new Question(resources.driver().executorID(), scratch.toFile().getUsableSpace());
       Answer answer = SparkCalls.ask(resources.driver(), question, Answer.class);
       if (!answer.files().isEmpty()) {
         warmer.want(answer.files());
       }
-      warmer.holdBack(answer.runIsLate());
-      if (answer.isSlow() != question.wasSlow()) {
-        Files.createDirectories(resources.cacheFolder());
-        var unused = answer.isSlow() ? slowMark.createNewFile() : slowMark.delete();
-      }
       return answer.pause();
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       LoggerFactory.getLogger(ExecutorMaintenance.class).debug("Will ask the driver again", e);
       return PERIOD;
     }

@@ -9,7 +9,6 @@ import dev.deltaforge.store.cache.CachedFiles;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.io.FileIO;
-import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.spark.api.plugin.PluginContext;
@@ -79,10 +78,6 @@ final class ExecutorResources {
 
   PluginContext driver() {
     return driver;
-  }
-
-  Path cacheFolder() {
-    return cache.disk().folder();
   }
 
   long cacheBytes() {

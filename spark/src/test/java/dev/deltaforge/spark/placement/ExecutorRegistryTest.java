@@ -2,6 +2,8 @@ package dev.deltaforge.spark.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.engine.cost.SlowHosts;
+import dev.deltaforge.store.model.State;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -55,20 +57,19 @@ class ExecutorRegistryTest {
     Map<String, Double> paces = new HashMap<>();
     IntStream.range(0, 250).forEach(i -> paces.put("host" + i, i % 3 == 0 ? 2.0 : 1.0));
 
-    registry.slowHosts().rate(paces);
+    Set<String> slow = Set.copyOf(SlowHosts.of(SlowHosts.rate(State.EMPTY, paces)).names());
+    registry.avoid(slow);
 
     assertThat(preferredWorkers(250)).isEqualTo(all);
     registry.limitPreferredWorkers(128, SMALL_RUN);
     List<String> chosen = preferredWorkers(125);
     assertThat(chosen).doesNotHaveDuplicates().allMatch(host -> paces.get(host) < 2);
 
-    List<Boolean> marks =
-        IntStream.range(0, 250).mapToObj(i -> registry.isSlow("" + i, false)).toList();
     registry = new ExecutorRegistry(() -> now, PARTITIONS);
     join(250);
     registry.limitPreferredWorkers(128, SMALL_RUN);
     assertThat(preferredWorkers(125)).isNotEqualTo(chosen);
-    IntStream.range(0, 250).forEach(i -> registry.isSlow("" + i, marks.get(i)));
+    registry.avoid(slow);
     assertThat(preferredWorkers(125)).isEqualTo(chosen);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.cost.SlowHosts;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Stage;
@@ -23,11 +24,15 @@ import dev.deltaforge.spark.runner.StandaloneIT.Words;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.model.State;
 import java.io.IOException;
 import java.io.Serializable;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -143,7 +148,8 @@ class PreferredWorkersIT {
   }
 
   @Test
-  void aWorkerThatWasSlowInAFullRunIsNoLongerPreferredNorByTheNextLeader() throws Exception {
+  void aWorkerThatWasSlowInAPublishedFullRunIsNoLongerPreferredNorByTheNextLeader()
+      throws Exception {
     runner.close();
     SparkConf settings =
         patientSettings()
@@ -156,24 +162,44 @@ class PreferredWorkersIT {
       slow = run(workflow, new Naming(0)).id();
     }
 
-    while (runner.preferredWorkers().equals(first)) {
-      try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, WORKERS)) {
+    Map<String, Double> paces;
+    do {
+      try (Workflow unpublished = runner.open(SyntheticWorkflow.NO_JOB, WORKERS)) {
         var tasks = IntStream.range(0, WORKERS).mapToObj(shard -> new SlowOn(shard, slow)).toList();
-        workflow.run(new Stage<>(0, "map", List.of(1), tasks));
-        assertThat(workflow.counts().blocks()).isEqualTo(WORKERS);
+        unpublished.run(new Stage<>(0, "map", List.of(1), tasks));
+        paces = unpublished.paces();
       }
-    }
-    while (IntStream.range(0, WORKERS)
-        .noneMatch(it -> Files.exists(cluster.cacheOf(it).resolve("slow-machine")))) {
-      Thread.sleep(100);
-    }
+    } while (SlowHosts.of(SlowHosts.rate(State.EMPTY, paces)).names().stream()
+        .noneMatch(first.get(0)::startsWith));
+    assertThat(runner.preferredWorkers()).isEqualTo(first);
+
+    JobCode job = Jobs.deploy(store, Prices.class.getName(), List.of(cluster.testJar()));
+    submit(job, "rates", 1, day -> "{\"day\":1,\"rate\":1}");
+    Lifecycle.engine(store, withPaces(Runner.class, runner, paces)).run(job, Mode.FULL);
+    runner.expect(store.state(1));
     List<String> chosen = runner.preferredWorkers();
+    assertThat(chosen).isNotEqualTo(first);
+
+    submit(job, "rates", 1, day -> "{\"day\":1,\"rate\":2}");
+    Lifecycle.engine(store, withPaces(Runner.class, runner, Map.of("other", 1.0)))
+        .run(job, Mode.INCREMENTAL);
     runner.close();
+    cluster.emptyCaches();
     connect(settings);
 
-    while (!runner.preferredWorkers().equals(chosen)) {
-      Thread.sleep(100);
-    }
+    assertThat(runner.preferredWorkers()).isEqualTo(chosen);
+  }
+
+  /** A job's own code may not ask where it runs, so its workflows report the paces of another. */
+  private static <T> T withPaces(Class<T> type, T real, Map<String, Double> paces) {
+    InvocationHandler handler =
+        (proxy, method, arguments) -> {
+          Object result = method.getName().equals("paces") ? paces : method.invoke(real, arguments);
+          return result instanceof Workflow opened
+              ? withPaces(Workflow.class, opened, paces)
+              : result;
+        };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   private record SlowOn(int shard, String executor) implements Task<String> {

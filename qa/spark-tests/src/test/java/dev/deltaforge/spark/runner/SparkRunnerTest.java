@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.deltaforge.engine.cost.SlowHosts;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Stage;
@@ -14,11 +15,15 @@ import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.TaskCounts;
+import dev.deltaforge.spark.placement.ExecutorRegistry;
 import dev.deltaforge.spark.runner.SyntheticWorkflow.Load;
 import dev.deltaforge.spark.runner.SyntheticWorkflow.Receipt;
 import dev.deltaforge.spark.worker.DriverSide;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SegmentFile;
 import dev.deltaforge.zset.SegmentReader;
@@ -26,11 +31,16 @@ import dev.deltaforge.zset.SegmentWriter;
 import dev.deltaforge.zset.SegmentWriter.Layout;
 import java.io.File;
 import java.io.Serializable;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +51,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -119,6 +130,38 @@ class SparkRunnerTest {
       // Stage 4 sends nothing, so only stage 5 needs a relay of its own.
       assertThat(synthetic.counts().total()).isEqualTo(6 * 5 + 5);
     }
+  }
+
+  @Test
+  void aStateThatIsPublishedWhileTheRunnerReadsTheStoreDecidesThePlacement() {
+    Storage disk = new LocalStorage(folder);
+    var duringRead = new AtomicReference<Runnable>(() -> {});
+    InvocationHandler hooked =
+        (proxy, method, arguments) -> {
+          duringRead.getAndSet(() -> {}).run();
+          return method.getName().equals("folders")
+              ? Optional.of(proxy)
+              : method.invoke(disk, arguments);
+        };
+    Class<?>[] types = {FolderStorage.class};
+    store =
+        Store.create(
+            (Storage) Proxy.newProxyInstance(getClass().getClassLoader(), types, hooked), 32);
+    runner = new SparkRunner("local[1]", store, Standalone.settings());
+    ExecutorRegistry registry = DriverSide.current().registry();
+    Map<String, Double> paces = new HashMap<>();
+    for (int i = 0; i < 100; i++) {
+      var info = new ExecutorInfo("host" + i, 1, Map$.MODULE$.empty());
+      registry.onExecutorAdded(new SparkListenerExecutorAdded(0, "" + i, info));
+      registry.introduce("" + i, "cache");
+      paces.put("host" + i, i < 40 ? 2.0 : 1.0);
+    }
+    List<String> before = runner.preferredWorkers();
+    duringRead.set(() -> runner.expect(SlowHosts.rate(State.EMPTY, paces)));
+
+    assertThat(runner.shards(1, 32)).isEqualTo(32);
+
+    assertThat(runner.preferredWorkers()).isNotEqualTo(before);
   }
 
   @Test
