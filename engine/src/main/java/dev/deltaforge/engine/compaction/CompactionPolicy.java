@@ -30,15 +30,22 @@ enum CompactionPolicy {
   /** In deciding what is overdue, a space amplification of 1 counts as this many segments. */
   private static final int DEPTH_OF_AMPLIFICATION = 4;
 
-  /** Returns jobs with no segment in common. Only the last may go beyond the budget. */
-  List<CompactionJob> choose(State state, long budgetBytes, Thresholds.Compaction thresholds) {
+  /**
+   * Returns jobs with no segment in common. Only the last may go beyond the budget.
+   *
+   * @param firstPartition the state may lack segments of earlier partitions, so none is judged
+   */
+  List<CompactionJob> choose(
+      State state, int firstPartition, long budgetBytes, Thresholds.Compaction thresholds) {
     int leastDepth = this == OVERDUE ? thresholds.overdueDepth() : 0;
     double toleratedDeadShare =
         this == OVERDUE ? thresholds.overdueDeadShare() : thresholds.idleDeadShare();
     List<OverlappingSegments> overlaps = new ArrayList<>();
     state
         .sets()
-        .forEach((set, segments) -> overlaps.addAll(OverlappingSegments.allOf(set, segments)));
+        .forEach(
+            (set, segments) ->
+                overlaps.addAll(OverlappingSegments.allOf(set, segments, firstPartition)));
     overlaps.removeIf(overlap -> !InputCompaction.allowsCompaction(state, overlap.set()));
     CompactionSelection selection =
         new CompactionSelection(state, budgetBytes, thresholds.jobBytes());
@@ -92,17 +99,18 @@ enum CompactionPolicy {
     private static final int GROWTH = 2;
 
     /**
-     * Returns the overlap at each partition where a segment starts: only there can one get deeper.
+     * Returns the overlap at the first partition, and at each later one where a segment starts:
+     * only there can one get deeper.
      */
-    static List<OverlappingSegments> allOf(String set, List<Segment> segments) {
+    static List<OverlappingSegments> allOf(String set, List<Segment> segments, int firstPartition) {
       List<Segment> byStart = new ArrayList<>(segments);
       byStart.sort(Comparator.comparingInt(Segment::firstPartition));
       List<OverlappingSegments> overlaps = new ArrayList<>();
       List<Segment> over = new ArrayList<>();
       for (int next = 0; next < byStart.size(); ) {
-        int partition = byStart.get(next).firstPartition();
+        int partition = Math.max(firstPartition, byStart.get(next).firstPartition());
         over.removeIf(segment -> segment.lastPartition() < partition);
-        while (next < byStart.size() && byStart.get(next).firstPartition() == partition) {
+        while (next < byStart.size() && byStart.get(next).firstPartition() <= partition) {
           over.add(byStart.get(next++));
         }
         over.sort(Comparator.comparingDouble(Segment::bytesPerPartition));

@@ -56,7 +56,7 @@ public final class Compactor {
   /** Does one round of the compactions that are worth doing, if there are any. */
   public Optional<Round> worthwhile(State state, long budgetBytes, Destination destination) {
     long round = Math.min(budgetBytes, thresholds.roundBytes() * finestShards(state).count());
-    List<CompactionJob> jobs = CompactionPolicy.WORTHWHILE.choose(state, round, thresholds);
+    List<CompactionJob> jobs = CompactionPolicy.WORTHWHILE.choose(state, 0, round, thresholds);
     if (!jobs.isEmpty()) {
       return Optional.of(new Round(run(jobs, state, destination), bytesOf(jobs)));
     }
@@ -74,12 +74,20 @@ public final class Compactor {
       State kept, State next, List<Segment> written, long budgetBytes, Destination destination) {
     return OverdueWindow.of(kept, written, partitions)
         .map(
-            window -> overdue(window.partOf(kept), window.passedIn(next), budgetBytes, destination))
-        .orElseGet(() -> overdue(kept, next, budgetBytes, destination));
+            window ->
+                overdue(
+                    window.partOf(kept),
+                    window.first(),
+                    window.passedIn(next),
+                    budgetBytes,
+                    destination))
+        .orElseGet(() -> overdue(kept, 0, next, budgetBytes, destination));
   }
 
-  private State overdue(State kept, State next, long budgetBytes, Destination destination) {
-    List<CompactionJob> jobs = CompactionPolicy.OVERDUE.choose(kept, budgetBytes, thresholds);
+  private State overdue(
+      State kept, int firstPartition, State next, long budgetBytes, Destination destination) {
+    List<CompactionJob> jobs =
+        CompactionPolicy.OVERDUE.choose(kept, firstPartition, budgetBytes, thresholds);
     State compacted = run(jobs, next, destination);
     long left = budgetBytes - bytesOf(jobs);
     return run(

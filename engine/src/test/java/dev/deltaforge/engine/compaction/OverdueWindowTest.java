@@ -2,12 +2,15 @@ package dev.deltaforge.engine.compaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Segment;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +42,24 @@ class OverdueWindowTest {
     OverdueWindow window =
         OverdueWindow.of(LARGE, List.of(segment(42, 42)), PARTITIONS).orElseThrow();
     assertThat(42).isBetween(window.first(), window.last());
+  }
+
+  @Test
+  void changesThatStartBeforeAWindowAreNotJudgedWithoutTheRowsThatTheyChange() {
+    List<Segment> segments = new ArrayList<>();
+    for (int partition = 496; partition < 504; partition++) {
+      segments.add(new Segment("base", 0, 0, 1, partition, partition, 99, 99, new Digest(99, 0)));
+    }
+    // Half of their rows are retractions, so by themselves they seem to cancel.
+    segments.addAll(List.of(segment(496, 503), segment(496, 503)));
+    var window = new OverdueWindow(500, 999, 1);
+    State part = window.partOf(new State(Map.of("set", segments), Map.of(), Map.of()));
+    IntFunction<List<CompactionJob>> overdueFrom =
+        first ->
+            CompactionPolicy.OVERDUE.choose(part, first, 1 << 30, Thresholds.Compaction.DEFAULT);
+
+    assertThat(overdueFrom.apply(0)).isNotEmpty();
+    assertThat(overdueFrom.apply(window.first())).isEmpty();
   }
 
   private static State stateOf(int segments) {

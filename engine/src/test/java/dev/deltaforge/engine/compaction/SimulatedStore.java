@@ -81,7 +81,7 @@ final class SimulatedStore {
     Shards now = new Shards(shards.getAsInt(), partitions);
     long bytes = 0;
     jobs++;
-    for (CompactionJob job : policy.choose(state, budgetBytes, Thresholds.Compaction.DEFAULT)) {
+    for (CompactionJob job : policy.choose(state, 0, budgetBytes, Thresholds.Compaction.DEFAULT)) {
       String file = jobs + "-" + now.of(job.middlePartition()) + job.set().equals("0");
       edit.remove(job.set(), job.segments());
       edit.add(job.set(), cut(sum(job), 0, job.densityChanges(), now, file));
@@ -111,7 +111,7 @@ final class SimulatedStore {
 
   int greatestDepth() {
     return state.sets().entrySet().stream()
-        .flatMap(set -> OverlappingSegments.allOf(set.getKey(), set.getValue()).stream())
+        .flatMap(set -> OverlappingSegments.allOf(set.getKey(), set.getValue(), 0).stream())
         .mapToInt(OverlappingSegments::depth)
         .max()
         .orElseThrow();
