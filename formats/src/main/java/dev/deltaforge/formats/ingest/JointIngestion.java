@@ -6,6 +6,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.marker.Rebasing;
 import dev.deltaforge.formats.parse.ParsedFile;
+import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.Upload.Accepted;
@@ -79,6 +80,9 @@ final class JointIngestion implements AutoCloseable {
 
   /** Returns the answer to the batch's producer. */
   Submitted submitted(Accepted accepted, List<List<StagedBatch>> files) {
+    shares.stream()
+        .filter(it -> it.submission().kind() == Kind.CHANGES_SKIPPING_REVISITS)
+        .forEach(it -> it.revisits().judgeIfOvertaken(accepted.inputVersion()));
     ParsedFile all =
         ParsedFile.join(files.stream().flatMap(List::stream).map(StagedBatch::lines).toList());
     List<Submitted.Refetch> refetch = shares.stream().map(it -> it.revisits().refetch()).toList();

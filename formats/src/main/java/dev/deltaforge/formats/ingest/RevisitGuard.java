@@ -93,6 +93,32 @@ final class RevisitGuard implements Precondition {
     }
   }
 
+  /**
+   * Judges a batch again that was accepted without this precondition, if another batch has changed
+   * its pages between the first judgement and its place in the log.
+   */
+  synchronized void judgeIfOvertaken(long place) {
+    if (found.isEmpty() || heldBefore(place)) {
+      return;
+    }
+    try {
+      store.atHead(head -> judgeAt(head, early -> true));
+    } catch (DeltaForgeException e) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "The batch was accepted, but its revisits could not be compared. Repeat it under its id.",
+          e);
+    }
+  }
+
+  private boolean heldBefore(long place) {
+    try {
+      return holdsAfter(place - 1, List.of());
+    } catch (DeltaForgeException cleanedUp) {
+      return false;
+    }
+  }
+
   /** Returns how many URLs are known to have another page than the store. */
   synchronized long stale() {
     return found.map(it -> it.stale.count).orElse(0L);

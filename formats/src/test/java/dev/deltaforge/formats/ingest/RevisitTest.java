@@ -119,6 +119,17 @@ class RevisitTest {
   }
 
   @Test
+  void soDoesTheListOfUrlsToFetchAgain() throws IOException {
+    send(response(URL, "a", "open", 1));
+    mode = null;
+    site.file("revisit.warc", revisit(URL, "a", 1));
+
+    Submitted submitted = submitOvertakenBy(response(URL, "b", "closed", 2), skipping());
+
+    assertThat(submitted.refetch().urls()).containsExactly(URL);
+  }
+
+  @Test
   void aPendingBatchWithOtherKeysIsReadForOnlyOneUpload() throws IOException {
     send(response(URL, "a", "open", 1));
     mode = null;
@@ -132,8 +143,12 @@ class RevisitTest {
     assertStale(revisit(URL, "a", 1));
   }
 
-  /** Another process gets its records in just before this one writes to the log. */
   private void submitOvertakenBy(String records) {
+    submitOvertakenBy(records, Submission.fresh());
+  }
+
+  /** Another process gets its records in just before this one writes to the log. */
+  private Submitted submitOvertakenBy(String records, Submission submission) {
     Storage disk = new LocalStorage(folder.resolve("store"));
     var isFirst = new AtomicBoolean(true);
     InvocationHandler stalling =
@@ -151,7 +166,7 @@ class RevisitTest {
         };
     Storage storage = Intercepted.storage(stalling);
     try (Site slow = new Site(folder, Store.open(storage), Site.PAGES, "url")) {
-      slow.submit("revisit.warc");
+      return slow.submit(submission, "revisit.warc");
     }
   }
 
