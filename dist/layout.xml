@@ -5,6 +5,7 @@
   <property name="home" location="${dist}/target/deltaforge"/>
   <property name="lib" location="${home}/lib"/>
   <property name="staged" location="${project.build.directory}/jars"/>
+  <property name="pages" location="${project.build.directory}/pages"/>
 
   <target name="core" depends="stage">
     <publish folder="core"/>
@@ -87,11 +88,34 @@
     <touch file="${dist}/target/maven.built"/>
   </target>
 
+  <!-- A link to a file that only a checkout has becomes that file's path. -->
+  <target name="pages">
+    <delete dir="${pages}"/>
+    <copy todir="${pages}" preservelastmodified="true">
+      <fileset dir="${dist}/.." includes="README.md,CHANGELOG.md,docs/**"/>
+    </copy>
+    <unlink files="*.md" root=""/>
+    <unlink files="docs/*.md" root="\.\./"/>
+    <unlink files="docs/*/*.md" root="\.\./\.\./"/>
+  </target>
+
+  <macrodef name="unlink">
+    <attribute name="files"/>
+    <attribute name="root"/>
+    <sequential>
+      <replaceregexp flags="g" encoding="UTF-8" replace="\1 (`\2` in the source)"
+          match="\[([^\[\]]*)]\(@{root}(?!docs/|README.md|CHANGELOG.md|LICENSE)([^)#:]+)(#[^)]*)?\)">
+        <fileset dir="${pages}" includes="@{files}"/>
+      </replaceregexp>
+    </sequential>
+  </macrodef>
+
   <!-- Not compressed: jars are already. -->
-  <target name="archive">
+  <target name="archive" depends="pages">
     <tar destfile="${dist}/target/deltaforge-${project.version}.tar" longfile="posix">
       <tarfileset dir="${home}" prefix="deltaforge" includes="LICENSE,lib/*/*.jar,lib/*/*.options,maven/**"/>
-      <tarfileset dir="${dist}/.." prefix="deltaforge" includes="README.md,CHANGELOG.md,docs/**,python/*.toml,python/src/*/*.py,python/src/*/py.typed"/>
+      <tarfileset dir="${pages}" prefix="deltaforge"/>
+      <tarfileset dir="${dist}/.." prefix="deltaforge" includes="python/*.toml,python/src/*/*.py,python/src/*/py.typed"/>
       <tarfileset dir="${dist}" prefix="deltaforge" includes="chart/**"/>
       <tarfileset dir="${home}" prefix="deltaforge" includes="deltaforge" filemode="755"/>
     </tar>
