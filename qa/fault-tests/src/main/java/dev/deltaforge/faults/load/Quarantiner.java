@@ -36,6 +36,22 @@ final class Quarantiner {
     }
     reads.calls().run(reads.server().get(), "auto");
     fingerprints.putAll(reads.quarantined());
+    quarantineByStaleFingerprint(Web.reservedPage(1));
+  }
+
+  /**
+   * Shows the checker a quarantine that must be ignored, and then leaves the page as it was. The
+   * random steps send few of these, and a snapshot or a rollback can hide them all.
+   */
+  private void quarantineByStaleFingerprint(int page) {
+    String first = web.upsert(page, 0);
+    String fingerprint = fingerprints.get(web.url(page));
+    sender.submit(web.upsert(page, 1));
+    sender.mark(Kind.QUARANTINE, first, fingerprint);
+    reads.calls().run(reads.server().get(), "auto");
+    reads.quarantined();
+    sender.submit(first);
+    sender.mark(Kind.QUARANTINE, first, fingerprint);
   }
 
   String firstRevisions() {
