@@ -13,7 +13,86 @@ import java.util.List;
 import java.util.spi.ToolProvider;
 
 /** An edit to one class of the product. It is made to a copy, so the product has no such switch. */
-record Bug(String module, String className, String right, String wrong) {
+enum Bug {
+  DELTA_APPLIED_TWICE(
+      "engine",
+      "Mapper",
+      "map(newRecord, keyEnd, 1, newFingerprint);",
+      "map(newRecord, keyEnd, 1, newFingerprint);"
+          + "if (Math.random() < 0.2) "
+          + "map(newRecord, keyEnd, 1, newFingerprint);"),
+  DELTA_SKIPPED(
+      "engine",
+      "Mapper",
+      "pass.update(changes)",
+      "{ if (Math.random() > 0.2) pass.update(changes); }"),
+  STALE_LATEST(
+      "server",
+      "HeadReader",
+      "return version.get();",
+      "return store.version(Math.max(1, version.get().number() - (Math.random() < 0.05 ? 1 : 0)));"),
+  COMMIT_WITHOUT_FENCE(
+      "store",
+      "LocalStorage",
+      "Files.createLink(target, staged);",
+      "Files.move(staged, target, StandardCopyOption.ATOMIC_MOVE);"),
+  NO_CHANNEL_SYNC("store", "LocalFiles", "channel.force(true);", ""),
+  NO_STREAM_SYNC("store", "LocalStorage", "out.getFD().sync();", ""),
+  FILES_IN_WRONG_ORDER(
+      "server",
+      "BatchRoutes",
+      "List<StagedBatch> files = stagedFiles(request, submission.id());",
+      "List<StagedBatch> files = stagedFiles(request, submission.id());"
+          + " java.util.Collections.reverse(files);"),
+  SNAPSHOT_DELETES_NOTHING("engine", "PendingInput", "replaced.add(batch.input());", ""),
+  PIN_LAPSES(
+      "server",
+      "VersionRoutes",
+      "store.kept().pin(version, length)",
+      "store.kept().pin(version, Duration.ZERO)"),
+  BACKUP_WITHOUT_INPUT(
+      "store",
+      "Backup",
+      "if (!copy.install(",
+      "target.delete(List.of(Folders.INPUT)); if (!copy.install("),
+  DEPLOYMENT_IGNORED(
+      "cli",
+      "DeployCommand",
+      "deployer.deployTo(store)",
+      "dev.deltaforge.lifecycle.deploy.Jobs.current(store)"),
+  ROLLBACK_TO_WRONG_VERSION(
+      "lifecycle",
+      "RollbackPhase",
+      "store.state(version)",
+      "store.state(version < start.base().number() ? version + 1 : version - 1)"),
+  ROLLBACK_ALWAYS_CONFIRMED(
+      "store", "RollbackRequest", "lastPlace = confirmed ?", "lastPlace = true ?"),
+  ROLLBACK_MISCOUNTS("store", "BatchHistory", "new BatchList(last - after,", "new BatchList(last,"),
+  FINGERPRINT_IGNORED(
+      "engine", "KeyHistory", "mark.fingerprint().equals(fingerprint)", "fingerprint != null"),
+  CANCELLATION_IGNORED(
+      "engine",
+      "Cancellations",
+      "operations.forEach(Operation::cancel);",
+      "operations.forEach(operation -> operation.stopped.complete(true));"),
+  QUARANTINE_WITHOUT_BATCH(
+      "lifecycle",
+      "AutoQuarantine",
+      "attempts.checkLimits(outcome.state());",
+      "attempts.checkLimits(outcome.state()); if (outcome != null) return reflecting(batches, outcome);");
+
+  private final String module;
+  private final String className;
+  private final String right;
+  private final String wrong;
+
+  Bug(String module, String className, String right, String wrong) {
+    this.module = module;
+    this.className = className;
+    this.right = right;
+    this.wrong = wrong;
+  }
+
   /** Returns a copy of the one-machine distribution, with the bugs compiled into its jars. */
   static Cli plant(Path folder, Bug... bugs) throws IOException {
     Path sound = Packaged.CLI.home();
@@ -26,17 +105,19 @@ record Bug(String module, String className, String right, String wrong) {
     return Cli.in(folder);
   }
 
-  private void compileInto(List<Path> jars, Path scratch) throws IOException {
+  private String editedSource() throws IOException {
     Path original =
         Folders.files(Path.of("../..", module, "src/main/java")).stream()
             .filter(file -> file.endsWith(className + ".java"))
             .findFirst()
             .orElseThrow();
     String source = Files.readString(original);
-    assertThat(source).as("the place for a bug in %s", original).contains(right);
-    Path edited =
-        Files.writeString(scratch.resolve(original.getFileName()), source.replace(right, wrong));
+    assertThat(source.contains(right)).as("%s has %s", original, right).isTrue();
+    return source.replace(right, wrong);
+  }
 
+  private void compileInto(List<Path> jars, Path scratch) throws IOException {
+    Path edited = Files.writeString(scratch.resolve(className + ".java"), editedSource());
     Path classes = scratch.resolve("classes");
     String classPath = String.join(":", jars.stream().map(Path::toString).toList());
     Path jar =

@@ -37,36 +37,23 @@ class PlantedBugsIT {
 
   @Test
   void aDeltaAppliedTwice() throws IOException {
-    String add = "map(newRecord, keyEnd, 1, newFingerprint);";
-    assertThat(brokenBy(new Bug("engine", "Mapper", add, add + "if (Math.random() < 0.2) " + add)))
-        .contains(Promise.EXACT, Promise.CHANGES);
+    assertThat(brokenBy(Bug.DELTA_APPLIED_TWICE)).contains(Promise.EXACT, Promise.CHANGES);
   }
 
   @Test
   void aDeltaSkipped() throws IOException {
-    String update = "pass.update(changes)";
-    assertThat(
-            brokenBy(
-                new Bug(
-                    "engine", "Mapper", update, "{ if (Math.random() > 0.2) " + update + "; }")))
-        .contains(Promise.EXACT, Promise.CHANGES);
+    assertThat(brokenBy(Bug.DELTA_SKIPPED)).contains(Promise.EXACT, Promise.CHANGES);
   }
 
   @Test
   void aStaleLatest() throws IOException {
-    String confirmed = "return version.get();";
-    String stale =
-        "return store.version(Math.max(1, version.get().number() - (Math.random() < 0.05 ? 1 : 0)));";
-    assertThat(brokenBy(new Bug("server", "HeadReader", confirmed, stale)))
-        .containsExactly(Promise.MONOTONIC);
+    assertThat(brokenBy(Bug.STALE_LATEST)).containsExactly(Promise.MONOTONIC);
   }
 
   /** This one can also cost a version its kept input, after which the product rightly stops. */
   @Test
   void aCommitWithoutItsFence() throws IOException {
-    String ifAbsent = "Files.createLink(target, staged);";
-    String regardless = "Files.move(staged, target, StandardCopyOption.ATOMIC_MOVE);";
-    Bug bug = new Bug("store", "LocalStorage", ifAbsent, regardless);
+    Bug bug = Bug.COMMIT_WITHOUT_FENCE;
     assertThat(brokenIn(runUnlessStuck(campaign -> {}, bug)))
         .containsAnyOf(Promise.ONCE, Promise.WHOLE);
   }
@@ -81,10 +68,7 @@ class PlantedBugsIT {
 
   @Test
   void anAcknowledgementBeforeTheSync() throws IOException {
-    Report report =
-        runLosingPower(
-            new Bug("store", "LocalFiles", "channel.force(true);", ""),
-            new Bug("store", "LocalStorage", "out.getFD().sync();", ""));
+    Report report = runLosingPower(Bug.NO_CHANNEL_SYNC, Bug.NO_STREAM_SYNC);
 
     assertThat(brokenIn(report)).containsAnyOf(Promise.ONCE, Promise.MONOTONIC, Promise.PUBLISHED);
   }
@@ -99,15 +83,12 @@ class PlantedBugsIT {
 
   @Test
   void theFilesOfABatchInTheWrongOrder() throws IOException {
-    String accept = "answer(request, () -> ingest.accept(submission, files));";
-    String reversed = "java.util.Collections.reverse(files);" + accept;
-    assertThat(brokenBy(new Bug("server", "BatchRoutes", accept, reversed)))
-        .contains(Promise.EXACT, Promise.CHANGES);
+    assertThat(brokenBy(Bug.FILES_IN_WRONG_ORDER)).contains(Promise.EXACT, Promise.CHANGES);
   }
 
   @Test
   void aSnapshotThatDeletesNothing() throws IOException {
-    Bug bug = new Bug("engine", "PendingInput", "replaced.add(batch.input());", "");
+    Bug bug = Bug.SNAPSHOT_DELETES_NOTHING;
     assertThat(brokenIn(run(campaign -> campaign.load().addSnapshotsAndPins(), bug)))
         .contains(Promise.EXACT);
   }
@@ -118,21 +99,9 @@ class PlantedBugsIT {
     Report report =
         run(
             Campaign::addAdminTasks,
-            new Bug(
-                "server",
-                "VersionRoutes",
-                "store.kept().pin(version, length)",
-                "store.kept().pin(version, Duration.ZERO)"),
-            new Bug(
-                "store",
-                "Backup",
-                "if (!copy.install(",
-                "target.delete(List.of(Folders.INPUT)); if (!copy.install("),
-            new Bug(
-                "cli",
-                "DeployCommand",
-                "deployer.deployTo(store)",
-                "dev.deltaforge.lifecycle.deploy.Jobs.current(store)"));
+            Bug.PIN_LAPSES,
+            Bug.BACKUP_WITHOUT_INPUT,
+            Bug.DEPLOYMENT_IGNORED);
 
     assertThat(brokenIn(report))
         .containsExactlyInAnyOrder(Promise.PINNED, Promise.BACKED_UP, Promise.DEPLOYED);
@@ -148,9 +117,7 @@ class PlantedBugsIT {
 
   @Test
   void aRollbackToTheWrongVersion() throws IOException {
-    String wrong = "store.state(version < start.base().number() ? version + 1 : version - 1)";
-    Report report =
-        runRepairs(new Bug("lifecycle", "RollbackPhase", "store.state(version)", wrong));
+    Report report = runRepairs(Bug.ROLLBACK_TO_WRONG_VERSION);
 
     assertThat(brokenIn(report)).contains(Promise.ROLLED_BACK, Promise.EXACT);
   }
@@ -160,18 +127,10 @@ class PlantedBugsIT {
   void repairsThatCutCorners() throws IOException {
     Report report =
         runRepairs(
-            new Bug("store", "RollbackRequest", "lastPlace = confirmed ?", "lastPlace = true ?"),
-            new Bug("store", "BatchHistory", "new BatchList(last - after,", "new BatchList(last,"),
-            new Bug(
-                "engine",
-                "KeyHistory",
-                "mark.fingerprint().equals(fingerprint)",
-                "fingerprint != null"),
-            new Bug(
-                "engine",
-                "Cancellations",
-                "operations.forEach(Operation::cancel);",
-                "operations.forEach(operation -> operation.stopped.complete(true));"));
+            Bug.ROLLBACK_ALWAYS_CONFIRMED,
+            Bug.ROLLBACK_MISCOUNTS,
+            Bug.FINGERPRINT_IGNORED,
+            Bug.CANCELLATION_IGNORED);
 
     System.out.print(report);
     assertThat(report.findings().breaches().stream().map(Breach::what).distinct())
@@ -184,12 +143,7 @@ class PlantedBugsIT {
 
   @Test
   void anAutomaticQuarantineWithoutItsBatch() throws IOException {
-    Bug bug =
-        new Bug(
-            "lifecycle",
-            "AutoQuarantine",
-            "attempts.checkLimits(outcome.state());",
-            "attempts.checkLimits(outcome.state()); if (outcome != null) return reflecting(batches, outcome);");
+    Bug bug = Bug.QUARANTINE_WITHOUT_BATCH;
     assertThat(brokenIn(runRepairs(bug))).contains(Promise.CONTAINED);
   }
 
