@@ -29,8 +29,9 @@ enum Bug {
   STALE_LATEST(
       "server",
       "HeadReader",
-      "return version.get();",
-      "return store.version(Math.max(1, version.get().number() - (Math.random() < 0.05 ? 1 : 0)));"),
+      "return version.soon();",
+      "return version.soon().thenApply(latest ->"
+          + " store.version(Math.max(1, latest.number() - (Math.random() < 0.05 ? 1 : 0))));"),
   COMMIT_WITHOUT_FENCE(
       "store",
       "LocalStorage",
