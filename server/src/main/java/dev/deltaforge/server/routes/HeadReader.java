@@ -28,6 +28,9 @@ import java.util.concurrent.CompletableFuture;
 public final class HeadReader implements RecentVersion.Head, AutoCloseable {
   private static final Duration DEADLINE = Duration.ofSeconds(3);
 
+  /** The leader announces its versions, so this only finds those of a command beside it. */
+  private static final Duration BACKGROUND_POLL = Duration.ofMillis(500);
+
   /**
    * The latest version, and the batches after it.
    *
@@ -86,6 +89,15 @@ public final class HeadReader implements RecentVersion.Head, AutoCloseable {
 
   @Override
   public void awaitAfter(long number, Duration most) throws InterruptedException {
+    awaitAfter(number, most, BACKGROUND_POLL);
+  }
+
+  /** As {@link #awaitAfter}, for a client that waits. */
+  void pollAfter(long number, Duration most) throws InterruptedException {
+    awaitAfter(number, most, poll);
+  }
+
+  private void awaitAfter(long number, Duration most, Duration every) throws InterruptedException {
     long deadline = System.nanoTime() + most.toNanos();
     long seen = wakeUp.count();
     while (unconfirmedVersion.get() <= number && deadline - System.nanoTime() > 0) {
@@ -93,7 +105,7 @@ public final class HeadReader implements RecentVersion.Head, AutoCloseable {
         throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "This server is stopping. Ask again.");
       }
       // All who wait wake at the same moments, and so share one read of the store.
-      wakeUp.await(seen, poll.minusNanos(Math.floorMod(System.nanoTime(), poll.toNanos())));
+      wakeUp.await(seen, every.minusNanos(Math.floorMod(System.nanoTime(), every.toNanos())));
       seen = wakeUp.count();
     }
   }

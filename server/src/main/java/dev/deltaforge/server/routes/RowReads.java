@@ -80,7 +80,9 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
               .known(asked.atLeast.getAsLong())
               .flatMap(version -> fromMemory(asked.query.at(version.number()))));
     }
-    recent.keepFollowing();
+    if (tables.fetchesAhead()) {
+      recent.keepFollowing();
+    }
     CompletableFuture<Version> latest = head.versionSoon();
     notes.setAttribute(CHOSEN, latest);
     return latest.thenApplyAsync(version -> fromMemory(asked.query.at(version.number())), thread);

@@ -129,7 +129,7 @@ public final class StatusRoutes {
   private void status(Context request) throws IOException, InterruptedException {
     OptionalLong after = new RequestParameters(request).number("after");
     if (after.isPresent()) {
-      head.awaitAfter(after.getAsLong(), LONGEST_WAIT);
+      head.pollAfter(after.getAsLong(), LONGEST_WAIT);
     }
     HeadReader.Position position = head.position();
     Version version = position.version();

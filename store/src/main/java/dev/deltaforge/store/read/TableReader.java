@@ -118,6 +118,11 @@ public final class TableReader implements AutoCloseable {
     }
   }
 
+  /** Returns whether there is a cache on disk for {@link #prepare} to fill. */
+  public boolean fetchesAhead() {
+    return roomBytes > 0;
+  }
+
   /**
    * Gets ready for reads of a version: indexes the tables that were read of late, and fetches their
    * segments into the cache on disk, waiting {@code most} for the new ones. If they outgrow the
