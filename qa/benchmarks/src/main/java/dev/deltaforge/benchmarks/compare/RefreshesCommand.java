@@ -12,6 +12,7 @@ import dev.deltaforge.corpus.Compression;
 import dev.deltaforge.corpus.Load;
 import dev.deltaforge.zset.Digest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,6 +54,9 @@ public final class RefreshesCommand implements Callable<Integer> {
   @Option(names = "--duckdb", description = "Also time DuckDB's warm rerun of the final crawl.")
   boolean duckdb;
 
+  @Option(names = "--warm-builds", description = "Then empty the stores and build, so many times.")
+  int warmBuilds;
+
   private record Running(Path store, Meter meter, ServerDriver driver, List<Cost> costs) {
     double meanCoreS() {
       return costs.stream().mapToDouble(Cost::coreS).average().orElseThrow();
@@ -89,7 +93,7 @@ public final class RefreshesCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Takes a new store of each build through all loads, and returns the last version's digests. */
+  /** Takes a new store of each build through all loads, and returns the digests after them. */
   private Map<String, Digest> serve(List<Machine> builds, Iterator<Step> steps, Path scratch)
       throws IOException, InterruptedException {
     List<Machine.Server> processes = new ArrayList<>();
@@ -105,14 +109,22 @@ public final class RefreshesCommand implements Callable<Integer> {
       }
       Running theirs = servers.get(0);
       Running ours = servers.get(1);
-      publish(steps.next(), servers);
+      Step firstCrawl = steps.next();
+      publish(firstCrawl, servers);
       report("build", theirs, ours);
       for (String load : loads.split(",", -1)) {
         Load.parse(load).forEach(batch -> publish(steps.next(), servers));
         report(load, theirs, ours);
       }
       ours.driver.verify();
-      return ours.driver.digests();
+      Map<String, Digest> tables = ours.driver.digests();
+      Path noLines = Files.createFile(scratch.resolve("empty.jsonl"));
+      for (int build = 0; build < warmBuilds; build++) {
+        servers.forEach(server -> server.driver.empty(noLines));
+        publish(firstCrawl, servers);
+        report("warm build", theirs, ours);
+      }
+      return tables;
     } finally {
       processes.forEach(Machine.Server::close);
     }

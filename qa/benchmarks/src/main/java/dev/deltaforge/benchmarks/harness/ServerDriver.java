@@ -7,10 +7,12 @@ import dev.deltaforge.client.Client;
 import dev.deltaforge.client.NewBatch;
 import dev.deltaforge.client.Query;
 import dev.deltaforge.protocol.Progress;
+import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Verification;
 import dev.deltaforge.zset.Digest;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -66,6 +68,15 @@ public final class ServerDriver {
         step.changed(),
         changed);
     return (System.nanoTime() - start) / 1e9;
+  }
+
+  /** Deletes every page by a snapshot without lines, off the meter. */
+  public void empty(Path noLines) {
+    client.submit(
+        NewBatch.of("crawl").withKind(Submission.Kind.CONFIRMED_SNAPSHOT), List.of(noLines));
+    client.run("full");
+    clean(1);
+    meter.awaitRest();
   }
 
   /** Returns the server's own account of the last run. */
