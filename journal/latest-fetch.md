@@ -28,6 +28,8 @@ One check is weaker. A snapshot in JSON Lines forgets its pages' fetches, so a r
 ## Tests
 
 `RecrawlTest` has Wget crawl a changing site five times with `--warc-dedup`, and compares the tables with a rerun, for archives in and out of order. `RevisitTest` shuffles 2,400 random fetches into batches and runs.
+An independent review repeated that once on a local cluster with HDFS and two ingest processes: six crawls of 400 to 521 URLs, with about 300 revisits each, in shuffled files among which older ones came again.
+After each crawl, and a new fetch of the at most six URLs that the answers listed, all tables equalled those of a new store that was given the site's pages as JSON Lines.
 `ReleasedRevisitsTest` sends revisits to the stores of each release.
 
 Five scripts could no longer test. `a-short-read-outage-hides-a-stale-revisit`, `one-failed-open-hides-a-stale-revisit`, `a-page-that-no-run-took-in-hides-a-stale-revisit` and
