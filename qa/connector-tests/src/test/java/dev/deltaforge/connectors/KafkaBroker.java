@@ -73,7 +73,9 @@ final class KafkaBroker extends ServerProcess {
   /** Makes a topic, and returns its source's URL. */
   String create(String topic, int partitions) throws Exception {
     admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1))).all().get();
-    awaitEnd(topic, partitions - 1, 0);
+    for (int partition = 0; partition < partitions; partition++) {
+      awaitEnd(topic, partition, 0);
+    }
     return "kafka://" + address() + "/" + topic;
   }
 
