@@ -14,6 +14,7 @@ final class BlockReader {
   private final Segment segment;
   private final int atOnce;
   private byte[] rows = {};
+  private byte[] cached;
 
   // Either is null if the cache has no room for it.
   private final CachedIndexes cachedIndexes;
@@ -92,18 +93,14 @@ final class BlockReader {
    * the file takes in the blocks up to {@code last}.
    */
   int readRows(BlockIndex root, int n, BlockIndex chunk, int block, int last) {
-    int rawSize = cachedBlocks == null ? 0 : cachedBlocks.copy(n, block, rows);
-    if (rawSize > rows.length) {
-      makeRoom(rawSize);
-      rawSize = cachedBlocks.copy(n, block, rows);
-    }
-    if (rawSize > 0) {
-      return rawSize;
+    cached = cachedBlocks == null ? null : cachedBlocks.get(n, block);
+    if (cached != null) {
+      return cached.length;
     }
     int size = chunk.bytes(block);
     int ahead = (int) (chunk.offset(block) - chunk.offset(last)) + chunk.bytes(last);
     int at = load(root.offset(n) - chunk.offset(block), size, ahead);
-    rawSize = Blocks.rawSize(window, at, size);
+    int rawSize = Blocks.rawSize(window, at, size);
     makeRoom(rawSize);
     Blocks.unpack(window, at, size, rows);
     if (cachedBlocks != null && !cacheIsFull) {
@@ -131,7 +128,7 @@ final class BlockReader {
   }
 
   byte[] rows() {
-    return rows;
+    return cached != null ? cached : rows;
   }
 
   /** Brings a block into the window, verifies its checksum, and returns where it starts there. */
