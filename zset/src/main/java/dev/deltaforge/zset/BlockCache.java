@@ -1,5 +1,6 @@
 package dev.deltaforge.zset;
 
+import dev.deltaforge.zset.CachedBlocks.PagePool;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Map;
@@ -41,6 +42,7 @@ public final class BlockCache {
   private static final int DEFAULT_HEAP_SHARE = 8;
 
   private final long budgetBytes;
+  private final PagePool pages = new PagePool();
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
 
   // These are guarded by this, which is locked before any entry and never after one.
@@ -81,7 +83,7 @@ public final class BlockCache {
       throw new IllegalArgumentException(
           "A block cache cannot have %d bytes.".formatted(budgetBytes));
     }
-    this.budgetBytes = budgetBytes;
+    this.budgetBytes = budgetBytes == 0 ? 0 : Math.min(budgetBytes, PagePool.limitBytes() / 2);
   }
 
   /** Returns the budget of a process that runs tasks, unless its operator sets another. */
@@ -129,6 +131,10 @@ public final class BlockCache {
 
   public long budgetBytes() {
     return budgetBytes;
+  }
+
+  PagePool pages() {
+    return pages;
   }
 
   /** Returns the segment's entry of that kind, which may be new; or null if it has no room. */

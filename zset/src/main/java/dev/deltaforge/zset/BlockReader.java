@@ -14,7 +14,6 @@ final class BlockReader {
   private final Segment segment;
   private final int atOnce;
   private byte[] rows = {};
-  private byte[] cached;
 
   // Either is null if the cache has no room for it.
   private final CachedIndexes cachedIndexes;
@@ -93,14 +92,18 @@ final class BlockReader {
    * the file takes in the blocks up to {@code last}.
    */
   int readRows(BlockIndex root, int n, BlockIndex chunk, int block, int last) {
-    cached = cachedBlocks == null ? null : cachedBlocks.get(n, block);
-    if (cached != null) {
-      return cached.length;
+    int rawSize = cachedBlocks == null ? 0 : cachedBlocks.copy(n, block, rows);
+    if (rawSize > rows.length) {
+      makeRoom(rawSize);
+      rawSize = cachedBlocks.copy(n, block, rows);
+    }
+    if (rawSize > 0) {
+      return rawSize;
     }
     int size = chunk.bytes(block);
     int ahead = (int) (chunk.offset(block) - chunk.offset(last)) + chunk.bytes(last);
     int at = load(root.offset(n) - chunk.offset(block), size, ahead);
-    int rawSize = Blocks.rawSize(window, at, size);
+    rawSize = Blocks.rawSize(window, at, size);
     makeRoom(rawSize);
     Blocks.unpack(window, at, size, rows);
     if (cachedBlocks != null && !cacheIsFull) {
@@ -128,7 +131,7 @@ final class BlockReader {
   }
 
   byte[] rows() {
-    return cached != null ? cached : rows;
+    return rows;
   }
 
   /** Brings a block into the window, verifies its checksum, and returns where it starts there. */

@@ -36,7 +36,7 @@ public final class Words {
   static int common(byte[] a, int aFrom, byte[] b, int bFrom, int count) {
     if (aFrom <= a.length - Long.BYTES && bFrom <= b.length - Long.BYTES) {
       long differing = at(a, aFrom) ^ at(b, bFrom);
-      if (differing != 0 || count <= Long.BYTES) {
+      if (differing != 0) {
         return Math.min(count, Long.numberOfTrailingZeros(differing) / Byte.SIZE);
       }
     }

@@ -23,7 +23,6 @@ public final class RowWriter {
 
   private static final int LONG_VALUE = 4 << 10;
 
-  private static final java.lang.invoke.VarHandle WORDS = java.lang.invoke.MethodHandles.byteArrayViewVarHandle(long[].class, java.nio.ByteOrder.nativeOrder());
   private byte[] bytes = new byte[256];
   private int length;
 
@@ -57,13 +56,7 @@ public final class RowWriter {
   /** Appends bytes that are already encoded. */
   public void writeBytes(byte[] source, int from, int to) {
     reserve(to - from);
-    if (to - from <= 16 && from <= source.length - 16 && length <= bytes.length - 16) {
-      long second = (long) WORDS.get(source, from + 8);
-      WORDS.set(bytes, length, (long) WORDS.get(source, from));
-      WORDS.set(bytes, length + 8, second);
-    } else {
-      System.arraycopy(source, from, bytes, length, to - from);
-    }
+    System.arraycopy(source, from, bytes, length, to - from);
     length += to - from;
   }
 
@@ -183,16 +176,10 @@ public final class RowWriter {
 
   void reserve(int more) {
     if (more > bytes.length - length) {
-      grow(more);
-    }
-  }
-
-  private void grow(int more) {
-    {
       int needed = Math.addExact(length, more);
       // The few bytes that end a long value should not have it copied to a still larger array.
       int ample = more > LONG_VALUE ? needed + 256 : 0;
-      bytes = Arrays.copyOf(bytes, Math.max(Math.max(needed, ample), length < 1 << 16 ? 4 * length : length + length / 2));
+      bytes = Arrays.copyOf(bytes, Math.max(Math.max(needed, ample), length + length / 2));
     }
   }
 

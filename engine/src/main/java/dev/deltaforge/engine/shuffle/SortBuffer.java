@@ -260,7 +260,7 @@ final class SortBuffer {
       // The sorter reads whole words, and so a little past the last row.
       int needed = Math.addExact(offset, length + Long.BYTES);
       if (needed > arena.length) {
-        arena = Arrays.copyOf(arena, Math.max(needed, (used < 1 << 14 ? 4 : 2) * used));
+        arena = Arrays.copyOf(arena, Math.max(needed, 2 * used));
       }
       LONGS.set(arena, used, weight);
       INTS.set(arena, offset - Integer.BYTES, length);
