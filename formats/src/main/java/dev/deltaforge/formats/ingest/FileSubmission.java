@@ -67,7 +67,7 @@ record FileSubmission(
                 batch.submissions(),
                 attempt,
                 keys,
-                ingestion -> submit(ingestion, keys, places, deployment));
+                ingestion -> submit(ingestion.savingRefetch(), keys, places, deployment));
       } catch (Overtaken e) {
         // A pipe cannot be read twice.
         if (tries == MOST_TRIES || batch.locations().stream().anyMatch(FileSources::isPipe)) {

@@ -8,12 +8,14 @@ import dev.deltaforge.formats.marker.Rebasing;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.protocol.Submitted.Refetch;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.Upload.Accepted;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -25,10 +27,18 @@ import java.util.stream.IntStream;
  */
 final class JointIngestion implements AutoCloseable {
   private final List<BatchIngestion> shares = new ArrayList<>();
+  private Optional<RefetchLists> refetchLists = Optional.empty();
 
   /** Takes over an ingestion that has written nothing yet. */
   void add(BatchIngestion share) {
     shares.add(shares.isEmpty() ? share : share.movedTo(upload()));
+  }
+
+  /** Saves the URLs to fetch again, for a request whose repeat may find its files gone. */
+  JointIngestion savingRefetch() {
+    BatchIngestion any = shares.get(0);
+    refetchLists = Optional.of(new RefetchLists(any.store().storage(), any.submission().id()));
+    return this;
   }
 
   List<BatchIngestion> shares() {
@@ -66,6 +76,9 @@ final class JointIngestion implements AutoCloseable {
 
   /** As the other {@code accept}. Throws with this code if the files must be read again. */
   Accepted accept(Batch batch, Function<Batch, Accepted> append, ErrorCode code) {
+    if (!shares.get(0).isRepeat()) {
+      refetchLists.ifPresent(lists -> lists.add(refetch()));
+    }
     Accepted accepted;
     try (Rebasing rebasing = new Rebasing(shares.get(0).store(), code)) {
       upload().rebaseWith(rebasing::of);
@@ -80,23 +93,39 @@ final class JointIngestion implements AutoCloseable {
 
   /** Returns the answer to the batch's producer. */
   Submitted submitted(Accepted accepted, List<List<StagedBatch>> files) {
-    shares.stream()
-        .filter(it -> it.submission().kind() == Kind.CHANGES_SKIPPING_REVISITS)
-        .forEach(it -> it.revisits().judgeIfOvertaken(accepted.inputVersion()));
+    Refetch refetch = refetchOnceAccepted(accepted);
     ParsedFile all =
         ParsedFile.join(files.stream().flatMap(List::stream).map(StagedBatch::lines).toList());
-    List<Submitted.Refetch> refetch = shares.stream().map(it -> it.revisits().refetch()).toList();
     return new Submitted(
         accepted.inputVersion(),
         accepted.duplicate(),
         all.skipped(),
         all.gaps().lost(),
         shares.stream().mapToLong(it -> it.revisits().stale()).sum(),
-        new Submitted.Refetch(
-            refetch.stream().mapToLong(Submitted.Refetch::count).sum(),
-            refetch.stream().flatMap(it -> it.urls().stream()).toList()),
+        refetch,
         shares.stream().anyMatch(BatchIngestion::lacksNewFields),
         all.warnings());
+  }
+
+  private Refetch refetchOnceAccepted(Accepted accepted) {
+    Refetch before = refetch();
+    shares.stream()
+        .filter(it -> it.submission().kind() == Kind.CHANGES_SKIPPING_REVISITS)
+        .forEach(it -> it.revisits().judgeIfOvertaken(accepted.inputVersion()));
+    Refetch now = refetch();
+    if (!now.equals(before)) {
+      refetchLists.ifPresent(lists -> lists.add(now));
+    }
+    return accepted.duplicate() && now.count() == 0
+        ? refetchLists.map(RefetchLists::all).orElse(now)
+        : now;
+  }
+
+  private Refetch refetch() {
+    List<Refetch> each = shares.stream().map(it -> it.revisits().refetch()).toList();
+    return new Refetch(
+        each.stream().mapToLong(Refetch::count).sum(),
+        each.stream().flatMap(it -> it.urls().stream()).toList());
   }
 
   @Override

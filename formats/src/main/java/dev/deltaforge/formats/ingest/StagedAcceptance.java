@@ -83,7 +83,12 @@ record StagedAcceptance(Store store, Ingestions ingestions, OrderKinds orderKind
                     attempt,
                     keys,
                     ingestion ->
-                        accept(ingestion, keys, files, ingestions.checks(), ErrorCode.BAD_INPUT)));
+                        accept(
+                            ingestion.savingRefetch(),
+                            keys,
+                            files,
+                            ingestions.checks(),
+                            ErrorCode.BAD_INPUT)));
     store
         .bases()
         .release(

@@ -8,6 +8,7 @@ import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.run.Phases;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
@@ -362,6 +363,34 @@ class RevisitTest {
     assertThat(site.submit(tuesday, "tuesday.warc").duplicate()).isTrue();
     assertThat(site.submit(tuesday, "tuesday.warc").refetch().urls()).containsExactly(URL);
     assertThat(site.submit(skipping(), "tuesday.warc").refetch().urls()).containsExactly(URL);
+  }
+
+  @Test
+  void aRepeatNamesTheUrlsThoughItsStagedFilesAreGone() throws IOException {
+    send(response(URL, "b", "closed", 2));
+    Submission tuesday = skipping();
+    try (var sent = Files.newInputStream(site.file("tuesday.warc", revisit(URL, "a", 1)))) {
+      var staged = List.of(site.ingest.stage("pages", "x.warc", StreamCompression.UNSTATED, sent));
+      site.ingest.accept(tuesday, staged);
+      publish();
+
+      assertThat(site.ingest.accept(tuesday, staged).refetch().urls()).containsExactly(URL);
+    }
+  }
+
+  @Test
+  void aRepeatNamesTheUrlsThoughItsFilesHaveLeftTheInbox() throws IOException {
+    send(response(URL, "b", "closed", 2));
+    Path outdated = site.file("store/refetch/10000/list", "");
+    Submission tuesday = skipping();
+    String name = "store/inbox/tuesday.warc";
+    site.file(name, revisit(URL, "a", 1));
+    site.submit(tuesday, name);
+
+    assertThat(site.submit(tuesday, name).refetch().urls()).containsExactly(URL);
+    publish();
+    assertThat(site.submit(tuesday, name).refetch().urls()).containsExactly(URL);
+    assertThat(outdated).doesNotExist();
   }
 
   @Test
