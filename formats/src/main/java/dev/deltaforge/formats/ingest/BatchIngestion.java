@@ -249,7 +249,9 @@ record BatchIngestion(
               .formatted(submission.id(), repeat.first().number()));
     }
     if (isSame && hasRevisits(lines)) {
-      revisits.judgeRepeat(lines.parts());
+      // The other files of a repeat are not kept, and the log has their lines already.
+      var kept = files.stream().map(StagedBatch::lines).filter(this::hasRevisits).toList();
+      revisits.judgeRepeat(ParsedFile.join(kept).parts());
     }
     String content = isSame ? repeat.first().content() : "other";
     return new Batch(

@@ -9,6 +9,7 @@ import dev.deltaforge.engine.run.Phases;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.stream.StreamCompression;
+import dev.deltaforge.formats.stream.UploadWait;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
@@ -369,12 +370,29 @@ class RevisitTest {
   void aRepeatNamesTheUrlsThoughItsStagedFilesAreGone() throws IOException {
     send(response(URL, "b", "closed", 2));
     Submission tuesday = skipping();
-    try (var sent = Files.newInputStream(site.file("tuesday.warc", revisit(URL, "a", 1)))) {
-      var staged = List.of(site.ingest.stage("pages", "x.warc", StreamCompression.UNSTATED, sent));
-      site.ingest.accept(tuesday, staged);
-      publish();
+    var staged = List.of(stage(tuesday, revisit(URL, "a", 1)));
+    site.ingest.accept(tuesday, staged);
+    publish();
 
-      assertThat(site.ingest.accept(tuesday, staged).refetch().urls()).containsExactly(URL);
+    assertThat(site.ingest.accept(tuesday, staged).refetch().urls()).containsExactly(URL);
+  }
+
+  @Test
+  void aRepeatNamesTheUrlsThoughOneOfItsFilesHasNoRevisit() throws IOException {
+    String page = response(URL + 2, "c", "new", 2);
+    Submission tuesday = skipping();
+    site.file("tuesday.warc", page + revisit(URL, "a", 1));
+    site.submit(tuesday, "tuesday.warc");
+    site.store.storage().delete(List.of("refetch"));
+
+    var staged = List.of(stage(tuesday, page), stage(tuesday, revisit(URL, "a", 1)));
+
+    assertThat(site.ingest.accept(tuesday, staged).refetch().urls()).containsExactly(URL);
+  }
+
+  private Ingest.StagedBatch stage(Submission batch, String archive) throws IOException {
+    try (var sent = Files.newInputStream(site.file("x.warc", archive))) {
+      return site.ingest.stage(batch, "x.warc", StreamCompression.UNSTATED, sent, UploadWait.ALONE);
     }
   }
 
