@@ -21,9 +21,12 @@ import dev.deltaforge.testkit.JobDriver;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run takes as many pending batches as fit, and the next one the rest. */
 class BoundedRunsTest {
@@ -32,6 +35,8 @@ class BoundedRunsTest {
           pipeline.output(
               "words", Scoring.words(pipeline).filter(BoundedRunsTest::isSound), "note", "word");
   private static final Limits TWO_BATCHES = new Limits(1000, 2, 1 << 30, 1000, 4096);
+  private static final AtomicInteger WORDS_OF_THE_WORKFLOW = new AtomicInteger();
+  private static final AtomicInteger MOST_WORDS_OF_A_WORKFLOW = new AtomicInteger();
 
   @TempDir Path folder;
   private Store store;
@@ -93,6 +98,20 @@ class BoundedRunsTest {
     driver.checkAgainstRerun();
   }
 
+  @Test
+  @ExpectedToFail(value = "verify is not sliced", withExceptions = AssertionError.class)
+  void verifyTakesNoMoreThanItsWorkersHaveRoomToShuffle() {
+    store = Drivers.newStore(folder, 7, new Limits(1000, 1000, 100_000, 1000, 4096));
+    driver = new JobDriver(WORDS, store, new Cramped(new ThreadRunner(store.storage(), 1), 10_000));
+    submit(IntStream.range(0, 20).mapToObj(i -> "x".repeat(1000 + i)).toArray(String[]::new));
+    long version = driver.run().version();
+    MOST_WORDS_OF_A_WORKFLOW.set(0);
+
+    driver.engine().verify(driver.job(), version);
+
+    assertThat(MOST_WORDS_OF_A_WORKFLOW).hasValueBetween(1, 10);
+  }
+
   private record Cramped(Runner runner, long scratchBytes) implements Runner {
     @Override
     public int shards(long inputBytes, int partitions) {
@@ -101,6 +120,7 @@ class BoundedRunsTest {
 
     @Override
     public Workflow open(JobCode job, int shards) {
+      WORDS_OF_THE_WORKFLOW.set(0);
       return runner.open(job, shards);
     }
 
@@ -140,6 +160,7 @@ class BoundedRunsTest {
   }
 
   static boolean isSound(Scoring.Word word) {
+    MOST_WORDS_OF_A_WORKFLOW.accumulateAndGet(WORDS_OF_THE_WORKFLOW.incrementAndGet(), Math::max);
     if (word.word().equals("poison")) {
       throw new IllegalArgumentException("poison");
     }
