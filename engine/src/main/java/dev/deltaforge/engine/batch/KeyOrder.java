@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.batch;
 
+import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.zset.Cursor;
 import java.nio.ByteBuffer;
@@ -50,6 +51,22 @@ public final class KeyOrder {
     hasRecord = recordRow != null;
     record = hasRecord ? ByteBuffer.wrap(recordRow.row()).getLong(keyEnd) : 0;
     stamp = orderRow == null ? Stamp.NONE : Stamp.read(orderRow.row(), keyEnd, orderRow.length());
+  }
+
+  /** Starts on a key, from what {@link #toBytes} gave in any process. */
+  public void start(byte[] saved) {
+    hasRecord = saved[0] != 0;
+    record = ByteBuffer.wrap(saved).getLong(1);
+    stamp = Stamp.read(saved, 1 + Long.BYTES, saved.length);
+  }
+
+  /** Returns all that it knows of the key. */
+  public byte[] toBytes() {
+    RowWriter out = new RowWriter();
+    out.writeFixed(hasRecord ? 1 : 0, 1);
+    out.writeFixed(record, Long.BYTES);
+    stamp.appendTo(out);
+    return out.toArray();
   }
 
   /** Supplies the saved stamp late, but before the first line that has a stamp. */

@@ -65,7 +65,8 @@ record BatchIngestion(
       Optional<Supplier<JobCode>> later,
       Submission submission,
       Optional<Receipt> earlier,
-      Attempt attempt) {
+      Attempt attempt,
+      KeptKeys.Owners owners) {
     Input<?> input = job.input(submission.input());
     InputSchema schema = new BatchSchema(store, job.identity(), input).save();
     return new BatchIngestion(
@@ -79,7 +80,7 @@ record BatchIngestion(
         earlier,
         false,
         store.upload(attempt),
-        new RevisitGuard(new InputKeys(store, input.name(), schema.key())));
+        new RevisitGuard(new InputKeys(store, input.name(), schema.key()), owners));
   }
 
   /** Begins a {@link Repeat} of the batch that has this receipt. */
@@ -89,7 +90,8 @@ record BatchIngestion(
       Submission submission,
       Input<?> input,
       InputSchema now,
-      Receipt first) {
+      Receipt first,
+      KeptKeys.Owners owners) {
     // The id may be a quarantine's, which has no version.
     int version = new Repeat(first).schemaVersion();
     InputSchema then = now.has(version) ? now.asOf(version) : now;
@@ -104,7 +106,7 @@ record BatchIngestion(
         Optional.of(first),
         !now.losesNothingIn(then.number()),
         store.upload(),
-        new RevisitGuard(new InputKeys(store, input.name(), then.key())));
+        new RevisitGuard(new InputKeys(store, input.name(), then.key()), owners));
   }
 
   /** Returns this ingestion with another upload in place of its own, which must be unused. */

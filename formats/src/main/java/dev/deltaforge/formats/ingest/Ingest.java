@@ -113,6 +113,11 @@ public final class Ingest implements AutoCloseable {
     ingestProcesses = processes;
   }
 
+  /** Has other processes look up the kept pages of revisits. */
+  public void lookUpOn(KeptKeys.Owners owners) {
+    ingestions.lookUpOn(owners);
+  }
+
   /** Accepts local files, and the files under folders, as one batch. */
   public Submitted submit(Submission submission, List<Path> paths) {
     return submit(submission, paths.stream().map(Path::toString).toList(), Optional.empty());

@@ -28,6 +28,7 @@ final class Ingestions {
   private final Supplier<Optional<JobCode>> outgoingJob;
   private final Function<String, Optional<FormerInput>> formerInputs;
   private volatile boolean hasBatches;
+  private volatile KeptKeys.Owners owners = KeptKeys.Owners.NONE;
 
   /** The last job that was found to have no outgoing job. It can never get one later. */
   private volatile WeakReference<JobCode> soleJob = new WeakReference<>(null);
@@ -44,6 +45,10 @@ final class Ingestions {
     this.knownJob = knownJob;
     this.outgoingJob = outgoingJob;
     this.formerInputs = formerInputs;
+  }
+
+  void lookUpOn(KeptKeys.Owners others) {
+    owners = others;
   }
 
   /** Notes that the store has accepted a batch. */
@@ -150,7 +155,8 @@ final class Ingestions {
                     later,
                     submission,
                     earlier,
-                    attempt));
+                    attempt,
+                    owners));
   }
 
   /** A producer that names no input may mean the live job's, or that of the one being built. */
@@ -184,7 +190,7 @@ final class Ingestions {
       Input<?> input = now.input(Optional.of(name));
       return Optional.of(
           BatchIngestion.repeat(
-              store, now, submission, reading.apply(input), schemas.of(input), first));
+              store, now, submission, reading.apply(input), schemas.of(input), first, owners));
     }
     return formerInputs
         .apply(name)
@@ -196,7 +202,8 @@ final class Ingestions {
                     submission,
                     reading.apply(former.standIn(name)),
                     schemas.of(name, former.format()),
-                    first));
+                    first,
+                    owners));
   }
 
   private Optional<JobCode> outgoingBeside(JobCode now) {

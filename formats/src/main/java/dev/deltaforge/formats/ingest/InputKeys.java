@@ -7,7 +7,6 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.input.PendingInput;
-import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Part;
@@ -17,9 +16,9 @@ import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentReader;
-import dev.deltaforge.zset.ZSetCursor;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -45,18 +44,15 @@ record InputKeys(Store store, String input, Shape.Struct shape) {
   }
 
   /** Starts the order of each of these keys from what the state has for it. */
-  <T> void start(State state, Map<ByteBuffer, T> keys, Function<T, KeyOrder> orderOf) {
+  <T> void start(
+      State state, Map<ByteBuffer, T> keys, Function<T, KeyOrder> orderOf, KeptKeys.Owners owners) {
+    Map<byte[], T> sorted = inSavedOrder(keys);
+    var question = new KeptKeys(KeptKeys.Sets.of(state, input), List.copyOf(sorted.keySet()));
+    Iterator<T> values = sorted.values().iterator();
     try (SegmentReader reader = new SegmentReader(store.storage())) {
-      // Not the fingerprints: those are derived, so they may be lost or damaged until the next run.
-      ZSetCursor live = reader.set(state.segments(SetNames.records(input)));
-      ZSetCursor quarantined = reader.set(state.segments(SetNames.quarantined(input)));
-      ZSetCursor stamps = reader.set(state.segments(SetNames.order(input)));
-      inSavedOrder(keys)
-          .forEach(
-              (routed, value) -> {
-                Cursor record = find(live, routed) != null ? live : find(quarantined, routed);
-                orderOf.apply(value).start(record, find(stamps, routed), routed.length);
-              });
+      for (byte[] saved : question.complete(owners.ask(question), reader)) {
+        orderOf.apply(values.next()).start(saved);
+      }
     }
   }
 
@@ -101,9 +97,5 @@ record InputKeys(Store store, String input, Shape.Struct shape) {
 
   static long hashOf(ByteBuffer key) {
     return Hashing.xxh3_64().hashBytesToLong(key.array(), key.position(), key.remaining());
-  }
-
-  private static Cursor find(ZSetCursor set, byte[] routed) {
-    return set.select(routed, routed.length).next() ? set : null;
   }
 }

@@ -40,9 +40,12 @@ import java.util.stream.Stream;
  * first fetch. The store has B and cannot bring A back, so only the crawler can mend that page.
  */
 final class RevisitGuard implements Precondition {
-  /** Revisits are checked in rounds of about this much memory, and so many rounds at a time. */
-  private static final long ROUND_BYTES = Runtime.getRuntime().maxMemory() / 64;
+  /** Revisits are checked in rounds of at most this much memory. */
+  private static final int ROUND_KIB = (int) (Runtime.getRuntime().maxMemory() / 64 >> 10);
 
+  private static final Semaphore MEMORY_KIB = new Semaphore(4 * ROUND_KIB, true);
+
+  /** A guard needs one to read or compute, and not while it waits for the keys' owners. */
   private static final Semaphore TURNS = new Semaphore(4, true);
 
   /** Beyond this, to compare keys would hold up other batches, and the guard is asked again. */
@@ -52,11 +55,16 @@ final class RevisitGuard implements Precondition {
 
   private final Store store;
   private final InputKeys keys;
+  private final KeptKeys.Owners owners;
   private List<Part> parts = List.of();
   private Optional<UnmatchedRevisits> found = Optional.empty();
   private long judgedUpTo;
 
-  RevisitGuard(InputKeys keys) {
+  /** Finds the parts that share a key with the batch, unless the batch is large. */
+  private Optional<KeyFilter> ownKeys = Optional.empty();
+
+  RevisitGuard(InputKeys keys, KeptKeys.Owners owners) {
+    this.owners = owners;
     this.keys = keys;
     store = keys.store();
   }
@@ -98,7 +106,7 @@ final class RevisitGuard implements Precondition {
    * its pages between the first judgement and its place in the log.
    */
   synchronized void judgeIfOvertaken(long place) {
-    if (found.isEmpty() || heldBefore(place)) {
+    if (found.isEmpty() || stillHoldsAfter(place - 1)) {
       return;
     }
     try {
@@ -108,14 +116,6 @@ final class RevisitGuard implements Precondition {
           ErrorCode.UNAVAILABLE,
           "The batch was accepted, but its revisits could not be compared. Repeat it under its id.",
           e);
-    }
-  }
-
-  private boolean heldBefore(long place) {
-    try {
-      return holdsAfter(place - 1, List.of());
-    } catch (DeltaForgeException cleanedUp) {
-      return false;
     }
   }
 
@@ -136,7 +136,7 @@ final class RevisitGuard implements Precondition {
 
   @Override
   public synchronized void check() {
-    if (!holdsAfter(store.accepted(), List.of())) {
+    if (!stillHoldsAfter(store.accepted())) {
       store.atHead(head -> judgeAt(head, early -> false));
     }
     if (stale() > 0) {
@@ -161,23 +161,57 @@ final class RevisitGuard implements Precondition {
 
   @Override
   public synchronized boolean holdsAfter(long logged, List<Batch> sameEntry) {
+    return holdsUpTo(logged, MOST_LATE_LINES) && isUnaffectedBy(sameEntry, MOST_LATE_LINES);
+  }
+
+  /** Nobody waits for this, and to judge again would read the keys of the later batches too. */
+  private boolean stillHoldsAfter(long logged) {
+    try {
+      return holdsUpTo(logged, Long.MAX_VALUE);
+    } catch (DeltaForgeException e) {
+      // Clean-up may have taken those batches. The next judgement reports any lasting failure.
+      return false;
+    }
+  }
+
+  private boolean holdsUpTo(long logged, long mostLinesToFilter) {
     if (logged > judgedUpTo) {
-      if (!isUnaffectedBy(store.batches(judgedUpTo, logged))) {
+      if (!isUnaffectedBy(store.batches(judgedUpTo, logged), mostLinesToFilter)) {
         return false;
       }
       judgedUpTo = logged;
     }
-    return isUnaffectedBy(sameEntry);
+    return true;
+  }
+
+  private byte[][] askOwners(KeptKeys question) {
+    TURNS.release();
+    try {
+      return owners.ask(question);
+    } finally {
+      TURNS.acquireUninterruptibly();
+    }
   }
 
   private UnmatchedRevisits judgeAt(Version head, Predicate<byte[]> repeatAtEnd) {
+    // A KiB holds a usual line. Longer ones take more rounds.
+    int roundKib = (int) Math.min(ROUND_KIB, linesOf(parts) + 1);
+    MEMORY_KIB.acquireUninterruptibly(roundKib);
     TURNS.acquireUninterruptibly();
     try {
+      if (linesOf(parts) <= MOST_LATE_LINES) {
+        ownKeys = Optional.of(KeyFilter.ofKeysIn(keys, parts));
+      }
       long accepted = store.accepted();
       found =
           Optional.of(
               new UnmatchedRevisits(
-                  keys, keys.after(accepted, head), parts, ROUND_BYTES, repeatAtEnd));
+                  keys,
+                  this::askOwners,
+                  keys.after(accepted, head),
+                  parts,
+                  (long) roundKib << 10,
+                  repeatAtEnd));
       judgedUpTo = accepted;
       return found.get();
     } catch (DamagedFileException e) {
@@ -190,11 +224,16 @@ final class RevisitGuard implements Precondition {
           e);
     } finally {
       TURNS.release();
+      MEMORY_KIB.release(roundKib);
     }
   }
 
+  private static long linesOf(List<Part> parts) {
+    return parts.stream().mapToLong(Part::lines).sum();
+  }
+
   /** Compares only hashes of keys, so it may wrongly say no, but hardly ever. */
-  private boolean isUnaffectedBy(List<Batch> batches) {
+  private boolean isUnaffectedBy(List<Batch> batches, long mostLinesToFilter) {
     List<Part> late = new ArrayList<>();
     for (Batch batch : Batch.byInput(batches)) {
       boolean isOurs = batch.input().equals(keys.input());
@@ -204,7 +243,10 @@ final class RevisitGuard implements Precondition {
         late.addAll(batch.parts());
       }
     }
-    if (late.isEmpty() || late.stream().mapToLong(Part::lines).sum() > MOST_LATE_LINES) {
+    if (ownKeys.isPresent() && linesOf(late) <= mostLinesToFilter) {
+      late = ownKeys.get().select(late);
+    }
+    if (late.isEmpty() || linesOf(late) > MOST_LATE_LINES) {
       return late.isEmpty();
     }
     List<Part> own = KeyFilter.ofKeysIn(keys, late).select(parts);

@@ -43,6 +43,7 @@ final class UnmatchedRevisits {
   final Urls unconfirmed = new Urls();
 
   private final InputKeys keys;
+  private final KeptKeys.Owners owners;
   private final Contents before;
   private final List<Part> batch;
   private final Predicate<byte[]> repeatAtEnd;
@@ -75,11 +76,13 @@ final class UnmatchedRevisits {
    */
   UnmatchedRevisits(
       InputKeys keys,
+      KeptKeys.Owners owners,
       Contents before,
       List<Part> batch,
       long mostBytes,
       Predicate<byte[]> repeatAtEnd) {
     this.keys = keys;
+    this.owners = owners;
     this.before = before;
     this.batch = batch;
     this.repeatAtEnd = repeatAtEnd;
@@ -102,7 +105,7 @@ final class UnmatchedRevisits {
     if (round.isEmpty()) {
       return;
     }
-    keys.start(before.state(), round, page -> page.order);
+    keys.start(before.state(), round, page -> page.order, owners);
     replay(KeyFilter.ofKeys(keys, round.keySet()).select(before.lines()), Long.MIN_VALUE);
     replay(batch, 0);
     // A key may be in several rounds, and counts in the one that has read its last open revisit.

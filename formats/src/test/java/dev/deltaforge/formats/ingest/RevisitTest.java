@@ -17,6 +17,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.zset.SegmentReader;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -104,6 +105,32 @@ class RevisitTest {
 
     assertUnconfirmed(revisit(URL, "a", 1));
     assertStale(revisit(URL + 2, "a", 1));
+  }
+
+  @Test
+  void aPageThatChangesWhileItsOwnerIsAskedMakesItsRevisitStale() throws IOException {
+    send(response(URL, "a", "open", 1));
+    site.file("meanwhile.warc", response(URL, "b", "closed", 2));
+    AtomicBoolean wasAsked = new AtomicBoolean();
+    site.ingest.lookUpOn(
+        question -> {
+          try (var reader = new SegmentReader(site.store.storage())) {
+            byte[][] answers = question.read(reader);
+            if (!wasAsked.getAndSet(true)) {
+              site.submit("meanwhile.warc");
+              site.publish();
+              site.store.clean(1);
+            }
+            return answers;
+          } catch (IOException e) {
+            throw new AssertionError(e);
+          }
+        });
+    site.file("crawl.warc", revisit(URL, "a", 1));
+
+    assertThatThrownBy(() -> site.submit("crawl.warc")).hasMessageContaining(URL);
+
+    assertThat(site.store.accepted()).isEqualTo(2);
   }
 
   @Test
@@ -324,7 +351,12 @@ class RevisitTest {
 
     var found =
         new UnmatchedRevisits(
-            keys, keys.after(0, site.store.head()), site.lastBatch().parts(), 1, row -> false);
+            keys,
+            KeptKeys.Owners.NONE,
+            keys.after(0, site.store.head()),
+            site.lastBatch().parts(),
+            1,
+            row -> false);
 
     assertThat(found.stale.first).containsExactly(URL, URL + 2);
   }

@@ -103,7 +103,8 @@ class SnapshotTest extends SiteTest {
             Optional.empty(),
             dump,
             Optional.empty(),
-            Attempt.ONLY)) {
+            Attempt.ONLY,
+            KeptKeys.Owners.NONE)) {
       Batch checked = ingestion.guard(List.of(staged), new OrderKinds(site.store), any -> {}).get();
       site.submit("others");
 

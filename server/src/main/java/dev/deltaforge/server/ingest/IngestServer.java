@@ -6,6 +6,7 @@ import static dev.deltaforge.server.http.AccessRole.READ;
 import static io.javalin.http.HandlerType.GET;
 
 import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.formats.ingest.KeptKeys;
 import dev.deltaforge.formats.ingest.ParseCall;
 import dev.deltaforge.formats.marker.FingerprintCache;
 import dev.deltaforge.formats.marker.FingerprintLookup;
@@ -24,6 +25,7 @@ import dev.deltaforge.server.routes.BatchRoutes;
 import dev.deltaforge.server.routes.RequestLimiters;
 import dev.deltaforge.server.routes.Responses;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.cache.SharedFiles;
 import dev.deltaforge.zset.Segment;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
@@ -39,6 +41,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * and has the leader commit them. It never leads, runs or answers a read, and it polls no storage.
  */
 public final class IngestServer implements AutoCloseable {
+  private static final int MOST_OPEN_FILES = 128;
+
   private record Health(String status, boolean listed) {}
 
   private final ProcessHeader process = new ProcessHeader();
@@ -46,6 +50,7 @@ public final class IngestServer implements AutoCloseable {
   private final LeaderTracker leader;
   private final Listener listener;
   private final OwnerSocket socket;
+  private final SharedFiles files;
   private final AtomicBoolean closed = new AtomicBoolean();
 
   /** Starts listening. The store and the ingest stay the caller's to close. */
@@ -66,7 +71,10 @@ public final class IngestServer implements AutoCloseable {
     ingest.markings().lookUpThrough(lookup);
     leader = new LeaderTracker(servers, calls, roster);
     var acceptor =
-        new RemoteAcceptor(peers, calls, leader::servers, Optional.empty(), roster::generation);
+        new RemoteAcceptor(
+            peers, calls, leader::servers, Optional.empty(), roster::generation, roster);
+    files = new SharedFiles(store.storage(), MOST_OPEN_FILES);
+    peers.serve(KeyOwners.TOPIC, KeptKeys.class, KeyOwners.answeringFrom(files));
     peers.serve(ServerUploads.PARSE, ParseCall.class, call -> call.runIn(ingest));
     RequestLimiters limiters = RequestLimiters.forCores(1);
     List<Route> routes =
@@ -112,6 +120,7 @@ public final class IngestServer implements AutoCloseable {
       leader.close();
       listener.close();
       socket.close();
+      files.close();
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -139,11 +140,16 @@ final class OwnerLookup implements FingerprintLookup {
     return calls;
   }
 
-  private BitSet answersTo(List<Call> calls, List<Probe> probes) {
-    CompletableFuture.allOf(calls.stream().map(Call::answer).toArray(CompletableFuture[]::new))
+  /** Returns once all have ended in any way, or the time is up. */
+  static void awaitAll(Stream<CompletableFuture<byte[]>> answers, Duration patience) {
+    CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
         .exceptionally(failure -> null)
         .completeOnTimeout(null, patience.toMillis(), TimeUnit.MILLISECONDS)
         .join();
+  }
+
+  private BitSet answersTo(List<Call> calls, List<Probe> probes) {
+    awaitAll(calls.stream().map(Call::answer), patience);
 
     BitSet found = new BitSet();
     long askedBytes = 0;

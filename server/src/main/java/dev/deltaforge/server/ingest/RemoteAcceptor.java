@@ -13,6 +13,7 @@ import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.server.peer.Calls;
 import dev.deltaforge.server.peer.Peers;
+import dev.deltaforge.server.peer.Roster;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.Outlook;
 import dev.deltaforge.store.metadata.Refusal;
@@ -56,6 +57,7 @@ final class RemoteAcceptor implements Acceptor {
   private final Supplier<List<String>> servers;
   private final Optional<Acceptor> own;
   private final Supplier<String> generation;
+  private final Roster roster;
 
   /** Where each upload that is under way has begun. */
   private final Map<String, String> begunAt = new ConcurrentHashMap<>();
@@ -71,7 +73,9 @@ final class RemoteAcceptor implements Acceptor {
       Calls calls,
       Supplier<List<String>> servers,
       Optional<Acceptor> own,
-      Supplier<String> generation) {
+      Supplier<String> generation,
+      Roster roster) {
+    this.roster = roster;
     this.generation = generation;
     this.peers = peers;
     this.calls = calls;
@@ -186,13 +190,17 @@ final class RemoteAcceptor implements Acceptor {
     }
   }
 
-  /** The guards of snapshots and revisits read many keys, so all servers share that work. */
+  /**
+   * All servers share the guards that read many keys: of snapshots, and of revisits if no ingest
+   * process does.
+   */
   private List<String> orderFor(JointBatch batch, List<List<StagedBatch>> files) {
     List<String> urls = new ArrayList<>(servers.get());
     if (batch.shares().stream().anyMatch(it -> it.kind().isSnapshot())
-        || files.stream()
-            .flatMap(List::stream)
-            .anyMatch(it -> it.lines().gaps().unchanged().records() > 0)) {
+        || (roster.urls().isEmpty()
+            && files.stream()
+                .flatMap(List::stream)
+                .anyMatch(it -> it.lines().gaps().unchanged().records() > 0))) {
       Collections.shuffle(urls);
       return inOrder(own.isPresent() ? List.of() : urls);
     }

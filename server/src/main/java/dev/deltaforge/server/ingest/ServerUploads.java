@@ -70,11 +70,22 @@ public final class ServerUploads implements AutoCloseable {
                 roster::generation,
                 socket::ask,
                 OwnerLookup.PATIENCE));
+    ingest.lookUpOn(
+        new KeyOwners(
+            store.partitions(),
+            roster::urls,
+            (url, question) -> peers.call(url, KeyOwners.TOPIC, question),
+            KeyOwners.PATIENCE));
 
     Acceptor own = new LocalAcceptor(ingest, election::countUploads);
     var acceptor =
         new RemoteAcceptor(
-            peers, calls, () -> otherLeader().stream().toList(), Optional.of(own), () -> null);
+            peers,
+            calls,
+            () -> otherLeader().stream().toList(),
+            Optional.of(own),
+            () -> null,
+            roster);
     batches =
         new BatchRoutes(
             store,
