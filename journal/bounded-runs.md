@@ -59,3 +59,8 @@ Later slices are incremental runs, so they look up and retract the totals of ear
 
 The store then took 918 MB against 638, before any idle compaction. So slices begin only at 16 GiB a core, where a run takes many minutes, and where the build's shuffle might not fit.
 On workers with 22 GB free, a build of 6.6 GB a core was not sliced, though it shuffled three times its bytes. So on Spark a slice is also at most a quarter of the free scratch disk.
+
+## Why `verify` has no slices
+
+A rebuild's slice saves its state in the store, and the next slice is an incremental run on that state. But `verify` only reads a store at rest, and is meant to check the incremental path without using it.
+To divide the keys among passes would need no state. But a later stage needs the rows of all passes, so each further shuffle multiplies the passes. Neither is a small change, so this is [a known issue](../docs/known-issues.md).

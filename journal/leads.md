@@ -21,7 +21,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - The README in the archive links to files that only a checkout has.
 - A bare `approve` takes an unseen hold if the one that its operator saw has closed and another has opened. `--hold` names one exactly.
 - Read: beside a deployment's build, a run gets a quarter of the cores, and so takes over four times as long.
-- The leader looks up the kept pages of all revisits, and one process reads all keys of a snapshot that is not confirmed. `backup` runs on one machine.
+- For each upload with revisits, the leader [scans a hash of every pending line](revisit-owners.md#what-stays-on-the-leader), and one process reads all keys of a snapshot that is not confirmed. `backup` runs on one machine.
 - A stalled upload gets 503 if its keys change and its markers' basis expires. Sending a page again does not repair its damaged kept body.
 - A slice that fails in a reducer or a retraction, or on over 1,000 poison records, makes the run take all later slices at once.
 - When an ingest process joins or leaves, the others' ranges of fingerprints shift, and they read much of them again.

@@ -13,7 +13,7 @@
 | Take uploads in the executor | A record that kills the executor would stop them, and stock Spark gives executors back when idle |
 | **A process of its own, with two calls to the leader for each upload** | Chosen. It reads no batch log, and at rest makes one call in 5 s |
 
-Only the last was built. Snapshots and archives with revisits go to any server, and so still race, because their guards read many keys.
+Only the last was built. Snapshots and archives with revisits go to any server, and so still race, because their guards read many keys. Revisits [have since moved to the leader](revisit-owners.md).
 
 ## When a pack may go
 

@@ -24,10 +24,27 @@ The backlog held almost two rounds, so a run often met a key twice and mapped it
 | GB on disk with one replica, uploads included | 0.71 | 0.83 | 0.85 | 0.93 | 1.09 | 1.44 |
 | load average of the machine's 32 cores, about | 60 | | | 95 | 265 | 250 |
 
-So the backlog was level until other work starved the machine, and that run is to be repeated on a quiet one. A worker used 0.51 cores, its ingest process 0.08, and DataNodes 0.16 for each worker.
+So the backlog was level until other work starved the machine. A worker used 0.51 cores, its ingest process 0.08, and DataNodes 0.16 for each worker.
 
 The disk cannot level off in 17 rounds, because a blob file stays until half of it is dead, or two thirds if there is no idle time. On 240 pages in one process with no idle time, derived state stayed at 1.3 to 1.7 times a fresh one's from round 10 on.
 Kept input reached 1.9 times by round 110, and 2.2 by round 200. The policy bounds it at about three times.
+
+### The half hour again
+
+Two runs at `39724cfc`, each at 6.1 MB a second a worker, on a machine whose load average was about 100. The first had a higher priority, and each worker shared one CPU with its ingest process.
+The second had a tiny corpus, so that the half hour held 91 rounds and not 11. Both ended with the tables of DuckDB's rerun.
+
+| five minutes of the half hour | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 workers, 24,000 pages: most batches pending | 16 | 20 | 20 | 12 | 8 | 16 |
+| median wait, s | 16 | 8 | 13 | 13 | 8 | 16 |
+| longest wait, s | 32 | 41 | 24 | 25 | 18 | 32 |
+| GB on the DataNodes | 3.83 | 4.20 | 4.45 | 4.58 | 4.69 | 4.91 |
+| 2 workers, 1,500 pages: most batches pending | 4 | 2 | 4 | 4 | 4 | 4 |
+| GB on the DataNodes | 0.82 | 1.31 | 1.53 | 1.85 | 1.69 | 1.43 |
+
+**The backlog is level.** A worker and its ingest process used 0.51 of their core. **The disk was not level after 11 rounds.** On the tiny corpus it rose until about round 57 and then fell by a quarter, as the policy for blob files would have it.
+That is one swing, and not yet a level. Its 48 kept versions span 16 rounds, so its sizes say nothing of a large store's.
 
 ## What broke
 
