@@ -72,7 +72,9 @@ class SourcesTest {
     write("a.jsonl", "a=1");
     write("b.jsonl", "b=two");
     sync(store).failed(2, "b.jsonl");
-    assertThat(run("status", store).out()).contains("b.jsonl");
+    assertThat(run("status", store).out())
+        .contains("b.jsonl", "\n  None of the batch was accepted.")
+        .doesNotContain("submit");
     write("b.jsonl", "b=2");
     write("plain.jsonl.gz", "b=3");
     sync(store).failed(2, "plain.jsonl.gz");
@@ -166,6 +168,20 @@ class SourcesTest {
     json("run", store);
     json("clean", store, "--keep", 1);
     assertThat(synced(store, "--replay")).isEqualTo("a=7 b=2 c=3");
+  }
+
+  @Test
+  void aRollbackNamesEverySourceThatItPauses() throws IOException {
+    Path other = Files.createDirectory(folder.resolve("other"));
+    Files.write(other.resolve("z.jsonl"), lines("z=1"));
+    json("source", "add", store, "other", "--from", other);
+    json("source", "sync", store, "other");
+    published(store);
+    write("a.jsonl", "a=1");
+    synced(store);
+
+    assertThat(run("rollback", store, "--to", 1).succeeded().out())
+        .containsSubsequence("source 'in'", "paused", "source 'other'", "paused", "--replay");
   }
 
   @Test

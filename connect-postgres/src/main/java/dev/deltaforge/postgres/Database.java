@@ -186,7 +186,7 @@ final class Database implements AutoCloseable {
             : "";
     return new DeltaForgeException(
         lasts ? ErrorCode.BAD_USAGE : ErrorCode.UNAVAILABLE,
-        "The sink '%s' cannot write to PostgreSQL, which keeps a whole version: %s%s"
+        "The sink '%s' cannot write to PostgreSQL: %s%s"
             .formatted(spec.name(), e.getMessage(), advice),
         e);
   }

@@ -3,6 +3,7 @@ package dev.deltaforge.cli.terminal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
 /** Numbers as a person would say them. */
 public final class Words {
@@ -54,6 +55,11 @@ public final class Words {
   /** Makes text from outside safe to show on one line: no control character reaches a terminal. */
   public static String sanitize(String text) {
     return text.replaceAll("[\\p{Cc}\\u202A-\\u202E\\u2066-\\u2069]", "\uFFFD");
+  }
+
+  /** Returns each line of a text from outside, sanitized, indented and ended. */
+  public static String indented(String text) {
+    return text.lines().map(line -> "  " + sanitize(line) + "\n").collect(Collectors.joining());
   }
 
   /** Returns at most {@code width} characters, the last an ellipsis if any were cut. */

@@ -43,8 +43,7 @@ public final class ConnectorText {
             "  It is paused, since this store is a copy or has moved. `deltaforge %s sync` resumes it here.\n"
                 .formatted(spec.kind()));
       } else if (connector.failure() != null) {
-        text.append(
-            "  Its last try failed: %s\n".formatted(Words.sanitize(connector.failure().message())));
+        text.append(Words.indented("Its last try failed: " + connector.failure().message()));
       }
     }
     others.forEach(it -> text.append("The consumer '%s' %s.\n".formatted(it.name(), position(it))));

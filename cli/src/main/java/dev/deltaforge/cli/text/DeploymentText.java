@@ -131,11 +131,6 @@ public final class DeploymentText {
   }
 
   private static String failure(JsonNode deployment) {
-    return deployment
-        .at("/failure/message")
-        .asText()
-        .lines()
-        .map(line -> "  " + Words.sanitize(line) + "\n")
-        .collect(Collectors.joining());
+    return Words.indented(deployment.at("/failure/message").asText());
   }
 }

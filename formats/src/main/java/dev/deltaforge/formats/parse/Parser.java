@@ -382,7 +382,7 @@ public final class Parser {
               ErrorCode.BAD_INPUT,
               """
               Cannot accept the batch: %s %d of %s %s.
-              None of the batch was accepted. Fix that file, then submit the batch again.%s"""
+              None of the batch was accepted. Fix that file, then try again.%s"""
                   .formatted(
                       format.unit(),
                       line,

@@ -78,7 +78,7 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     add();
     for (String password : Arrays.asList("wrong-one", null)) {
       assertThatThrownBy(() -> library.sync(name, false, password))
-          .hasMessageContaining("DELTAFORGE_SINK_")
+          .hasMessageContainingAll("cannot write to PostgreSQL: ", "DELTAFORGE_SINK_")
           .hasMessageNotContaining("wrong-one");
     }
   }

@@ -2,11 +2,15 @@ package dev.deltaforge.cli.command.publish;
 
 import dev.deltaforge.cli.command.TargetCommand;
 import dev.deltaforge.cli.text.BatchText;
+import dev.deltaforge.cli.text.ConnectorText;
 import dev.deltaforge.client.Service;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.protocol.ConnectorStatus;
 import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.protocol.Submission;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -46,6 +50,17 @@ public final class RollbackCommand extends TargetCommand {
       String advice = "\nThe rollback may have been accepted. Repeat it with --id " + batch.id();
       throw new DeltaForgeException(e.code(), e.getMessage() + advice, e);
     }
-    return report(accepted, () -> BatchText.of(accepted));
+    return report(
+        accepted, () -> BatchText.of(accepted).stripTrailing() + "\n" + pausedSources(service));
+  }
+
+  private static String pausedSources(Service service) {
+    try {
+      List<ConnectorStatus> sources = service.connectors(ConnectorSpec.Kind.SOURCE);
+      return ConnectorText.of(sources.stream().filter(ConnectorStatus::paused).toList(), List.of());
+    } catch (DeltaForgeException e) {
+      // The rollback has been accepted, so the command must not fail.
+      return "The sources could not be listed. `source list` shows which are paused.";
+    }
   }
 }
