@@ -47,6 +47,7 @@
     <module>qa/benchmarks</module>
     <module>qa/fault-tests</module>
     <module>qa/connector-tests</module>
+    <module>qa/released-stores</module>
     <module>qa/runner</module>
   </modules>
 

@@ -48,7 +48,7 @@ record ReleasedStore(int format, Path folder, String name) {
   }
 
   /** Returns the commands that made the store, as arguments of {@link Cli} for any store. */
-  List<Object[]> commandsFor(Path store) throws IOException {
+  List<Object[]> commandsFor(Object store) throws IOException {
     return Files.readAllLines(folder.resolve(name + ".commands")).stream()
         // The releases looked into the class to see that the costly map itself was not edited.
         .map(
@@ -58,7 +58,7 @@ record ReleasedStore(int format, Path folder, String name) {
         .toList();
   }
 
-  private Object argument(String word, Path store) {
+  private Object argument(String word, Object store) {
     if (word.equals("STORE")) {
       return store;
     }

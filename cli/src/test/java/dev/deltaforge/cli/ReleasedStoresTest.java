@@ -5,23 +5,13 @@ import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.net.InternetDomainName;
-import dev.deltaforge.engine.batch.Stamp;
-import dev.deltaforge.examples.webindex.WebIndex;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jsoup.Jsoup;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -29,25 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Upgrades the stores that each release wrote, with the jars that are in them. */
-class ReleasedStoresTest {
-  /** The table of a costly map's answers, which differ from call to call. */
-  private static final String ANSWERS = "stamps";
-
-  private static final int PINNED = 2;
-
-  @TempDir Path folder;
-
-  @BeforeAll
-  static void installJobs(@TempDir Path home) throws IOException {
-    Jars.copy(home.resolve("lib/jobs"), WebIndex.class, Jsoup.class, InternetDomainName.class);
-    System.setProperty("deltaforge.home", home.toString());
-  }
-
-  @AfterAll
-  static void removeJobs() {
-    System.clearProperty("deltaforge.home");
-  }
-
+class ReleasedStoresTest extends UpgradeChecks {
   static Stream<Arguments> stores() {
     return ReleasedStore.FORMATS.stream()
         .flatMap(
@@ -62,13 +34,13 @@ class ReleasedStoresTest {
     Path fresh = folder.resolve("fresh");
     released.commandsFor(fresh).forEach(command -> run(command).succeeded());
 
-    assertKeptVersionsReadTheSame(released);
-    assertRepeatsAreDuplicates(released);
+    assertKeptVersionsReadTheSame(released, upgraded);
+    assertRepeatsAreDuplicates(released, upgraded);
     assertSameLists(upgraded, fresh);
 
     json("run", upgraded);
     json("run", fresh);
-    assertSameRows(released, fresh);
+    assertSameRows(released, upgraded, fresh);
 
     Path batch = Files.writeString(folder.resolve("next.jsonl"), nextBatch(name));
     for (Path store : List.of(upgraded, fresh)) {
@@ -80,14 +52,14 @@ class ReleasedStoresTest {
       assertThat(json("run", store, "--mode", "incremental").get("mode").asText())
           .isEqualTo("incremental");
     }
-    assertSameRows(released, fresh);
+    assertSameRows(released, upgraded, fresh);
 
     for (Path store : List.of(upgraded, fresh)) {
       json("rollback", store, "--to", 1, "--id", "back");
       json("run", store);
     }
-    assertSameRows(released, fresh);
-    assertKeptVersionsReadTheSame(released);
+    assertSameRows(released, upgraded, fresh);
+    assertKeptVersionsReadTheSame(released, upgraded);
 
     json("clean", upgraded, "--keep", 1, "--keep-for", 0);
     assertThat(json("history", upgraded).get("versions"))
@@ -96,7 +68,7 @@ class ReleasedStoresTest {
         .doesNotContain(1L);
     assertThat(export(upgraded, "--version=" + PINNED))
         .isEqualTo(tablesIn(released.exports().resolve("" + PINNED)));
-    assertRepeatsAreDuplicates(released);
+    assertRepeatsAreDuplicates(released, upgraded);
     run("verify", upgraded).succeeded();
   }
 
@@ -187,109 +159,5 @@ class ReleasedStoresTest {
     return released.format() > 1
         ? run("deploy", released.path(), jar, option, "--param=prefix=edition-")
         : run("deploy", released.path(), jar, option);
-  }
-
-  private static String nextBatch(String name) {
-    return name.equals("crawl")
-        ? """
-        {"url": "https://site0.example/0", "html": "<a href='https://site1.example/1'>next</a>"}
-        {"url": "https://site2.example/14", "deleted": true}
-        """
-        : """
-        {"id": 13, "author": "author0", "text": "first note 3"}
-        {"id": 5, "author": "another", "text": "first note 5"}
-        """;
-  }
-
-  private void assertKeptVersionsReadTheSame(ReleasedStore released) throws IOException {
-    for (Path version : foldersIn(released.exports())) {
-      assertThat(export(released.path(), "--version=" + version.getFileName()))
-          .isEqualTo(tablesIn(version));
-    }
-  }
-
-  private static void assertRepeatsAreDuplicates(ReleasedStore released) throws IOException {
-    assertThat(released.commandsFor(released.path()))
-        .filteredOn(command -> List.of("submit", "quarantine").contains(command[0]))
-        .isNotEmpty()
-        .allSatisfy(command -> assertThat(json(command).get("duplicate").asBoolean()).isTrue());
-  }
-
-  private static void assertSameLists(Path upgraded, Path fresh) {
-    Map.of(
-            "batches", List.of("id", "kind", "pending"),
-            "quarantined", List.of("key", "reason"))
-        .forEach(
-            (command, fields) -> {
-              JsonNode expected = json(command, fresh);
-              JsonNode actual = json(command, upgraded);
-              for (String field : fields) {
-                assertThat(actual.findValues(field)).isEqualTo(expected.findValues(field));
-              }
-            });
-  }
-
-  private void assertSameRows(ReleasedStore released, Path fresh) throws IOException {
-    Map<String, List<JsonNode>> actual = export(released.path(), "--format=jsonl");
-    Map<String, List<JsonNode>> expected = export(fresh, "--format=jsonl");
-    if (expected.containsKey(ANSWERS)) {
-      List<JsonNode> answers = actual.remove(ANSWERS);
-      assertThat(answers.stream().map(row -> row.get("text")))
-          .isEqualTo(expected.remove(ANSWERS).stream().map(row -> row.get("text")).toList());
-      assertNoSavedAnswerWasAskedForAgain(released, answers);
-    }
-    assertThat(actual).isEqualTo(expected);
-    String input = released.name().equals("crawl") ? "--input=crawl" : "--input=notes";
-    assertThat(recordsOf(released.path(), input)).isEqualTo(recordsOf(fresh, input));
-    assertSameLists(released.path(), fresh);
-  }
-
-  /** Leaves out the dates of fetches and of deletes, which no earlier release kept. */
-  private Map<String, List<JsonNode>> recordsOf(Path store, String input) throws IOException {
-    Map<String, List<JsonNode>> lines = export(store, input);
-    for (List<JsonNode> all : lines.values()) {
-      all.removeIf(line -> line.has("deleted") && line.has(Stamp.ARCHIVE_DATE));
-      all.forEach(line -> ((ObjectNode) line).remove(Stamp.ARCHIVE_DATE));
-    }
-    return lines;
-  }
-
-  private static void assertNoSavedAnswerWasAskedForAgain(
-      ReleasedStore released, List<JsonNode> answers) throws IOException {
-    Map<String, JsonNode> saved = new TreeMap<>();
-    for (Path version : foldersIn(released.exports())) {
-      for (JsonNode row : tablesIn(version).get(ANSWERS)) {
-        saved.put(row.get("text").asText(), row.get("stamp"));
-      }
-    }
-    assertThat(answers)
-        .filteredOn(row -> saved.containsKey(row.get("text").asText()))
-        .hasSizeGreaterThan(5)
-        .allSatisfy(
-            row -> assertThat(row.get("stamp")).isEqualTo(saved.get(row.get("text").asText())));
-  }
-
-  private Map<String, List<JsonNode>> export(Path store, String option) throws IOException {
-    Path out = Files.createTempDirectory(folder, "export");
-    json("export", store, "--out", out, option);
-    return tablesIn(out);
-  }
-
-  private static Map<String, List<JsonNode>> tablesIn(Path export) throws IOException {
-    Map<String, List<JsonNode>> tables = new TreeMap<>();
-    for (Path table : foldersIn(export)) {
-      List<JsonNode> rows = Folders.rows(table);
-      rows.sort(Comparator.comparing(JsonNode::toString));
-      tables.put(table.getFileName().toString(), rows);
-    }
-    return tables;
-  }
-
-  private static List<Path> foldersIn(Path parent) throws IOException {
-    try (Stream<Path> paths = Files.list(parent)) {
-      List<Path> folders = paths.filter(Files::isDirectory).toList();
-      assertThat(folders).isNotEmpty();
-      return folders;
-    }
   }
 }
