@@ -69,11 +69,33 @@ def run_beside_readers(server):
     [reader.join() for reader in readers]
 
 
+def delay_the_watchdog(server):
+    """As on an overloaded machine, the watchdog and the threads that it starts get a core late."""
+    threads = [int(path.split("/")[4]) for path in glob.glob(f"/proc/{server.process.pid}/task/*/comm") if name_in(path).startswith("deltaforge-watc")]
+    for thread in threads or broken("no watchdog"):
+        os.sched_setaffinity(thread, BUSY_CORE)
+        os.setpriority(os.PRIO_PROCESS, thread, 19)
+
+
+def name_in(path):
+    try:
+        return open(path).read()
+    except OSError:
+        return ""  # The thread has ended.
+
+
+BUSY_CORE = {max(os.sched_getaffinity(0))}
+rival = subprocess.Popen(["sh", "-c", "while :; do :; done"])
+atexit.register(rival.kill)
+os.sched_setaffinity(rival.pid, BUSY_CORE)
+
+
 def harm_after(text, store, rounds):
     df("init", store, "--pipeline", "Hoard", "--jar", "job.jar", "--partitions", "2")
     server = Server(store, "--every", "off", java="-Xmx256m")
     server.must("PUT", "/v1/inputs/notes/batches/first", [dict(id=str(n), text="fine") for n in range(100)])
     server.must("POST", "/v1/runs")
+    delay_the_watchdog(server)
     server.must("PUT", "/v1/inputs/notes/batches/bad", [dict(id="culprit", text=text)])
     last, end = [time.time()], threading.Event()
     def watch():
@@ -95,5 +117,5 @@ def harm_after(text, store, rounds):
 
 if harm_after("throw", "control", 2):
     broken("the control")
-harm = harm_after("hoard", "store", 12)
+harm = next(filter(None, (harm_after("hoard", f"store-{n}", 2) for n in range(6))), None)
 verdict(bool(harm), harm or "the server stayed whole, or ended")
