@@ -59,7 +59,7 @@ public final class RandomAnswers implements Job {
     boolean dies = words.contains(FATAL) && Outside.read(log).lines().noneMatch(FATAL::equals);
     Outside.append(log, String.join("\n", words) + "\n");
     if (dies) {
-      Outside.start("kill", "-9", "" + ProcessHandle.current().pid());
+      Outside.start("sh", "-c", "kill -9 " + ProcessHandle.current().pid());
       Thread.currentThread().join();
     } else if (words.contains(SLOW)) {
       while (Outside.exists(log.resolveSibling(GATE))) {
