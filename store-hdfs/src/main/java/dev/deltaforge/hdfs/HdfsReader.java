@@ -27,10 +27,14 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 final class HdfsReader implements OpenFile {
   private static final long PAUSE_MILLIS = 250;
 
+  /** The header of a log's entry comes with its sections, which saves a round trip for each. */
+  private static final int READ_AHEAD_BYTES = 32 << 10;
+
   private final Hdfs hdfs;
   private final HedgedReads hedged;
   private final String path;
   private volatile LocatedFile in;
+  private volatile byte[] firstBytes = {};
 
   /**
    * Whether the last read was so slow that it was hedged. The next one then locates the file again,
@@ -63,7 +67,17 @@ final class HdfsReader implements OpenFile {
           reopen();
         }
         long start = System.nanoTime();
-        readFrom(in, position, into, offset, length);
+        if (position == 0 && path.startsWith(Folders.LOGS + "/")) {
+          byte[] ahead = new byte[(int) Math.min(READ_AHEAD_BYTES, in.length())];
+          readFrom(in, 0, ahead, 0, ahead.length);
+          firstBytes = ahead;
+        }
+        byte[] held = firstBytes;
+        if (position + length <= held.length) {
+          System.arraycopy(held, (int) position, into, offset, length);
+        } else {
+          readFrom(in, position, into, offset, length);
+        }
         if (System.nanoTime() - start >= hedged.hedgeDelay().toNanos()) {
           stalled = true;
         }
