@@ -90,7 +90,8 @@ public final class Server implements AutoCloseable {
     tables = new TableRoutes(store, backend.files(), owners, head, limiters, repairs::onDamage);
     LocalService service = LocalService.withoutRunner(store, backend.job());
     uploads =
-        new ServerUploads(store, backend.ingest(), election, peers, settings.address().host());
+        new ServerUploads(
+            store, backend.ingest(), backend.job(), election, peers, settings.address().host());
     routes =
         Stream.of(
                 List.of(BatchRoutes.inputs(backend.job(), limiters)),

@@ -52,7 +52,7 @@ class IngestProcessTest extends ServerCase {
 
     assertThat(calls)
         .anyMatch(call -> call.matches("create uploads/.*pack"))
-        .noneMatch(call -> call.contains("logs/batches"));
+        .noneMatch(call -> call.contains("logs/batches") || call.contains("logs/deployment"));
     assertThat(direct.submit(BATCH, document("1", "a b")).duplicate()).isTrue();
     assertRefused(ErrorCode.ID_REUSED, () -> direct.submit(BATCH, document("1", "c")));
     assertThat(published(server)).isEqualTo(Map.of("a", 1L, "b", 1L));

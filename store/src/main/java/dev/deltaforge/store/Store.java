@@ -11,6 +11,7 @@ import dev.deltaforge.store.io.OverlayStorage;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.io.Watch;
 import dev.deltaforge.store.log.LogStore;
+import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.CopiedLogs;
@@ -55,6 +56,7 @@ public final class Store implements AutoCloseable {
   private final OpenDrafts drafts;
   private final UploadHold hold;
   private final Outlooks outlooks;
+  private volatile Supplier<Optional<Register.Entry>> deploymentSource = Optional::empty;
   private final PackWriter packs;
   private volatile boolean isPastRestores;
 
@@ -250,8 +252,23 @@ public final class Store implements AutoCloseable {
   /** Reads the deployment, unless this process knows one that is as new as the outlook's. */
   public void follow(Outlook outlook) {
     if (knownDeploymentNumber() < outlook.deployment()) {
+      deploymentSource.get().ifPresent(logs.deployment()::learn);
+    }
+    if (knownDeploymentNumber() < outlook.deployment()) {
       logs.deployment().get();
     }
+  }
+
+  /**
+   * Has {@link #follow} ask for another process's {@link #knownDeploymentEntry} first. An entry has
+   * three replicas, which cannot serve a thousand processes at once.
+   */
+  public void followThrough(Supplier<Optional<Register.Entry>> source) {
+    deploymentSource = source;
+  }
+
+  public Register.Entry knownDeploymentEntry() {
+    return logs.deployment().knownEntry();
   }
 
   /** Returns the number of the last entry of the deployment log that this process has read. */

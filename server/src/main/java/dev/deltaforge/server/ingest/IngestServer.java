@@ -5,6 +5,7 @@ import static dev.deltaforge.server.http.AccessRole.ANYONE;
 import static dev.deltaforge.server.http.AccessRole.READ;
 import static io.javalin.http.HandlerType.GET;
 
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.ingest.KeptKeys;
 import dev.deltaforge.formats.ingest.ParseCall;
@@ -26,6 +27,7 @@ import dev.deltaforge.server.routes.RequestLimiters;
 import dev.deltaforge.server.routes.Responses;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.cache.SharedFiles;
+import dev.deltaforge.store.log.Register;
 import dev.deltaforge.zset.Segment;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
@@ -35,6 +37,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.LoggerFactory;
 
 /**
  * A running ingest process. It takes uploads by a server's own routes, writes them to the store,
@@ -70,6 +73,7 @@ public final class IngestServer implements AutoCloseable {
             OwnerLookup.PATIENCE);
     ingest.markings().lookUpThrough(lookup);
     leader = new LeaderTracker(servers, calls, roster);
+    store.followThrough(() -> deploymentEntry(calls, roster.generation()));
     var acceptor =
         new RemoteAcceptor(
             peers, calls, leader::servers, Optional.empty(), roster::generation, roster);
@@ -126,10 +130,23 @@ public final class IngestServer implements AutoCloseable {
 
   /** A version's whole state may not fit this heap, and the servers have it anyway. */
   private List<Segment> segmentsOf(FingerprintRange range, Calls calls) {
+    return List.of(ask(calls, OwnerLookup.SEGMENTS, range, Segment[].class));
+  }
+
+  private Optional<Register.Entry> deploymentEntry(Calls calls, String generation) {
+    try {
+      return Optional.of(ask(calls, ServerUploads.DEPLOYMENT, generation, Register.Entry.class));
+    } catch (DeltaForgeException e) {
+      LoggerFactory.getLogger(IngestServer.class).debug("The store is asked instead.", e);
+      return Optional.empty();
+    }
+  }
+
+  private <R> R ask(Calls calls, String topic, Object call, Class<R> type) {
     List<String> servers = leader.servers();
     String server =
         servers.stream().filter(url -> !calls.isSilent(url)).findFirst().orElse(servers.get(0));
-    return List.of(calls.ask(server, OwnerLookup.SEGMENTS, range, Segment[].class, () -> true));
+    return calls.ask(server, topic, call, type, () -> true);
   }
 
   private void health(Context request) {

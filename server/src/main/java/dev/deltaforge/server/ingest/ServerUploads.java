@@ -3,6 +3,7 @@ package dev.deltaforge.server.ingest;
 import static dev.deltaforge.server.http.AccessRole.READ;
 import static io.javalin.http.HandlerType.GET;
 
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Acceptor;
@@ -33,11 +34,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A server's part in uploads: it commits for others while it leads, and lists ingest processes. */
 public final class ServerUploads implements AutoCloseable {
+  static final String DEPLOYMENT = "deployment-entry";
   static final String PARSE = "parse-files";
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerUploads.class);
@@ -47,12 +50,20 @@ public final class ServerUploads implements AutoCloseable {
   private final OwnerSocket socket;
   private final BatchRoutes batches;
   private final String storeName;
+  private final JarReplicas jarReplicas;
   private final Roster roster = new Roster(System::nanoTime);
   private final CoalescedCall<Void, List<String>> listings = new CoalescedCall<>(any -> list());
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Daemons.named("roster"));
 
-  public ServerUploads(Store store, Ingest ingest, Election election, Peers peers, String host) {
+  public ServerUploads(
+      Store store,
+      Ingest ingest,
+      Supplier<JobCode> job,
+      Election election,
+      Peers peers,
+      String host) {
+    jarReplicas = new JarReplicas(store.storage(), job);
     this.election = election;
     storeName = BatchRoutes.nameOf(store);
     calls = new Calls(peers);
@@ -102,6 +113,13 @@ public final class ServerUploads implements AutoCloseable {
                 return election.hasLongQueue();
               }
             });
+    peers.serve(
+        DEPLOYMENT,
+        String.class,
+        generation -> {
+          requireGeneration(generation);
+          return store.knownDeploymentEntry();
+        });
     RemoteAcceptor.serve(peers, own, this::requireGeneration);
     peers.serve(
         Roster.TOPIC,
@@ -111,12 +129,20 @@ public final class ServerUploads implements AutoCloseable {
                 roster.hear(report).orElse(null), election.leads(), roster.generation()));
   }
 
-  /** Keeps the list up to date while another server leads. */
+  /** Keeps the list up to date while another server leads, and else the jars' replicas. */
   public void start() {
     long millis = Roster.REPORT_EVERY.toMillis();
     var unused =
         timer.scheduleWithFixedDelay(
-            () -> listings.join(null), millis, millis, TimeUnit.MILLISECONDS);
+            () -> {
+              int processes = listings.join(null).size();
+              if (election.leads()) {
+                jarReplicas.provideFor(processes);
+              }
+            },
+            millis,
+            millis,
+            TimeUnit.MILLISECONDS);
   }
 
   public Roster roster() {

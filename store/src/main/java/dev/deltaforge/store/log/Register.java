@@ -1,7 +1,10 @@
 package dev.deltaforge.store.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -13,9 +16,12 @@ public final class Register<T> {
   private final CommitLog log;
   private final Class<T> type;
   private final CoalescedCall<Void, T> peeks = new CoalescedCall<>(waiting -> peek());
-  private volatile Held<T> held;
+  private final AtomicReference<Held<T>> held = new AtomicReference<>();
 
   private record Held<T>(long number, int format, T value) {}
+
+  /** A confirmed value, as one process tells it to another. */
+  public record Entry(long number, int format, String json) {}
 
   public Register(CommitLog log, Class<T> type) {
     this.log = log;
@@ -44,7 +50,7 @@ public final class Register<T> {
 
   /** Returns the newest value that this process has confirmed. Only the first call costs a read. */
   public T known() {
-    Held<T> last = held;
+    Held<T> last = held.get();
     return last != null && last.number >= log.knownHead() ? last.value : get();
   }
 
@@ -55,8 +61,20 @@ public final class Register<T> {
 
   /** As {@link #number}, but free: it is the last that this process has read, or -1. */
   public long knownNumber() {
-    Held<T> last = held;
+    Held<T> last = held.get();
     return last == null ? -1 : last.number;
+  }
+
+  /** Returns the newest entry that this process has confirmed. Only the first call costs a read. */
+  public Entry knownEntry() {
+    var unused = known();
+    Held<T> last = held.get();
+    return new Entry(last.number, last.format, new String(SavedJson.write(last.value), UTF_8));
+  }
+
+  /** Takes another process's {@link #knownEntry}, which spares this one the read. */
+  public void learn(Entry entry) {
+    hold(new Held<>(entry.number, entry.format, SavedJson.read(entry.json.getBytes(UTF_8), type)));
   }
 
   /**
@@ -76,7 +94,7 @@ public final class Register<T> {
 
   /** Returns whether an earlier release wrote its value. Only the first call costs a read. */
   public boolean hasEarlierFormat() {
-    Held<T> last = held;
+    Held<T> last = held.get();
     return (last == null || last.format < EntryFile.FORMAT)
         && current(log::head).format < EntryFile.FORMAT;
   }
@@ -95,7 +113,7 @@ public final class Register<T> {
       }
       byte[] json = SavedJson.write(after.value);
       if (log.append(after.number, json, NO_BODY) == CommitLog.Outcome.WON) {
-        held = after;
+        hold(after);
         if (log.firstSpared(after.number) == after.number) {
           log.dropBefore(after.number);
         }
@@ -104,10 +122,14 @@ public final class Register<T> {
     }
   }
 
+  private void hold(Held<T> found) {
+    held.updateAndGet(last -> last != null && last.number > found.number ? last : found);
+  }
+
   private Held<T> current(LongSupplier newest) {
     while (true) {
       long number = newest.getAsLong();
-      Held<T> last = held;
+      Held<T> last = held.get();
       if (last != null && last.number >= number) {
         return last;
       }
@@ -116,7 +138,7 @@ public final class Register<T> {
               number,
               entry -> new Held<>(number, entry.format(), SavedJson.read(entry.summary(), type)));
       if (read.isPresent()) {
-        held = read.get();
+        hold(read.get());
         return read.get();
       }
     }
