@@ -48,4 +48,4 @@ Publishing went on each time. But the benchmark waited for their uploads, and we
 ## What is left
 
 - **The slowest machine sets each stage's time,** at two to three times the median. Preferring fast hosts came too late to be measured.
-- **The first ticks after a build read cold caches.** After the rebuild, the median task of the sums took 28 s, against 2.4 s after the build. The pause in filling caches was new in between, and so was a restart of every worker. So that pause may do harm.
+- **The first ticks after a build read cold caches.** After the rebuild, the median task of the sums took 28 s, against 2.4 s after the build. The pause in filling caches was new in between, and so was a restart of every worker. [That pause is gone again](slow-ticks.md#cold-caches).

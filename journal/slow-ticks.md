@@ -1,0 +1,60 @@
+# Why some ticks were slow on 250 workers
+
+[That trial](two-hundred-fifty.md) left each run's stage times, each machine's CPU time for every two seconds, and the daemons' warnings. This page is what we read from them, and what we changed.
+**The gains below are the delays that the trial shows. None was timed again by itself at that width.**
+
+We expected serial work in the driver, and found little. A warm run began within 0.2 s of the last acknowledgement, spent 0.3 to 0.6 s outside its stages, and was seen 0.5 s after its end.
+With 125 shards, the stages' slowest tasks took 6.5 s, and the shuffle about 2 s beyond those.
+
+## Two seconds in every third tick
+
+Eight of the 29 runs from version 19 to 47 spent 1.5 to 2.8 s outside their stages. We first suspected a wait for Spark's events, which has a limit of 2 s, and then the sampled check.
+But in the six that we examined, one worker was at work just before the commit, and always the same one. That looked like an overdue compaction.
+
+On a large store a run looks for those in a window of partitions, here one half. The window had the small runs' wide segments that began before it, but not the build's narrow segments below them.
+So in the shard that straddled its edge, half of the rows seemed to be retractions. No partition before the window is now judged. That took six lines, and a unit test reproduces the false verdict.
+
+## Twenty seconds of uploads after a build
+
+The first tick's uploads took 22 s, and the workers logged 603 failed reads of one block of HDFS. A trace of all reads on a local cluster showed which file every ingest process reads at that moment.
+Going live adds an entry to the deployment log, and each of 1,000 uploads read it in two requests, from three busy DataNodes. Hedging then tripled the requests. Any `deploy` would have done the same.
+
+| option | |
+| --- | --- |
+| One read for each process | It saves nothing where each worker has one upload. Not built |
+| More replicas of each entry | They take seconds to make, and the next uploads do not wait. Not built |
+| **Ask a server for the entry, and read the store only if that fails** | Chosen. About 60 lines |
+
+The trace also showed that each process reads the job's jars at its first upload, before any run has given them more replicas. The leader now does that as the processes join.
+And every entry of a log took a request for its header and one for each section. On HDFS the first request now takes 32 KiB.
+
+## Cold caches
+
+The first run after the build took 46 s, and **that target stays missed.** Each of 125 workers has 3 GB to fetch, which takes 40 s at the [80 MB/s that we have seen](depth.md#the-first-tick-after-a-build), and the tick came after 10.
+Twice the preferred workers would halve that. Fetching during the build would take the same network and cores from the build, and was not tried.
+
+Pausing the filling of caches during a late run (`92d4358b3`) is gone again. With it the sums' median task took 28 s, and without it 2.4 s, though workers had restarted in between. The next tick was still cold, at 40 s against 16.
+
+## Slow hosts
+
+Each worker kept its rating on its own disk. An independent review found that a `verify` or an abandoned run rated hosts too, and that a lost disk made a leader and its standby disagree.
+The rating is now a note in the state. It counts only if its run is published, and all servers read the same one.
+
+## Where a local tick's cost goes
+
+These are means of eight ticks on 5 workers, with the usual load for each, on a machine with four times as much work as cores.
+
+| | core-seconds | of which compilers |
+| --- | --- | --- |
+| executors | 3.0, of which the engine's tasks 0.85 | 0.57 |
+| the leader | 2.4 | 0.19 |
+| NameNodes and JournalNodes | 2.0 | under 0.03 |
+| ingest processes | 1.8 | 0.23 |
+| DataNodes | 1.35 | 0.02 |
+| two followers | 1.3 | 0.12 |
+| the standby's executors | 0.08 | 0.01 |
+| all others | 0.2 | 0.03 |
+
+We had suspected the compilers and the standby, but they are a tenth and under a hundredth. The rest is messages between 40 young JVMs, and profiles of each kind of process were flat.
+Of the leader's 1.5 s for a run, 1.13 were Spark's jobs, 0.09 the version's entry, 0.07 sealing the draft, and 0.04 each the manifests and the calls before the first stage.
+So no small change reaches half of the freshness or 0.6 of the cost of `e6e3e644`. Neither did [resident workers](resident-workers.md).
