@@ -12,7 +12,7 @@ One of the servers did that for each upload. It opened the files of every shard,
 | Keep files open and blocks cached on the servers | Not built. Every server would need the indexes of all keys, and the files of all shards |
 | Judge in the process that reads the upload | Not built. Each would need the whole state and every pending batch |
 | Ask the owners by datagram, as for fingerprints | Not built. A lookup reads files, and would hold up the one thread that answers. A server would send a datagram for nearly each key |
-| The leader asks the owners in shared rounds, and judges by their answers | Built, in about 330 lines |
+| The leader asks the owners in shared rounds, and judges by their answers | Built, in about 360 lines |
 
 A question names the segments, and not a version. So any process gives the right answer or none, whatever its roster or its copy of the store. The leader reads an unanswered key itself, and for ten seconds asks the next process in that owner's place.
 Calls go out a millisecond apart, so with 1,200 owners a round takes over a second and serves all uploads that came during the last. A guard gives up its turn while it waits.
