@@ -35,6 +35,11 @@ Twice the preferred workers would halve that. Fetching during the build would ta
 
 Pausing the filling of caches during a late run (`92d4358b3`) is gone again. With it the sums' median task took 28 s, and without it 2.4 s, though workers had restarted in between. The next tick was still cold, at 40 s against 16.
 
+## A worker that comes back
+
+In a second trial, a worker whose executor had been replaced took its shard back, and its cold JVM delayed that run by 7 s. It now changes places with the spare worker that stood in.
+Where no worker is spare, it still takes its shard back cold. A server that never saw the loss also gives it the shard again, whose derived state it has kept as the standby replica.
+
 ## Slow hosts
 
 Each worker kept its rating on its own disk. An independent review found that a `verify` or an abandoned run rated hosts too, and that a lost disk made a leader and its standby disagree.

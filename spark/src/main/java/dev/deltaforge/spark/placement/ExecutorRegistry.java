@@ -398,7 +398,8 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
       Capacity capacity = capacity();
       background = null;
       assignment =
-          ShardAssignment.ofState(partitions, workers, capacity.preferredCores(), slowHosts);
+          ShardAssignment.ofState(
+              partitions, workers, capacity.preferredCores(), slowHosts, membership.losses());
       largeRuns = capacity.hasOtherWorkers(partitions) ? null : assignment;
     }
     return assignment;

@@ -74,10 +74,20 @@ final class ShardAssignment {
     standbys = hasStandbys ? chooseStandbys() : nobodyForEachShard();
   }
 
-  /** Returns the assignment to preferred workers, which uses at most {@code mostCores} cores. */
+  /**
+   * Returns the assignment to preferred workers, which uses at most {@code mostCores} cores.
+   *
+   * @param losses the names of the workers that have lost an executor, the latest last
+   */
   static ShardAssignment ofState(
-      int partitions, List<Worker> workers, int mostCores, Set<String> slowHosts) {
-    return new ShardAssignment(partitions, workers, mostCores, slowHosts, true);
+      int partitions,
+      List<Worker> workers,
+      int mostCores,
+      Set<String> slowHosts,
+      List<String> losses) {
+    var assignment = new ShardAssignment(partitions, workers, mostCores, slowHosts, true);
+    assignment.leaveShardsWithSubstitutes(losses);
+    return assignment;
   }
 
   /** Returns the assignment for a run that is too large for those, which uses all the workers. */
@@ -165,6 +175,27 @@ final class ShardAssignment {
     return coresOf(isSpare) >= owners.length
         ? matchAmong(isSpare)
         : IntStream.range(0, owners.length).map(this::nextOwner).toArray();
+  }
+
+  /**
+   * A worker that has come back has a new JVM, whose first run takes seconds more. So it changes
+   * places with the standby replica that stood in, unless that is slow or has a shard of its own.
+   */
+  private void leaveShardsWithSubstitutes(List<String> losses) {
+    Set<Integer> busy = IntStream.of(owners).boxed().collect(Collectors.toSet());
+    for (int shard = 0; shard < owners.length; shard++) {
+      int owner = owners[shard];
+      int standby = standbys[shard];
+      if (!executorsOf(owner).isEmpty()
+          && !executorsOf(standby).isEmpty()
+          && !busy.contains(standby)
+          && !slowHosts.contains(workers.get(standby).host())
+          && losses.indexOf(workers.get(owner).name())
+              > losses.indexOf(workers.get(standby).name())) {
+        owners[shard] = standby;
+        standbys[shard] = owner;
+      }
+    }
   }
 
   private int nextOwner(int shard) {

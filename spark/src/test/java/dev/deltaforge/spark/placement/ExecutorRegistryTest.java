@@ -169,6 +169,25 @@ class ExecutorRegistryTest {
   }
 
   @Test
+  void aSpareThatStoodInKeepsTheShardAndTheRestartedWorkerBecomesItsStandby() {
+    join(16);
+    registry.limitPreferredWorkers(4, SMALL_RUN);
+    String owner = preferredWorkers(4).get(0);
+    leave(owner.substring("host".length()));
+    List<String> meanwhile = preferredWorkers(4);
+
+    join("new", owner, 1);
+
+    assertThat(preferredWorkers(4)).isEqualTo(meanwhile);
+    assertThat(registry.preferredLocations(0, 4)).endsWith(owner);
+
+    leave(meanwhile.get(0).substring("host".length()));
+    assertThat(preferredWorkers(4)).startsWith(owner);
+    join("newer", meanwhile.get(0), 1);
+    assertThat(preferredWorkers(4)).startsWith(owner);
+  }
+
+  @Test
   void nobodyDoesTwoSharesInABigRunOrForLong() {
     join(250);
     leave("17");
