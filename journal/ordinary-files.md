@@ -15,7 +15,7 @@ For 2 million short rows from pandas, `submit` took 14.3 core-seconds as CSV, 12
 | the separator and the header | the first row that names the key, under any of four separators | Counting separators in the data guesses, and titles mislead it. |
 | the encoding | UTF-8, or UTF-16 by its mark | Guessing a code page would store wrong text. The refusal says how to save the file. |
 | `1.234` between semicolons | refused, unless another number shows the point to be decimal | Either guess is wrong by a factor of 1,000 for someone. |
-| a column with only numbers like `1.234`, between tabs or commas, or where only another column has decimal points | read as decimals, with a warning that names the column | It was silent, though a German spreadsheet saves 1234 so. A sound file can have the same bytes, so a refusal would stop every producer of three decimals. |
+| a column with only numbers like `1.234`, between tabs or commas, or where only another column has decimal points | read as decimals, with a warning that names the column. Refused if any cell, such as `1.234,5`, shows that the mark groups | It was silent, though a German spreadsheet saves 1234 so. A sound file can have the same bytes, so a refusal would stop every producer of three decimals. |
 | `300.0` for a `long` | taken below 2^53 | Beyond that the writer may have rounded a key. Excel's `1.23457E+11` is refused for the same reason. |
 | the format | the first bytes tell Parquet and JSON, and the name tells the rest | By its bytes, a WET file would be a web archive without pages, and be accepted. |
 | a missing optional column | a warning | A refusal would stop every producer when an input gains a field. JSON Lines gets none, since leaving a field out is how it says null. |

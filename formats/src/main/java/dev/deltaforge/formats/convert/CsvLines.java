@@ -77,6 +77,7 @@ public final class CsvLines extends Conversion {
       readHeader(cells);
     } else {
       check(cells);
+      cells.forEach(numbers::notice);
       write(cells, out);
     }
     return true;

@@ -34,7 +34,12 @@ final class CsvNumbers {
       has numbers such as %s in the column '%s', which were read as decimals. If that mark groups \
       thousands, save the file without it and submit it again""";
 
+  private static final int LONGEST_NOTICED = 32;
+
   private final char unusualMark;
+
+  /** The file's first cell like {@code 1.234,5}, or null. */
+  private String withBothMarks;
 
   /** The first number that had a mark, or null. */
   private String first;
@@ -96,17 +101,38 @@ final class CsvNumbers {
     return number;
   }
 
+  /** Notes a cell of any column, even one that is not read, if it is a number with both marks. */
+  void notice(String cell) {
+    if (withBothMarks == null
+        && cell.length() <= LONGEST_NOTICED
+        && cell.contains(",")
+        && cell.contains(".")
+        && GROUPED.matcher(cell).matches()) {
+      withBothMarks = cell;
+    }
+  }
+
   /** Throws or warns if the whole file has left the meaning of its mark open. */
   void checkEnd(Consumer<String> warnings) throws IOException {
     if (doubted != null && !isMarkDecimal) {
       throw grouped(
           "the file ends, and no number has shown whether the '%c' in %s marks thousands or decimals"
               .formatted(firstMark, doubted));
+    } else if (!isMarkDecimal && groupsWith(firstMark)) {
+      throw grouped(
+          "%s shows that the '%c' in %s marks thousands"
+              .formatted(withBothMarks, firstMark, first));
     } else if (!isMarkDecimal || firstMark == unusualMark) {
       ambiguous.forEach(
           (column, number) ->
               number.ifPresent(it -> warnings.accept(READ_AS_DECIMALS.formatted(it, column))));
     }
+  }
+
+  private boolean groupsWith(char mark) {
+    return first != null
+        && withBothMarks != null
+        && withBothMarks.lastIndexOf(mark) < withBothMarks.lastIndexOf(mark == '.' ? ',' : '.');
   }
 
   private static boolean isWhole(Shape declared) {

@@ -114,6 +114,9 @@ class CsvTest extends SiteTest {
           id,amount,shop~1,"1,234",a              | 3 | thousands or decimals
           id;amount;shop~1;1.234;a~2;2,5;b        | 3 | with a point and with a comma
           id,amount,shop~1,"1,234,567",a          | 2 | without thousands separators
+          id,amount,shop~1,1.234,a~2,1.234.567,b  | 3 | several points
+          id,amount,shop~1,1.234,a~2,"1.234,5",b  | 3 | with a point and with a comma
+          id,amount,shop,tax~1,1.234,a,"1.234,5"  | 3 | in 1.234 marks thousands
           id,amount,shop,day~1,2,a,1/2/2026       | 2 | not a date such as
           id,amount,shop,deleted~1,2,a,x          | 2 | not true or false
           id,amount,shop,tags~1,2,a,"[],""id"":9" | 2 | "tags" that is not a list
