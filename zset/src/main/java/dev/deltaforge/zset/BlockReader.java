@@ -63,6 +63,21 @@ final class BlockReader {
     copy(root.offset(n), root.bytes(n), root.bytes(n), out);
   }
 
+  /**
+   * Appends a block of that chunk as it is, and returns its raw size, or 0 if that is too small.
+   */
+  int copyBlock(
+      BlockIndex root, int n, BlockIndex chunk, int block, long leastSize, RowWriter out) {
+    int size = chunk.bytes(block);
+    int at = load(root.offset(n) - chunk.offset(block), size, size);
+    int rawSize = Blocks.rawSize(window, at, size);
+    if (rawSize < leastSize) {
+      return 0;
+    }
+    out.writeBytes(window, at, at + size);
+    return rawSize;
+  }
+
   private void copy(long offset, int size, int ahead, RowWriter out) {
     int at = load(offset, size, ahead);
     out.writeBytes(window, at, at + size);

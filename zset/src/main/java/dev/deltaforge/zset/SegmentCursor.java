@@ -1,5 +1,7 @@
 package dev.deltaforge.zset;
 
+import dev.deltaforge.api.codec.RowWriter;
+
 /** Walks or searches one segment, with one block of rows and two of index in memory. */
 public final class SegmentCursor extends Cursor {
   private final BlockReader blocks;
@@ -104,6 +106,49 @@ public final class SegmentCursor extends Cursor {
     }
     in.position = at;
     return at < blockEnd;
+  }
+
+  /**
+   * Appends, as it is stored, the block in which {@code target} belongs, if {@code next} belongs in
+   * a later one and the block has at least so many bytes of rows. Returns how many it has, or 0. A
+   * null {@code next} is beyond all rows. Only {@link #seek} may move the cursor afterwards.
+   */
+  public int copyBlockOf(RowWriter target, RowWriter next, long leastBytes, RowWriter out) {
+    int wantedChunk = root().find(target.bytes(), target.length(), 0);
+    if (wantedChunk != chunkNumber) {
+      rewind();
+      loadChunk(wantedChunk);
+    }
+    int block = chunk.find(target.bytes(), target.length(), 0);
+    boolean hasNext =
+        next != null
+            && root.find(next.bytes(), next.length(), chunkNumber) == chunkNumber
+            && chunk.find(next.bytes(), next.length(), block) == block;
+    return hasNext ? 0 : blocks.copyBlock(root, chunkNumber, chunk, block, leastBytes, out);
+  }
+
+  /**
+   * Makes {@code out} the last row of a block that {@link #copyBlockOf} gave, without its first
+   * {@code dropped} bytes. Any other bytes that it shares with the row before are undefined.
+   */
+  public static void unpackLastRow(byte[] block, int from, int to, int dropped, RowWriter out) {
+    int rawSize = Blocks.rawSize(block, from, to - from);
+    if (out.bytes().length < rawSize) {
+      out.truncate(0).writeBytes(new byte[rawSize], 0, rawSize);
+    }
+    Varints rows = new Varints();
+    rows.bytes = out.bytes();
+    Blocks.unpack(block, from, to - from, rows.bytes);
+    int start = 0;
+    int end = 0;
+    for (; rows.position < rawSize; rows.skip()) {
+      int shared = rows.readInt();
+      end = rows.readInt() + rows.position;
+      start = rows.position - shared + dropped;
+      rows.position = end;
+    }
+    System.arraycopy(rows.bytes, start, rows.bytes, 0, end - start);
+    out.truncate(end - start);
   }
 
   /** Must be called before the cursor first moves. The other cursor is left with no rows. */

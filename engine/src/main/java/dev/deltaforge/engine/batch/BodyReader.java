@@ -23,6 +23,7 @@ public final class BodyReader implements AutoCloseable {
   private final Schemas schemas;
   private final SegmentCursor rows;
   private final RowWriter header = new RowWriter();
+  private final RowWriter nextHeader = new RowWriter();
   private final OriginalLines original;
   private final SegmentReader reader;
   private final BiConsumer<Cursor, RowWriter> marked;
@@ -80,13 +81,31 @@ public final class BodyReader implements AutoCloseable {
     original.format().parse(text, encoder, rules, out);
   }
 
-  private void readMarker(int line, RowWriter out) {
+  /**
+   * Appends a block of at least so many bytes as it is stored, if this line's row ends it. Returns
+   * how many bytes it has when unpacked, or 0 if the line is to be {@linkplain #read read}. The
+   * part must have no original.
+   */
+  public int copyBlockOf(int line, long leastBytes, RowWriter out) {
+    PartLayout.start(header, line);
+    PartLayout.start(nextHeader, line + 1);
+    return rows.copyBlockOf(header, line + 1 < part.lines() ? nextHeader : null, leastBytes, out);
+  }
+
+  /** Returns a cursor on a line's row of the index. Lines must come in ascending order. */
+  public Cursor inIndex(int line) {
     if (index == null) {
       index = reader.cursor(part.index());
     }
-    if (marked == null
-        || index.seek(header.bytes(), HEADER) < HEADER
-        || !PartLayout.isMarker(index)) {
+    PartLayout.start(header, line);
+    if (index.seek(header.bytes(), HEADER) < HEADER) {
+      throw lacks(part, line);
+    }
+    return index;
+  }
+
+  private void readMarker(int line, RowWriter out) {
+    if (marked == null || !PartLayout.isMarker(inIndex(line))) {
       throw lacks(part, line);
     }
     marked.accept(index, out);

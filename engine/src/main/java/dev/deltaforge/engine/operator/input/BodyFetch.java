@@ -61,12 +61,19 @@ public record BodyFetch(InputLayout input, Shape key, int mapper, int quarantine
     InputChange found = InputChange.of(context);
     RowReader in = new RowReader();
     RowWriter record = new RowWriter();
+    PackedRecords packed = new PackedRecords(this, context);
     for (boolean more = requests.next(); more; ) {
       int ordinal = partOf(requests, in);
       Part part = config.parts().get(ordinal);
       try (BodyReader bodies = config.store().open(input, part, context.reader())) {
         for (; more && partOf(requests, in) == ordinal; more = requests.next()) {
-          bodies.read((int) in.readFixed(PendingScan.ORDINAL), OperatorContext.begin(record));
+          int line = (int) in.readFixed(PendingScan.ORDINAL);
+          int sent = requests.length() > REQUEST ? 0 : packed.tryToSend(part, bodies, line);
+          if (sent > 0) {
+            found.add(MapWork.atMost(InputVolume.NONE, new InputVolume(sent, 0)));
+            continue;
+          }
+          bodies.read(line, OperatorContext.begin(record));
           key.skip(in.reset(record.bytes(), Partitions.PREFIX));
           context.route(record, in.position());
           if (requests.length() > REQUEST) {

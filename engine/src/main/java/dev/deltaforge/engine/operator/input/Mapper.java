@@ -278,6 +278,8 @@ public record Mapper<T>(
         if (!kept.readQuarantined(change, newRecord)) {
           throw OperatorFailures.belowZero();
         }
+      } else if (isUpsert && PackedRecords.isPacked(change)) {
+        PackedRecords.unpack(change, newRecord);
       } else {
         copy(isUpsert ? change : null, newRecord);
       }
