@@ -15,9 +15,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 import org.slf4j.LoggerFactory;
 
@@ -106,11 +106,9 @@ public final class BlobReader {
 
   /** A new record must not rest on bytes that only a cache still has. */
   private void checkStoreHas(BlobPointer base) {
-    Optional<OpenFile> original = reader.file(fileOf(base).file()).behindCopy();
-    if (original.isPresent()) {
-      byte[] stored = new byte[base.storedSize()];
-      original.get().read(base.offset(), stored, 0, stored.length);
-      if (baseChecksum(ByteBuffer.wrap(stored)) != unpackedChecksum) {
+    if (reader.file(fileOf(base).file()).behindCopy().isPresent()) {
+      ReadAhead original = windowOn(base, partition).behindCopy();
+      if (baseChecksum(original.read(base.offset(), base.storedSize())) != unpackedChecksum) {
         throw damaged(base, "fails its checksum");
       }
       BlobDictionary dictionary = fileOf(base).dictionary();
@@ -221,7 +219,7 @@ public final class BlobReader {
     if (file.dictionary() != null) {
       codecs.computeIfAbsent(file.dictionary(), dictionary -> dictionary.load(reader.files()));
     }
-    return new ReadAhead(reader, file);
+    return new ReadAhead(reader, file, UnaryOperator.identity());
   }
 
   private DamagedFileException naming(byte[] row, DamagedFileException damage) {
@@ -246,15 +244,26 @@ public final class BlobReader {
 
     private final SegmentReader reader;
     private final BlobFile blobs;
+    private final UnaryOperator<OpenFile> source;
+    private ReadAhead behindCopy;
     private byte[] window = {};
     private long windowOffset;
     private int windowSize;
     private long lastEnd = Long.MAX_VALUE;
     private int ahead;
 
-    ReadAhead(SegmentReader reader, BlobFile blobs) {
+    ReadAhead(SegmentReader reader, BlobFile blobs, UnaryOperator<OpenFile> source) {
       this.reader = reader;
       this.blobs = blobs;
+      this.source = source;
+    }
+
+    /** Returns a second window, on the store's own file, where a request costs more than a body. */
+    ReadAhead behindCopy() {
+      if (behindCopy == null) {
+        behindCopy = new ReadAhead(reader, blobs, file -> file.behindCopy().orElseThrow());
+      }
+      return behindCopy;
     }
 
     /** Returns those bytes of the file. They are valid until the next call. */
@@ -298,7 +307,7 @@ public final class BlobReader {
     }
 
     private byte[] readInto(byte[] bytes, long offset, int size) {
-      reader.file(blobs.file()).read(offset, bytes, 0, size);
+      source.apply(reader.file(blobs.file())).read(offset, bytes, 0, size);
       reader.count(size);
       return bytes;
     }
