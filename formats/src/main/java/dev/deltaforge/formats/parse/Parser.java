@@ -57,6 +57,9 @@ public final class Parser {
   private static final int SMALL_CHUNK_MIB = 2;
   private static final int LARGE_CHUNK_MIB = 16;
 
+  /** Each chunk costs a question to every owner of its fingerprints. */
+  private static final int ASKING_CHUNK_MIB = 6;
+
   /** From here on parts are large, so that the list of them stays short. */
   private static final long LARGE_BATCH_BYTES = 256 << 20;
 
@@ -146,7 +149,7 @@ public final class Parser {
 
   private int nextChunkMib() {
     boolean large = Math.max(bytesRead.get(), config.knownBytes()) >= LARGE_BATCH_BYTES;
-    return large ? LARGE_CHUNK_MIB : SMALL_CHUNK_MIB;
+    return large ? LARGE_CHUNK_MIB : marking.isRemote() ? ASKING_CHUNK_MIB : SMALL_CHUNK_MIB;
   }
 
   private void parseInto(

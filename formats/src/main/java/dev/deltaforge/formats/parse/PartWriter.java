@@ -29,7 +29,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.Supplier;
 
 /**
@@ -40,11 +43,17 @@ import java.util.function.Supplier;
  */
 final class PartWriter {
   private static final Hasher64 HASH = Hashing.xxh3_64();
-  private static final int MOST_WAITING_BYTES = 4 << 20;
+  private static final int MOST_WAITING_BYTES = 8 << 20;
   private static final int MOST_WAITING_LINES = 2048;
 
-  private static final int SMALL_BYTES = 1 << 20;
+  private static final int SMALL_BYTES = 12 << 20;
   private static final int SMALL_LINES = 4096;
+
+  /** The rows of web pages that have waited. Fresh ones would be most of an upload's garbage. */
+  private static final Queue<RowWriter> SPARE_ROWS = new ArrayBlockingQueue<>(64);
+
+  private static final int LARGE_LINE_BYTES = 16 << 10;
+  private static final int LARGEST_SPARE_BYTES = 320 << 10;
 
   private final SegmentFile file;
 
@@ -90,7 +99,7 @@ final class PartWriter {
 
   /** A line that has been read and checked. */
   private static final class Line {
-    RowWriter row = new RowWriter();
+    RowWriter row;
     int keyEnd;
     Kind kind;
     Stamp stamp;
@@ -105,6 +114,10 @@ final class PartWriter {
     int start;
     int length;
     int rules;
+
+    Line(RowWriter spare) {
+      row = Objects.requireNonNullElseGet(spare, RowWriter::new);
+    }
   }
 
   /**
@@ -194,7 +207,10 @@ final class PartWriter {
     long foundBytes =
         found == null ? 0 : found.stream().mapToLong(i -> probes.get(i).bytes()).sum();
     if (bodies == null) {
-      original = keeper != null && 2 * foundBytes <= waitingBytes ? keeper.get() : null;
+      // A run sends large bodies on in their compressed blocks, which an archive does not have.
+      boolean travelPacked = marking.isRemote() && layout == Layout.BULKY && areWaitingLinesLarge();
+      boolean keeps = keeper != null && 2 * foundBytes <= waitingBytes && !travelPacked;
+      original = keeps ? keeper.get() : null;
       bodies = file.segment(original == null ? layout : Layout.PROBED);
       keeper = null;
     }
@@ -202,9 +218,12 @@ final class PartWriter {
     for (int i = 0; i < waiting; i++) {
       Line line = buffered.get(i);
       write(line, original == null && line.probe >= 0 && found.get(line.probe), chunk);
-      if (line.row.bytes().length > FieldChunker.LARGE_RECORD) {
+      int room = line.row.bytes().length;
+      if (room > FieldChunker.LARGE_RECORD) {
         // The one part of an archive outlives the turn of a long line.
         line.row = new RowWriter();
+      } else if (i > 0 && room >= LARGE_LINE_BYTES && room <= LARGEST_SPARE_BYTES) {
+        SPARE_ROWS.offer(line.row);
       }
     }
     buffered.subList(1, buffered.size()).clear();
@@ -213,9 +232,9 @@ final class PartWriter {
     waitingBytes = 0;
   }
 
-  /** Returns whether markers have kept the part so small that it should take another chunk. */
+  /** Returns whether the part should take another chunk, since each part costs a run some reads. */
   boolean hasRoom() {
-    return markers > 0
+    return original == null
         && rawBytes < SMALL_BYTES
         && lines < SMALL_LINES
         && basis == marking.chooseBasis();
@@ -231,6 +250,10 @@ final class PartWriter {
             .toList();
     return new ParsedFile(
         parts, content, stamps, orderKinds, 0, SkippedRecords.NONE, offered, null, List.of());
+  }
+
+  private boolean areWaitingLinesLarge() {
+    return waitingBytes > (long) waiting * LARGE_LINE_BYTES;
   }
 
   private BitSet findMarkers() {
@@ -251,7 +274,7 @@ final class PartWriter {
   /** Fills the next spare line. Even a delete's row gets a fingerprint, for the content's hash. */
   private Line read(RecordReader reader) {
     if (waiting == buffered.size()) {
-      buffered.add(new Line());
+      buffered.add(new Line(areWaitingLinesLarge() ? SPARE_ROWS.poll() : null));
     }
     Line line = buffered.get(waiting);
     RowWriter row = line.row;
