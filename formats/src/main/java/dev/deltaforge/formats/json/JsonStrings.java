@@ -12,10 +12,6 @@ final class JsonStrings {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ONES = 0x0101010101010101L;
   private static final int REPLACEMENT = 0xFFFD;
-  private static final int BLOCK = Long.SIZE;
-
-  /** Moves the high bits of a word's bytes into its highest byte. */
-  private static final long GATHER_FLAGS = 0x0002040810204081L;
 
   /** What a backslash makes of the byte after it, or 0. */
   private static final byte[] SHORT_ESCAPES = new byte[256];
@@ -133,60 +129,15 @@ final class JsonStrings {
       int literal = Long.numberOfTrailingZeros(flags) / Byte.SIZE;
       at += literal;
       length += literal;
-      byte meant = shortEscapeAt(bytes, at);
+      byte meant = bytes[at] == '\\' ? SHORT_ESCAPES[bytes[at + 1] & 0xFF] : 0;
       if (meant == 0) {
         break;
       }
       into[length++] = meant;
       at += 2;
-      if (at - from > BLOCK) {
-        return copyBlocks(bytes, at, out.truncate(length));
-      }
     }
     out.truncate(length);
     return at;
-  }
-
-  /**
-   * As {@link #copyUsual}, but it may stop sooner. It finds all escapes of a block at once, since
-   * markup has so many that a branch for each would mostly be mispredicted.
-   */
-  private static int copyBlocks(byte[] bytes, int from, RowWriter out) {
-    byte[] into = out.bytes();
-    int room = Math.min(into.length, RecordReader.LARGEST_RECORD) - 2 * BLOCK;
-    int length = out.length();
-    int at = from;
-    while (length < room && at < bytes.length - 2 * BLOCK) {
-      int block = at;
-      long specials = 0;
-      for (int i = 0; i < BLOCK; i += Long.BYTES) {
-        specials |= (flagSpecial((long) LONGS.get(bytes, block + i)) * GATHER_FLAGS >>> 56) << i;
-      }
-      System.arraycopy(bytes, at, into, length, BLOCK);
-      while (specials != 0) {
-        int place = Long.numberOfTrailingZeros(specials);
-        length += block + place - at;
-        at = block + place;
-        byte meant = shortEscapeAt(bytes, at);
-        if (meant == 0) {
-          out.truncate(length);
-          return at;
-        }
-        into[length++] = meant;
-        at += 2;
-        specials &= -4L << place;
-        System.arraycopy(bytes, at, into, length, BLOCK);
-      }
-      int rest = Math.max(0, block + BLOCK - at);
-      at += rest;
-      length += rest;
-    }
-    out.truncate(length);
-    return at;
-  }
-
-  private static byte shortEscapeAt(byte[] bytes, int at) {
-    return bytes[at] == '\\' ? SHORT_ESCAPES[bytes[at + 1] & 0xFF] : 0;
   }
 
   /** A borrow can flag a byte falsely, but only after one that is flagged rightly. */
