@@ -79,7 +79,6 @@ record ClientSettings(String brokers, String topic, Map<String, Object> common) 
     settings.put("request.timeout.ms", (int) TIMEOUT.toMillis() / 2);
     settings.put("enable.metrics.push", false);
     settings.put("metric.reporters", "");
-    if (KafkaSource.on("s")) settings.put("retry.backoff.ms", 5);
     return new ClientSettings(url.group(1), url.group(2), settings);
   }
 

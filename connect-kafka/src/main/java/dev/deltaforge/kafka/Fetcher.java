@@ -19,7 +19,7 @@ final class Fetcher implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(20);
   private static final int FULL_QUEUE_MILLIS = 2;
 
-  private volatile KafkaConsumer<byte[], byte[]> consumer;
+  private final KafkaConsumer<byte[], byte[]> consumer;
   private final long queueBytes;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(
@@ -34,13 +34,12 @@ final class Fetcher implements AutoCloseable {
   Fetcher(ClientSettings settings, long queueBytes) {
     this.queueBytes = queueBytes;
     // Compressed messages grow several times.
-    int fetchBytes = (int) Math.min(KafkaSource.on("f") ? 4 << 20 : 1 << 20, queueBytes / 4);
-    Runnable make = () -> consumer =
+    int fetchBytes = (int) Math.min(1 << 20, queueBytes / 4);
+    consumer =
         new KafkaConsumer<>(
             settings.ofConsumer(fetchBytes),
             new ByteArrayDeserializer(),
             new ByteArrayDeserializer());
-    if (KafkaSource.on("s")) thread.execute(make); else make.run();
   }
 
   /** Has the brokers confirm that their logs still lead up to the queues' positions. */

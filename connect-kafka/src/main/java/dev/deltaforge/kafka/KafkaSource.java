@@ -38,7 +38,7 @@ final class KafkaSource implements Source {
   private List<OffsetAndMetadata> lastEnds = List.of();
 
   KafkaSource(ClientSettings settings, MessageFormat format) {
-t("new");    this.settings = settings;
+    this.settings = settings;
     this.format = format;
     reader = new TopicReader(settings);
     try {
@@ -65,7 +65,6 @@ t("new");    this.settings = settings;
     }
   }
 
-  static boolean on(String letter) { return System.getProperty("v", "").contains(letter); }
   @Override
   public void close() {
     reader.close();
@@ -73,7 +72,7 @@ t("new");    this.settings = settings;
   }
 
   private void catchUp(Intake intake) throws IOException, InterruptedException, ExecutionException {
-t("catchUp");    TopicDescription topic = describe();t("described");
+    TopicDescription topic = describe();
     List<OffsetAndMetadata> ends = offsets(topic, OffsetSpec.latest());
     Offsets from = startOf(intake, topic);
     for (int i = 0; i < ends.size(); i++) {
@@ -91,7 +90,7 @@ t("catchUp");    TopicDescription topic = describe();t("described");
     }
   }
 
-static long last; static void t(String s){long n=System.nanoTime();try{java.nio.file.Files.writeString(java.nio.file.Path.of(System.getProperty("trace")),(s.equals("new")?"\n":"")+s+"+"+(n-last)/1000000+" ",java.nio.file.StandardOpenOption.APPEND,java.nio.file.StandardOpenOption.CREATE);}catch(IOException e){}last=n;}  private Offsets startOf(Intake intake, TopicDescription topic)
+  private Offsets startOf(Intake intake, TopicDescription topic)
       throws InterruptedException, ExecutionException {
     String id = topic.topicId().toString();
     if (intake.position().isEmpty()) {
@@ -112,18 +111,18 @@ static long last; static void t(String s){long n=System.nanoTime();try{java.nio.
 
   private void take(Intake intake, Offsets from, List<OffsetAndMetadata> ends)
       throws IOException, InterruptedException, ExecutionException {
-t("begin");    reader.begin(from, ends);t("begun");
+    reader.begin(from, ends);
     for (boolean isLast = false; !isLast; ) {
-      TopicReader.Fetched batch = reader.next();t("next "+batch.messages().size());
+      TopicReader.Fetched batch = reader.next();
       // A consumer follows a topic's name, and would go on in a new topic at the old offsets.
       if (!describe().topicId().toString().equals(from.topicId())) {
         throw intake.lost("the topic was made anew while it was read");
       }
-t("desc");      // Even an empty topic gets a position, so that the expiry of its first messages would show.
+      // Even an empty topic gets a position, so that the expiry of its first messages would show.
       if (!batch.to().position().equals(intake.position())) {
         MessageLines.accept(intake, format, batch);
       }
-t("accepted");      isLast = batch.isLast();
+      isLast = batch.isLast();
     }
   }
 

@@ -38,7 +38,6 @@ final class MessageConverter {
   /** The field by which Debezium can mark a flattened event as a delete. */
   static final String DELETED = "__deleted";
 
-  static final boolean RAW = KafkaSource.on("r");
   private final Input<?> input;
   private final MessageFormat format;
   private final Resume choice;
@@ -65,7 +64,6 @@ final class MessageConverter {
 
   /** Returns the line without a line feed, or throws the message's refusal. */
   byte[] lineOf(ConsumerRecord<byte[], byte[]> message) {
-    if (RAW) return message.value();
     if (format.skips(message)) {
       return skip(message);
     } else if (message.value() == null && format.tombstones() == MessageFormat.Tombstones.SKIP) {

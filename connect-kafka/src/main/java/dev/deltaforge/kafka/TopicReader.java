@@ -29,7 +29,6 @@ final class TopicReader implements AutoCloseable {
   private static final int MOST_FETCHERS = Math.min(8, Runtime.getRuntime().availableProcessors());
   private static final Duration CHECK_FETCHERS = Duration.ofMillis(100);
 
-  static final boolean WHOLE = KafkaSource.on("w");
   private final ClientSettings settings;
   private final List<Fetcher> fetchers = new ArrayList<>();
   private List<Future<?>> fetching = List.of();
@@ -89,7 +88,7 @@ final class TopicReader implements AutoCloseable {
       PartitionQueue oldest = byAge.remove();
       bytes += PartitionQueue.sizeOf(oldest.head());
       messages.add(oldest.take());
-      if (bytes >= (WHOLE || oldest.awaitHead(Duration.ZERO) ? LARGEST_BATCH_BYTES : SMALLEST_BATCH_BYTES)) {
+      if (bytes >= (oldest.awaitHead(Duration.ZERO) ? LARGEST_BATCH_BYTES : SMALLEST_BATCH_BYTES)) {
         return new Fetched(messages, position(), /* isLast= */ false);
       } else if (hasNext(oldest)) {
         byAge.add(oldest);

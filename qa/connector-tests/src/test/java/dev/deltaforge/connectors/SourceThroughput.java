@@ -31,7 +31,7 @@ final class SourceThroughput {
   private static final int WARMUPS = 2;
   private static final int ROUNDS = 6;
   private static final double LEAST_RATIO = 0.7;
-  private static final List<String> WAYS = List.of("upload", "k", "kf", "ks", "kw", "kr", "kfswr");
+  private static final List<String> WAYS = List.of("upload", "folder", "kafka");
   private static final Map<String, String> CODECS =
       Map.of("plain", "none", "gz", "gzip", "zst", "zstd");
 
@@ -51,7 +51,7 @@ final class SourceThroughput {
         int port = ServerProcess.freePort();
         cli.json("init", folder.resolve(way), "--pipeline", "webindex");
         servers.add(
-            cli.with(Map.of("DELTAFORGE_JAVA_OPTS", "-Xms4g -Xmx4g -Dv="+way+" -Dtrace="+folder.resolve(way+".trace")))
+            cli.with(Map.of("DELTAFORGE_JAVA_OPTS", "-Xms4g -Xmx4g"))
                 .start(
                     folder.resolve(way + ".log"),
                     "serve",
@@ -106,7 +106,7 @@ final class SourceThroughput {
                         "%s/v1/inputs/crawl/batches/%s-%d".formatted(url, name, i)));
           } else {
             client.addConnector(
-                ConnectorSpec.source(name, way.startsWith("k") ? topic : crawl.toString()), null);
+                ConnectorSpec.source(name, way.equals("kafka") ? topic : crawl.toString()), null);
             client.syncConnector(ConnectorSpec.Kind.SOURCE, name, Resume.NONE);
           }
           millis.get(way).add((System.nanoTime() - start) / 1_000_000);
@@ -129,11 +129,11 @@ final class SourceThroughput {
       double ratio = median(millis.get("upload")) / median(millis.get(way));
       worst = Math.min(worst, ratio);
       System.out.printf(
-          "%.0s%.0s%s %.2f %s%n",
+          "%s %s %s: %.2f of uploads; ms with warm-ups %s%n",
           arguments[1], compression, way, ratio, millis.get(way));
     }
-    for (String way : WAYS.subList(1, WAYS.size())) { var l = Files.readAllLines(folder.resolve(way+".trace")); System.out.println(way+" "+l.get(l.size()-1)); }
-    System.exit(0);
+    System.out.println("ms of a sync that finds nothing " + idleMillis);
+    System.exit(worst >= LEAST_RATIO ? 0 : 1);
   }
 
   private static double median(List<Long> millis) {
