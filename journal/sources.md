@@ -71,3 +71,22 @@ One run of six rounds, with 50,000 plain small pages on a shared machine, gave t
 | 203; 339 | 219; 400 (0.92) | 394; 450 (0.51) |
 
 **Kafka misses 0.7, and the cause of the jump is not proven.** It did not show at this size. A comparison with 200,000 pages on a quiet machine hit its time limit, so neither change's own gain is known. HDFS and S3 are not measured.
+
+### Four more tries for Kafka
+
+In a profile, Kafka's server took 1.7 times the samples of the uploads': 36% in the parser, 25% in the consumers, 21% in making lines, and 10% in the merge.
+The commit "Try four variants of the Kafka source" ran each variant in a server of its own, in turns. These are the shares of the uploads' throughput in three runs, for 50,000 plain small pages on a quiet machine of 32 cores.
+
+| variant | shares |
+| --- | --- |
+| as it is | 0.61, 0.55, 0.54 |
+| fetches of 4 MiB, not 1 | 0.60, 0.51, 0.51 |
+| consumers made side by side, with a short back-off | 0.61, 0.56, 0.52 |
+| one whole batch, and no small first one | 0.61, 0.56, 0.53 |
+| no conversion at all, which is unsound and only bounds what a single parse could gain | 0.59, 0.55, 0.55 |
+| all four | 0.60, 0.61, 0.58 |
+
+**Kafka still misses 0.7,** and no variant was kept. The second parse was the first guess, but it is spread over all cores.
+Uploads take about 115 ms, and Kafka 215: 20 to connect, 20 for the first fetch, 17 to merge and to check the topic's id, 122 to accept two batches, and about 35 to add the source and answer the sync.
+So accepting alone takes as long as the uploads. About 75 ms are paid once for a new source, and a longer backlog should come closer, which was not measured.
+Not tried: parsing a batch while the one before it commits, which needs an `Intake` that takes two at once.
