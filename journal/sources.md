@@ -75,7 +75,7 @@ One run of six rounds, with 50,000 plain small pages on a shared machine, gave t
 ### Four more tries for Kafka
 
 In a profile, Kafka's server took 1.7 times the samples of the uploads': 36% in the parser, 25% in the consumers, 21% in making lines, and 10% in the merge.
-The commit "Try four variants of the Kafka source" ran each variant in a server of its own, in turns. These are the shares of the uploads' throughput in three runs, for 50,000 plain small pages on a quiet machine of 32 cores.
+The commit "Try four variants of the Kafka source" (`186b34cdb`) ran each variant in a server of its own, in turns. These are the shares of the uploads' throughput in three runs, for 50,000 plain small pages on a quiet machine of 32 cores.
 
 | variant | shares |
 | --- | --- |
