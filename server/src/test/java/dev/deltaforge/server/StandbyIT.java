@@ -16,6 +16,7 @@ import dev.deltaforge.server.standby.Standby;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -77,6 +78,51 @@ class StandbyIT extends ServerCase {
     spare.workers = List.of("worker", "new worker");
 
     await(() -> spare.workflows.get() > before);
+  }
+
+  @Test
+  void aStandbyComparesThePendingKeysBesideARunAndPublishesNothing() throws Exception {
+    Node leader = leaderWithTwoVersions();
+    Node next = new Node();
+    await(() -> leader.election.members().contains(new Candidate(next.server.url(), false, true)));
+    WatchedRunner spare = next.runners.get(0);
+    int before = spare.workflows.get();
+    Client client = Rig.client(leader.server);
+    submit(client, "2", "b");
+    var version = new CompletableFuture<Long>();
+    var held =
+        rig.holdMapsOf(
+            () -> {
+              var unused =
+                  version.completeAsync(() -> client.run("incremental").get("version").asLong());
+            });
+
+    await(() -> spare.workflows.get() > before);
+    assertThat(client.status().version()).isEqualTo(2);
+    held.complete(null);
+
+    assertThat(version.join()).isEqualTo(3);
+    assertThat(words(client)).isEqualTo(Map.of("b", 2L));
+  }
+
+  @Test
+  void aRehearsalGivesWayToAnUploadAndIsMadeUpFor() throws Exception {
+    Node leader = leaderWithTwoVersions();
+    Node next = new Node();
+    await(() -> leader.election.members().contains(new Candidate(next.server.url(), false, true)));
+    WatchedRunner spare = next.runners.get(0);
+    int ofASeries = spare.workflows.get();
+    spare.gate = new CompletableFuture<>();
+    spare.workers = List.of("worker", "new worker");
+    await(() -> spare.workflows.get() > ofASeries);
+
+    leader.election.countUploads(1);
+    await(() -> next.election.uploads() == 1);
+    Thread.sleep(1000); // For several of the standby's checks.
+    spare.gate.complete(null);
+    leader.election.countUploads(-1);
+
+    await(() -> spare.workflows.get() > 2 * ofASeries);
   }
 
   @Test
@@ -150,6 +196,7 @@ class StandbyIT extends ServerCase {
     final ExecutorWait owner;
     final AtomicInteger workflows = new AtomicInteger();
     volatile List<String> workers = List.of("worker");
+    volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
     volatile boolean isCutOff;
     volatile boolean closed;
 
@@ -166,6 +213,7 @@ class StandbyIT extends ServerCase {
     @Override
     public Workflow open(JobCode job, int shards) {
       workflows.incrementAndGet();
+      gate.join();
       return threads.open(job, shards);
     }
 

@@ -36,6 +36,9 @@ public final class Rehearsal {
   /** Compaction of the kept input makes a small change costly to find. */
   private static final long MOST_REPLACED_BYTES_A_WORKER = 32 << 20;
 
+  private static final long MOST_PENDING_BYTES_A_WORKER = 128 << 20;
+  private static final int MOST_BATCHES = 2000;
+
   private static final ModeChoice CHOICE = new ModeChoice(Mode.INCREMENTAL, "a rehearsal");
 
   private Rehearsal() {}
@@ -44,8 +47,7 @@ public final class Rehearsal {
   public static boolean run(Store store, Runner runner, JobCode job) {
     Version head = store.head();
     int workers = Math.max(1, runner.preferredWorkers().size());
-    if (!CostlyVersions.mapsOf(job.graph()).isEmpty()
-        || !isSmallChangeBy(job, head, workers)
+    if (!isSmallChangeBy(job, head, workers)
         || !store.version(head.number() - 1).job().equals(head.job())
         || replacedInputBytes(store, head) > MOST_REPLACED_BYTES_A_WORKER * workers) {
       return false;
@@ -62,9 +64,36 @@ public final class Rehearsal {
     return true;
   }
 
+  /**
+   * Warms the first stages, which undoing does not use. It compares the keys of the pending batches
+   * with the kept ones, and maps nothing. Returns false, having done nothing, unless they are
+   * small.
+   */
+  public static boolean compareKeys(Store store, Runner runner, JobCode job) {
+    Version head = store.head();
+    int workers = Math.max(1, runner.preferredWorkers().size());
+    long last = Math.min(store.accepted(), head.inputVersion() + MOST_BATCHES);
+    if (!isSmallChangeBy(job, head, workers) || last == head.inputVersion()) {
+      return false;
+    }
+    List<Batch> batches = store.batches(head.inputVersion(), last);
+    PendingInput pending = PendingInput.of(batches);
+    if (pending.bytes() > MOST_PENDING_BYTES_A_WORKER * workers
+        || Batch.byInput(batches).stream().anyMatch(it -> it.kind() != Batch.Kind.CHANGES)) {
+      return false;
+    }
+    Run run = Run.on(store, runner, job, ProgressTracker.unwatched());
+    try (var next = new NextVersion(store.draft(head), store.state(head.number()))) {
+      var start = next.start(run, batches, CHOICE);
+      run.compareKeys(start.state(), pending, CHOICE, start.destination());
+    }
+    return true;
+  }
+
   private static boolean isSmallChangeBy(JobCode job, Version version, int workers) {
     JsonNode report = version.report();
-    return report.path("mode").asText().equals(Mode.INCREMENTAL.toString())
+    return CostlyVersions.mapsOf(job.graph()).isEmpty()
+        && report.path("mode").asText().equals(Mode.INCREMENTAL.toString())
         && report.path("changed_records").asLong() > 0
         && report.path("wall_s").asDouble() < LONGEST_RUN_S
         && report.path("bytes_written").asLong() < MOST_WRITTEN_BYTES_A_WORKER * workers

@@ -12,6 +12,7 @@ import dev.deltaforge.server.schedule.DaemonThreads;
 import dev.deltaforge.store.Store;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -25,6 +26,10 @@ final class Rehearser {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearser.class);
   private static final int ROUNDS = 3;
   private static final int MOST_FAILURES = 6;
+
+  /** A tick beside a rehearsal takes twice as long, but ticks must not keep the standby cold. */
+  private static final int MOST_YIELDS = 6;
+
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
   private static final Duration LONGEST_WAIT_FOR_A_PAUSE = Duration.ofSeconds(10);
   private static final Duration BETWEEN_SERIES = Duration.ofMinutes(10);
@@ -52,6 +57,7 @@ final class Rehearser {
       throws InterruptedException {
     var series = new Series(runner, wanted);
     while (wanted.getAsBoolean()) {
+      series.accompanyLeader();
       if (!series.advance()) {
         onWarm.run();
       }
@@ -68,6 +74,9 @@ final class Rehearser {
     private final Timer busy = new Timer();
     private int rounds;
     private int failures;
+    private int yields;
+    private int comparisons;
+    private long comparedHead = -1;
     private long unsuitableHead = -1;
     private String rehearsedJob = "";
     private int workers;
@@ -102,6 +111,28 @@ final class Rehearser {
       }
     }
 
+    /**
+     * Batches are gone once they are published, so the stages that read them warm up beside a run.
+     */
+    void accompanyLeader() throws InterruptedException {
+      if (comparisons == ROUNDS || election.activity().running() == null) {
+        return;
+      }
+      try {
+        long head = store.peekHead();
+        if (head != comparedHead) {
+          comparedHead = head;
+          JobCode code = job.get();
+          if (attempt(() -> Rehearsal.compareKeys(store, runner, code), () -> isOvertaken(head))) {
+            comparisons++;
+          }
+        }
+      } catch (RuntimeException e) {
+        comparisons++;
+        LOG.info("A comparison of keys was cut short, which harms nothing: {}", e.getMessage());
+      }
+    }
+
     boolean isOutdated() {
       int before = workers;
       workers = runner.workers().size();
@@ -123,25 +154,52 @@ final class Rehearser {
 
     private boolean isGoodMoment() {
       busy.startIfStopped();
-      return (election.activity().running() == null && election.uploads() == 0)
-          || busy.exceeds(LONGEST_WAIT_FOR_A_PAUSE);
+      return isPause() || busy.exceeds(LONGEST_WAIT_FOR_A_PAUSE);
+    }
+
+    private boolean isPause() {
+      return election.activity().running() == null && election.uploads() == 0;
+    }
+
+    /** Returns the result of some work, or throws if it had to be cancelled. */
+    private boolean attempt(Supplier<Boolean> work, BooleanSupplier mustStop)
+        throws InterruptedException {
+      CompletableFuture<Boolean> result =
+          CompletableFuture.supplyAsync(
+              () -> cancellations.during("rehearsal", work),
+              task -> DaemonThreads.named("rehearsal").newThread(task).start());
+      while (!result.isDone()) {
+        Thread.sleep(BETWEEN_CHECKS.toMillis());
+        if (!wanted.getAsBoolean() || mustStop.getAsBoolean()) {
+          cancellations.cancelAll();
+        }
+      }
+      return result.join();
     }
 
     private void rehearse(JobCode code, long head) throws InterruptedException {
       busy.stop();
-      CompletableFuture<Boolean> rehearsal =
-          CompletableFuture.supplyAsync(
-              () -> cancellations.during("rehearsal", () -> Rehearsal.run(store, runner, code)),
-              work -> DaemonThreads.named("rehearsal").newThread(work).start());
       var pause = new Timer();
-      while (!rehearsal.isDone()) {
-        Thread.sleep(BETWEEN_CHECKS.toMillis());
-        pause.runWhile(election.activity().running() == null);
-        if (!wanted.getAsBoolean() || (pause.exceeds(BEFORE_CLEAN_UP) && isOvertaken(head))) {
-          cancellations.cancelAll();
+      boolean mayYield = yields < MOST_YIELDS && isPause();
+      var hasYielded = new AtomicBoolean();
+      BooleanSupplier mustStop =
+          () -> {
+            pause.runWhile(election.activity().running() == null);
+            hasYielded.compareAndSet(false, mayYield && !isPause());
+            return hasYielded.get() || (pause.exceeds(BEFORE_CLEAN_UP) && isOvertaken(head));
+          };
+      boolean isDone;
+      try {
+        isDone = attempt(() -> Rehearsal.run(store, runner, code), mustStop);
+      } catch (RuntimeException e) {
+        if (!hasYielded.get()) {
+          throw e;
         }
+        yields++;
+        LOG.info("A rehearsal gave way to the leader's work.");
+        return;
       }
-      if (rehearsal.join()) {
+      if (isDone) {
         newWhenDone = newWorkers;
         rehearsedJob = code.identity();
         LOG.info("Rehearsal {} of {} is done.", ++rounds, ROUNDS);
