@@ -31,9 +31,26 @@ We timed the kept changes only together. A change's own gain is from the samples
 | Chunks of 6 MiB, not 2, where owners are asked; and reuse the rows that wait for the answers | 1.7 to 0.9. Garbage collection went from 1.3 to 0.8 on noisy pages, and stayed at 0.4 on plain ones | kept |
 | Do not keep an archive of large new pages as it came, so that they can travel packed | All processes of two clusters side by side: 60.6, 54.6 and 54.1, against 64.4, 57.7 and 56.2. Up to 0.5 of that is the next row's | kept |
 | A young generation of 128 MB, not 48, in ingest processes | Halved their garbage collection, which is 2% of a recrawl, for up to 80 MB on each worker | not committed |
-| Find a JSON string's escapes 64 bytes at a time | 1.0 to 0.9 in a loop of its own, but 1.3 to 1.5 in a cluster. With 32 bytes and no inner loop, it gained nothing | removed: "Find a JSON string's escapes 64 bytes at a time" |
+| Find a JSON string's escapes 64 bytes at a time | 1.0 to 0.9 in a loop of its own, but 1.3 to 1.5 in a cluster. With 32 bytes and no inner loop, it gained nothing | removed: "Find a JSON string's escapes 64 bytes at a time", `f330150f2` |
 | Have the maps read each block from HDFS, with no shuffle | A request for each page costs about 5, as the check of bases showed | not built |
 | Have owners [recognize](markers.md) a line's raw bytes | At most 1, for a second table on each owner and a message to fill it | not built |
 
 **Two of these shrink at full size.** A tick of a 48th of the pages has no neighbouring bases to read ahead, and among 1,200 owners nearly each page needs a question of its own, whatever the chunk.
 None of them helps one server's ticks.
+
+## The result
+
+These are core-seconds a GB of successive crawls, with one cluster for each row. Every run ended with `verify`. The clusters of 8 workers had 32,000 pages, and those of 2 had 6,000.
+
+| | recrawls 3 to 5 | three noisy crawls |
+| --- | --- | --- |
+| 8 workers: `e6e3e644`, as measured earlier | 16.3, 16.5, 16.7 | 45.6, 40.6, 41.0 |
+| before these changes, as measured earlier | 10.2, 9.3, 9.6 | 46.8, 47.7, 41.4 |
+| now, under the profiler and with the search by blocks | 19.3, 12.2, 11.0 | 47.7, 36.4, 32.6 |
+| now, on 16 of the 32 cores | 9.8, 9.3, 24.3 | 35.5, 41.5, 42.4 |
+| 2 workers, side by side on the busy machine: `e6e3e644` | 26.2, 28.6, 26.5 | 60.1, 57.6, 56.7 |
+| now | 21.1, 19.0, 18.1 | 54.8, 51.9, 47.9 |
+
+**Both targets are missed.** Noisy crawls cost 0.93 of `e6e3e644` on 8 workers, and 0.89 on 2. The best recrawl on 8 workers cost 0.56, as before, so the totals show no gain there.
+In some crawls on 8 workers every role cost two to four times as much, and we did not trace that. `e6e3e644` failed to start in the run that was to have it beside them, so only the last two rows had equal conditions.
+On 2 workers the daemons' fixed cost is about half of a recrawl.

@@ -39,7 +39,7 @@ The client now takes the quicker of two random processes. The same files then to
 | DataNodes' bytes for each byte sent | 3.3, 3.3, 3.3 | 0.24, 0.22, 0.28 | 0.07 | 0.15 |
 | core-s a GB if every page is noisy | 45.6, 40.6, 41.0 | 46.8, 47.7, 41.4 | 1.07 | 0.8, **missed** |
 
-In the first two recrawls the workers took 7.0 and 9.7, against 4.1 and 3.4 before. We did not find out why. Later the ingest processes take 5.4 and the workers 2.0.
+In the first two recrawls the workers took 7.0 and 9.7, against 4.1 and 3.4 before. That is [the standby warming up](noisy-cluster.md). Later the ingest processes take 5.4 and the workers 2.0.
 Of a noisy crawl the workers take 26 to 30, so no saving in uploads alone can meet that target.
 
 ## A tick of small uploads
