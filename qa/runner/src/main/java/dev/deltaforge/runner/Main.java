@@ -58,10 +58,9 @@ public final class Main {
       queue.add(new Work(Integer.MAX_VALUE, INTEGRATION_CORES, false, () -> runCommand(command)));
     }
     for (Shard shard : shards()) {
-      boolean integration = shard.suite().integration();
       // Clusters that share a network could take each other's ports.
-      boolean exclusive = integration && !isIsolated(shard);
-      int wanted = integration ? INTEGRATION_CORES : 1;
+      boolean exclusive = shard.suite().serial() && !isIsolated(shard);
+      int wanted = shard.suite().integration() ? INTEGRATION_CORES : 1;
       queue.add(new Work(shard.seconds(), wanted, exclusive, () -> runShard(shard)));
     }
     System.out.printf("Running %d shards on %d cores.%n", queue.size(), cores);

@@ -21,12 +21,14 @@ import org.w3c.dom.NodeList;
  * One module's {@code *IT} classes, or its other tests, with the settings that its POM gives
  * Failsafe or Surefire. So a test gets the same options here as under {@code mvn verify}.
  *
+ * @param serial whether the POM runs its classes one at a time, as it does if they start clusters
  * @param group the tag that a test must have, or the empty string
  * @param excludedArtifacts the folders in Maven's repository of jars that stay off the class path
  */
 record Suite(
     Path module,
     boolean integration,
+    boolean serial,
     List<String> jvmOptions,
     String group,
     List<String> excludedArtifacts) {
@@ -51,6 +53,7 @@ record Suite(
     List<String> options = new ArrayList<>(List.of("-ea"));
     List<String> excluded = new ArrayList<>();
     String group = "";
+    boolean serial = true;
     String settings = "(.//plugin[artifactId='maven-%s-plugin'])[last()]/configuration/*";
     for (Node setting : nodes(settings.formatted(plugin), build)) {
       String text = setting.getTextContent().strip();
@@ -69,7 +72,7 @@ record Suite(
             options.add("-D" + property.getNodeName() + "=" + property.getTextContent());
           }
         }
-        case "forkCount" -> {}
+        case "forkCount" -> serial = text.equals("1");
         default ->
             throw new IllegalArgumentException(
                 "qa/test does not know the setting %s of %s in %s. Add it to the class Suite."
@@ -77,7 +80,7 @@ record Suite(
       }
     }
     options.replaceAll(option -> option.replace("${settings.localRepository}", localRepository()));
-    return new Suite(module, plugin.equals("failsafe"), options, group, excluded);
+    return new Suite(module, plugin.equals("failsafe"), serial, options, group, excluded);
   }
 
   /** The effective POM leaves this one unresolved. It is where Maven has put JUnit's launcher. */

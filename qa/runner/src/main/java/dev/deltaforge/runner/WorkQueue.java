@@ -21,7 +21,8 @@ final class WorkQueue {
 
   static void run(List<Work> all, int cores) throws InterruptedException, ExecutionException {
     List<Work> waiting = new ArrayList<>(all);
-    waiting.sort(Comparator.comparingInt(Work::seconds).reversed());
+    // Exclusive work forms one chain, which is longer than any of its parts.
+    waiting.sort(Comparator.comparing(Work::exclusive).thenComparingInt(Work::seconds).reversed());
     List<Work> running = new ArrayList<>();
     ExecutorService threads = Executors.newCachedThreadPool();
     var finished = new ExecutorCompletionService<Work>(threads);

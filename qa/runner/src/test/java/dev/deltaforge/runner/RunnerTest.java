@@ -94,8 +94,21 @@ class RunnerTest {
     assertThat(done).hasValue(201);
   }
 
+  @Test
+  void exclusiveWorkStartsFirstAndThenTheLongest() throws Exception {
+    List<Integer> order = new ArrayList<>();
+
+    WorkQueue.run(
+        IntStream.of(2, 1, 3)
+            .mapToObj(seconds -> new Work(seconds, 1, seconds == 1, () -> order.add(seconds)))
+            .toList(),
+        1);
+
+    assertThat(order).containsExactly(1, 3, 2);
+  }
+
   private Suite suite() {
-    return new Suite(folder, false, List.of(), "", List.of());
+    return new Suite(folder, false, false, List.of(), "", List.of());
   }
 
   private static List<TestMethod> methods(String className, int count, String... tags) {
