@@ -244,7 +244,9 @@ final class Rig implements AutoCloseable {
         (proxy, method, arguments) -> {
           onStorage.accept(method.getName());
           try {
-            if (!method.getName().matches("close|create|delete.*|make.*|move|putIfAbsent")) {
+            if (!method
+                .getName()
+                .matches("close|create|delete.*|make.*|mark.*|move.*|put.*|replace")) {
               return method.invoke(real, arguments);
             }
             synchronized (closed) {
