@@ -32,6 +32,10 @@ final class Rehearser {
 
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
   private static final Duration LONGEST_WAIT_FOR_A_PAUSE = Duration.ofSeconds(10);
+
+  /** A leader that has paused once is likely to again, even if its ticks are long. */
+  private static final Duration LONGEST_WAIT_AFTER_YIELDING = Duration.ofSeconds(30);
+
   private static final Duration BETWEEN_SERIES = Duration.ofMinutes(10);
   private static final Duration BETWEEN_CHECKS = Duration.ofMillis(100);
 
@@ -72,6 +76,7 @@ final class Rehearser {
     private final BooleanSupplier wanted;
     private final Timer age = new Timer();
     private final Timer busy = new Timer();
+    private Duration longestWait = LONGEST_WAIT_FOR_A_PAUSE;
     private int rounds;
     private int failures;
     private int yields;
@@ -154,7 +159,7 @@ final class Rehearser {
 
     private boolean isGoodMoment() {
       busy.startIfStopped();
-      return isPause() || busy.exceeds(LONGEST_WAIT_FOR_A_PAUSE);
+      return isPause() || busy.exceeds(longestWait);
     }
 
     private boolean isPause() {
@@ -179,6 +184,7 @@ final class Rehearser {
 
     private void rehearse(JobCode code, long head) throws InterruptedException {
       busy.stop();
+      longestWait = LONGEST_WAIT_FOR_A_PAUSE;
       var pause = new Timer();
       boolean mayYield = yields < MOST_YIELDS && isPause();
       var hasYielded = new AtomicBoolean();
@@ -196,6 +202,7 @@ final class Rehearser {
           throw e;
         }
         yields++;
+        longestWait = LONGEST_WAIT_AFTER_YIELDING;
         LOG.info("A rehearsal gave way to the leader's work.");
         return;
       }
