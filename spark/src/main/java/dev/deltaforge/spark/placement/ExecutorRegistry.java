@@ -52,6 +52,7 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
   private List<Worker> withBorrowed = List.of();
   private Set<String> excluded = Set.of();
   private ShardAssignment assignment;
+  private ShardAssignment lastAssignment;
   private ShardAssignment largeRuns;
   private BackgroundPlacement background;
 
@@ -399,7 +400,13 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
       background = null;
       assignment =
           ShardAssignment.ofState(
-              partitions, workers, capacity.preferredCores(), slowHosts, membership.losses());
+              partitions,
+              workers,
+              capacity.preferredCores(),
+              slowHosts,
+              membership.losses(),
+              lastAssignment);
+      lastAssignment = assignment;
       largeRuns = capacity.hasOtherWorkers(partitions) ? null : assignment;
     }
     return assignment;

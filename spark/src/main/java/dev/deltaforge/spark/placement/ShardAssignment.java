@@ -78,15 +78,19 @@ final class ShardAssignment {
    * Returns the assignment to preferred workers, which uses at most {@code mostCores} cores.
    *
    * @param losses the names of the workers that have lost an executor, the latest last
+   * @param before the assignment that this one replaces, or null
    */
   static ShardAssignment ofState(
       int partitions,
       List<Worker> workers,
       int mostCores,
       Set<String> slowHosts,
-      List<String> losses) {
+      List<String> losses,
+      ShardAssignment before) {
     var assignment = new ShardAssignment(partitions, workers, mostCores, slowHosts, true);
-    assignment.leaveShardsWithSubstitutes(losses);
+    if (before != null && before.owners.length == assignment.owners.length) {
+      assignment.leaveShardsWithSubstitutes(losses, before);
+    }
     return assignment;
   }
 
@@ -181,7 +185,7 @@ final class ShardAssignment {
    * A worker that has come back has a new JVM, whose first run takes seconds more. So it changes
    * places with the standby replica that stood in, unless that is slow or has a shard of its own.
    */
-  private void leaveShardsWithSubstitutes(List<String> losses) {
+  private void leaveShardsWithSubstitutes(List<String> losses, ShardAssignment before) {
     Set<Integer> busy = IntStream.of(owners).boxed().collect(Collectors.toSet());
     for (int shard = 0; shard < owners.length; shard++) {
       int owner = owners[shard];
@@ -190,8 +194,8 @@ final class ShardAssignment {
           && !executorsOf(standby).isEmpty()
           && !busy.contains(standby)
           && !slowHosts.contains(workers.get(standby).host())
-          && losses.indexOf(workers.get(owner).name())
-              > losses.indexOf(workers.get(standby).name())) {
+          && losses.indexOf(workers.get(owner).name()) > losses.indexOf(workers.get(standby).name())
+          && before.executors(shard, owners.length).equals(executorsOf(standby))) {
         owners[shard] = standby;
         standbys[shard] = owner;
       }
