@@ -24,7 +24,7 @@ final class CsvNumbers {
 
   /** With both marks, the last is the decimal one. */
   private static final Pattern GROUPED =
-      Pattern.compile("[-+]?\\d{1,3}([.,'\\h]\\d{3}){1,12}[.,]\\d+");
+      Pattern.compile("[-+]?\\d{1,3}([.,'\\h])\\d{3}(\\1\\d{3}){0,11}[.,]\\d+");
 
   /** Excel saves a number of twelve digits or more as it shows it, with at most six. */
   private static final Pattern ROUNDED = Pattern.compile("-?\\d([.,]\\d{1,5})?E\\+1[1-9]");
@@ -107,8 +107,8 @@ final class CsvNumbers {
         && cell.length() <= LONGEST_NOTICED
         && cell.contains(",")
         && cell.contains(".")
-        && GROUPED.matcher(cell).matches()) {
-      withBothMarks = cell;
+        && GROUPED.matcher(cell.strip()).matches()) {
+      withBothMarks = cell.strip();
     }
   }
 

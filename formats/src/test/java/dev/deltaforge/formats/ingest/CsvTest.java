@@ -161,6 +161,16 @@ class CsvTest extends SiteTest {
   }
 
   @Test
+  void aPairOfCoordinatesSaysNothingOfTheMarks() throws IOException {
+    site.file("a.csv", "id;shop;amount\n1;35.689,139.691;1,234\n");
+    site.submit("a.csv");
+    assertThat(site.records().at("/0/amount").asDouble()).isEqualTo(1.234);
+
+    site.file("b.csv", "id|shop|amount|tax\n1|35.689,139.691|1.234| 1.234,5\n");
+    assertRefused(() -> site.submit("b.csv"), BAD_INPUT, "in 1.234 marks thousands");
+  }
+
+  @Test
   void anotherEncodingIsRefused() throws IOException {
     site.file("a.csv", CSV.getBytes(ISO_8859_1));
     assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "row 2 of", "CSV UTF-8");
