@@ -11,7 +11,6 @@ import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
-import dev.deltaforge.store.Upload.Accepted;
 import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
@@ -67,7 +66,7 @@ record FileSubmission(
                 batch.submissions(),
                 attempt,
                 keys,
-                ingestion -> submit(ingestion.savingRefetch(), keys, places, deployment));
+                ingestion -> submit(ingestion, keys, places, deployment));
       } catch (Overtaken e) {
         // A pipe cannot be read twice.
         if (tries == MOST_TRIES || batch.locations().stream().anyMatch(FileSources::isPipe)) {
@@ -87,6 +86,7 @@ record FileSubmission(
     List<BatchIngestion> shares = ingestion.shares();
     boolean isRepeat = shares.stream().allMatch(BatchIngestion::isRepeat);
     InboxClaim inbox = new InboxClaim(store, ingestion.upload(), id, batch.locations(), asker);
+    ingestion.savingRefetch(inbox.paths());
     boolean isRead = false;
     try {
       FileSources sources =
@@ -125,7 +125,7 @@ record FileSubmission(
         throw e;
       }
       Receipt first = inbox.settled().filter(ingestion::mayRepeat).orElseThrow(() -> e);
-      return ingestion.submitted(new Accepted(first.number(), true), List.of());
+      return ingestion.settled(first, asker);
     }
   }
 }

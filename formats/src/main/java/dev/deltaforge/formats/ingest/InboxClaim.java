@@ -92,6 +92,11 @@ final class InboxClaim {
     }
   }
 
+  /** Returns what the batch names in the inbox, sorted. */
+  List<String> paths() {
+    return paths;
+  }
+
   /** Returns the receipt of this id, if the files are gone that a try with it would have taken. */
   Optional<Receipt> settled() {
     List<String> left = paths.stream().map(this::find).flatMap(Optional::stream).toList();

@@ -35,9 +35,10 @@ final class JointIngestion implements AutoCloseable {
   }
 
   /** Saves the URLs to fetch again, for a request whose repeat may find its files gone. */
-  JointIngestion savingRefetch() {
+  JointIngestion savingRefetch(List<String> inboxPaths) {
     BatchIngestion any = shares.get(0);
-    refetchLists = Optional.of(new RefetchLists(any.store().storage(), any.submission().id()));
+    refetchLists =
+        Optional.of(new RefetchLists(any.store().storage(), any.submission().id(), inboxPaths));
     return this;
   }
 
@@ -93,7 +94,17 @@ final class JointIngestion implements AutoCloseable {
 
   /** Returns the answer to the batch's producer. */
   Submitted submitted(Accepted accepted, List<List<StagedBatch>> files) {
-    Refetch refetch = refetchOnceAccepted(accepted);
+    return answer(accepted, files, refetchOnceAccepted(accepted, true));
+  }
+
+  /** Answers a repeat whose files are gone. Any client can list the ids, so one proves nothing. */
+  Submitted settled(Receipt first, InboxClaim.Asker asker) {
+    Accepted accepted = new Accepted(first.number(), true);
+    return answer(
+        accepted, List.of(), refetchOnceAccepted(accepted, asker == InboxClaim.Asker.USER));
+  }
+
+  private Submitted answer(Accepted accepted, List<List<StagedBatch>> files, Refetch refetch) {
     ParsedFile all =
         ParsedFile.join(files.stream().flatMap(List::stream).map(StagedBatch::lines).toList());
     return new Submitted(
@@ -107,7 +118,7 @@ final class JointIngestion implements AutoCloseable {
         all.warnings());
   }
 
-  private Refetch refetchOnceAccepted(Accepted accepted) {
+  private Refetch refetchOnceAccepted(Accepted accepted, boolean mayReadAll) {
     Refetch before = refetch();
     shares.stream()
         .filter(it -> it.submission().kind() == Kind.CHANGES_SKIPPING_REVISITS)
@@ -117,7 +128,7 @@ final class JointIngestion implements AutoCloseable {
       refetchLists.ifPresent(lists -> lists.add(now));
     }
     return accepted.duplicate() && now.count() == 0
-        ? refetchLists.map(RefetchLists::all).orElse(now)
+        ? refetchLists.map(lists -> lists.all(mayReadAll)).orElse(now)
         : now;
   }
 

@@ -19,9 +19,13 @@ import java.util.UUID;
  * Keeps the URLs that a batch leaves to be fetched again, for at least a day. If the answer is
  * lost, a repeat cannot find them anew once its files have left the inbox, or were staged and have
  * been published. Each try saves its own list, and a repeat gets all of them.
+ *
+ * @param paths what this try names in the inbox, sorted
  */
-record RefetchLists(Storage storage, String batchId) {
+record RefetchLists(Storage storage, String batchId, List<String> paths) {
   private static final String FOLDER = "refetch";
+
+  private record Saved(String pathsHash, Refetch refetch) {}
 
   /** Also deletes the lists from before yesterday. */
   void add(Refetch refetch) {
@@ -35,7 +39,7 @@ record RefetchLists(Storage storage, String batchId) {
             .filter(day -> day.matches("\\d{5}") && Long.parseLong(day) < today - 1)
             .map(day -> FOLDER + "/" + day)
             .toList());
-    byte[] list = WIRE.write(refetch);
+    byte[] list = WIRE.write(new Saved(pathsHash(), refetch));
     storage.prepare(FOLDER + "/" + today);
     for (int number = 0; !storage.putIfAbsent(pathOf(today, number), list); number++) {
       if (storage.size(pathOf(today, number)).isEmpty()) {
@@ -45,33 +49,46 @@ record RefetchLists(Storage storage, String batchId) {
     }
   }
 
-  /** Returns the URLs of all tries, some of which may have been fetched again since. */
-  Refetch all() {
+  /**
+   * Returns the URLs of all tries, some of which may have been fetched again since.
+   *
+   * @param mayReadAll if false, the URLs of a try that named other paths are only counted
+   */
+  Refetch all(boolean mayReadAll) {
     Set<String> urls = new LinkedHashSet<>();
     long count = 0;
     long today = today();
     for (long day = today - 1; day <= today + 1; day++) {
       OptionalLong size;
       for (int number = 0; (size = storage.size(pathOf(day, number))).isPresent(); number++) {
-        Refetch saved = read(pathOf(day, number), (int) size.getAsLong());
-        urls.addAll(saved.urls());
-        count = Math.max(count, saved.count());
+        Saved saved = read(pathOf(day, number), (int) size.getAsLong());
+        if (mayReadAll || saved.pathsHash.equals(pathsHash())) {
+          urls.addAll(saved.refetch.urls());
+        }
+        count = Math.max(count, saved.refetch.count());
       }
     }
     return new Refetch(Math.max(count, urls.size()), List.copyOf(urls));
   }
 
-  private Refetch read(String path, int size) {
+  private Saved read(String path, int size) {
     byte[] list = new byte[size];
     try (var file = storage.open(path)) {
       file.read(0, list, 0, size);
     }
-    return WIRE.read(list, Refetch.class);
+    return WIRE.read(list, Saved.class);
   }
 
   private String pathOf(long day, int number) {
-    UUID hash = UUID.nameUUIDFromBytes(batchId.getBytes(UTF_8));
-    return "%s/%s/%s.%s".formatted(FOLDER, day, hash, number);
+    return "%s/%s/%s.%s".formatted(FOLDER, day, hash(batchId), number);
+  }
+
+  private String pathsHash() {
+    return hash(String.join("\0", paths));
+  }
+
+  private static String hash(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString();
   }
 
   private static long today() {

@@ -10,9 +10,11 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadWait;
+import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.protocol.Submitted.Refetch;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.LocalStorage;
@@ -31,6 +33,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -45,6 +48,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Revisit records of fetches in other files and batches. */
 class RevisitTest {
@@ -153,9 +157,26 @@ class RevisitTest {
     mode = null;
     site.file("revisit.warc", revisit(URL, "a", 1));
 
-    Submitted submitted = submitOvertakenBy(response(URL, "b", "closed", 2), skipping());
+    Submitted submitted =
+        submitOvertakenBy(response(URL, "b", "closed", 2), skipping(), "revisit.warc");
 
     assertThat(submitted.refetch().urls()).containsExactly(URL);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the list is saved too late", withExceptions = AssertionError.class)
+  void soDoesTheListOfARepeatWhoseFirstTryFailedAfterItsCommit() throws IOException {
+    send(response(URL, "a", "open", 1));
+    mode = null;
+    Submission tuesday = skipping();
+    String name = "store/inbox/revisit.warc";
+    site.file(name, revisit(URL, "a", 1));
+    Path inPlaceOfTheFolder = site.file("store/refetch", "");
+    assertThatThrownBy(() -> submitOvertakenBy(response(URL, "b", "closed", 2), tuesday, name))
+        .isInstanceOf(DeltaForgeException.class);
+    Files.delete(inPlaceOfTheFolder);
+
+    assertThat(site.submit(tuesday, name).refetch().urls()).containsExactly(URL);
   }
 
   @Test
@@ -173,11 +194,11 @@ class RevisitTest {
   }
 
   private void submitOvertakenBy(String records) {
-    submitOvertakenBy(records, Submission.fresh());
+    submitOvertakenBy(records, Submission.fresh(), "revisit.warc");
   }
 
   /** Another process gets its records in just before this one writes to the log. */
-  private Submitted submitOvertakenBy(String records, Submission submission) {
+  private Submitted submitOvertakenBy(String records, Submission submission, String name) {
     Storage disk = new LocalStorage(folder.resolve("store"));
     var isFirst = new AtomicBoolean(true);
     InvocationHandler stalling =
@@ -195,7 +216,7 @@ class RevisitTest {
         };
     Storage storage = Intercepted.storage(stalling);
     try (Site slow = new Site(folder, Store.open(storage), Site.PAGES, "url")) {
-      return slow.submit(submission, "revisit.warc");
+      return slow.submit(submission, name);
     }
   }
 
@@ -441,6 +462,22 @@ class RevisitTest {
     publish();
     assertThat(site.submit(tuesday, name).refetch().urls()).containsExactly(URL);
     assertThat(outdated).doesNotExist();
+  }
+
+  @Test
+  void aClientThatKnowsOnlyTheIdOfABatchIsNotToldItsUrls() throws IOException {
+    Submission tuesday = skipping();
+    site.file("store/inbox/tuesday.warc", revisit(URL, "a", 1));
+    takeOver(tuesday, "inbox/tuesday.warc");
+
+    assertThat(takeOver(tuesday, "inbox/other")).isEqualTo(new Refetch(1, List.of()));
+    assertThat(takeOver(tuesday, "inbox/tuesday.warc").urls()).containsExactly(URL);
+    assertThat(site.submit(tuesday, "store/inbox/*.warc").refetch().urls()).containsExactly(URL);
+  }
+
+  private Refetch takeOver(Submission batch, String path) {
+    List<String> locations = List.of(folder.resolve("store").resolve(path).toString());
+    return site.ingest.takeOver(JointBatch.of(batch, locations), Optional.empty()).refetch();
   }
 
   @Test
