@@ -100,12 +100,11 @@ class LateRequestsTest {
     store.restoreTo(target, backup, copy -> {});
     submit(store, "since");
 
-    Throwable failure =
-        catchThrowable(() -> store.restoreTo(target, backup, copy -> Store.open(target).clean(1)));
+    store.restoreTo(
+        target, backup, copy -> assertThat(Store.open(target).clean(1).pathsDeleted()).isZero());
 
     Store restored = Store.open(target);
     assertThat(restored.history().neededFiles()).allMatch(file -> target.size(file).isPresent());
-    assertThat(failure).isNull();
     assertThat(restored.clean(1).versionsExpired()).isPositive();
   }
 
