@@ -9,7 +9,7 @@
 | its CPU time | 69 s (67 to 79) | 77 s (71 to 79) | 5 |
 | of that, the refresh of 405 pages | 1.57 s (1.46 to 1.63) | 1.73 s (1.46 to 1.93) | 5 |
 | `demo --pages 20000`, median wall time | 7.6 s (7.0 to 8.0) at `1feecad3` | 7.7 s (7.1 to 7.7) at `33c210b9` | 5 |
-| [a noisy day](../docs/reference/benchmarks.md#results-of-the-daily-bill), median core-seconds | 55 (54 to 65) at `c24ba823` | 66 (58 to 67) at `57a0de08` | 3 |
+| [a noisy day](earlier-benchmarks.md#results-of-the-daily-bill), median core-seconds | 55 (54 to 65) at `c24ba823` | 66 (58 to 67) at `57a0de08` | 3 |
 | a quiet day | 24 (24 to 28) | 27 (25 to 27) | 3 |
 | a day of idling | 29 (23 to 40) | 40 (40 to 52) | 3 |
 

@@ -58,4 +58,4 @@ On small pages markers save nothing: recognizing and looking up a line costs wha
 A noisy tick still unpacks each page's base (5%), and writes, syncs, reads and deletes its body (about 8%). Only a process that both receives and maps a page could spare the second.
 On saved pages early cutoff took the maps from 25% of a noisy tick to 17%, but in that round the JIT compiler took as much more, and the total did not move.
 
-**The targets are missed,** and the web recrawl lies on its own: see [the benchmarks](../docs/reference/benchmarks.md#results). On the quiet machine a small tick cost 1.06 to 1.10, where the busy one had given 1.02. We did not trace that difference.
+**The targets are missed,** and the web recrawl lies on its own: see [the benchmarks](earlier-benchmarks.md#results). On the quiet machine a small tick cost 1.06 to 1.10, where the busy one had given 1.02. We did not trace that difference.

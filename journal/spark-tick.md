@@ -59,7 +59,7 @@ its lane now goes apart.
 
 ## Where that leaves it
 
-[Still 3.2 times](../docs/reference/benchmarks.md#results) at 2 million pages without the DataNodes, and 3.9 with them. The thread pool became much cheaper
+[Still 3.2 times](earlier-benchmarks.md#results) at 2 million pages without the DataNodes, and 3.9 with them. The thread pool became much cheaper
 meanwhile, so the ratio hardly moved. The profile is now flat. At 2.4 million pages a tick made 37 files (8 uploads, 16 of the run, about 9 of merges,
 and log entries), 22 barriers, and about 70 tasks at 7 to 14 ms of Spark's own.
 

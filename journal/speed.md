@@ -21,6 +21,6 @@ variants on one line compare, and a few percent is noise.
 **A wrong guess.** Writing to fresh pages of the page cache was 16% of a build, so we expected more blocks on the heap to
 help. The collector then copies them instead: its pauses went from 1.4 s to 3.5 s.
 
-**The outcome** is in [the benchmarks](../docs/reference/benchmarks.md#results). The build now meets its limit. The day does not, and is
+**The outcome** is in [the benchmarks](earlier-benchmarks.md#results). The build now meets its limit. The day does not, and is
 no cheaper than it was: it writes 298 MB where it wrote 243, probably for the merges that were retuned meanwhile. Its profile
 is flat: maps 25%, lookups 22%, merges 11%, sorting and sending 8%. Its lookups read 1.5 GB, of a store of 2.8.
