@@ -39,6 +39,11 @@ These ran while that machine's host was busy, where equal builds differed by a f
 | Fewer type profiles and loop optimizations | 1.00 | 1.02 | 1.11 |
 | Small bodies read where they lie, not through the shuffle | 1.00, 0.99 | 0.99, 1.04 | 0.93, 1.16 |
 
+## The result
+
+[The benchmarks](../docs/reference/benchmarks.md#each-load) have the shares of `2bf8893b`, with the seeds 93100 to 93402. Its cold builds met their target, which those of `e655b052` had missed an hour before.
+They cost about 130 core-seconds both times, while `e6e3e644` went from 146–164 to 170–175, so that is no gain of ours. Six rounds of the daily bill, two on each set of cores, ran into a time limit and gave no figures.
+
 ## Why the targets stay missed
 
 | % of a small tick | |
@@ -50,4 +55,4 @@ These ran while that machine's host was busy, where equal builds differed by a f
 | compaction | 5 |
 
 Free lookups, free compaction and a free commit would together just reach 0.75. Outside the compilers no method takes 3% of a tick, or 4% of a day.
-What could still pay needs more than this engine's rules allow: code compiled ahead of time on a newer Java, [a native gzip decoder](gzip.md#libdeflate-one-block-at-a-time), or [totals that are saved without a lookup](cost-of-a-day.md#what-might-come-next), which weakens the audit.
+What could still pay has a price that we have not accepted: code compiled ahead of time on a newer Java, [a native gzip decoder](gzip.md#libdeflate-one-block-at-a-time), or [totals that are saved without a lookup](cost-of-a-day.md#what-might-come-next), which weakens the audit.
