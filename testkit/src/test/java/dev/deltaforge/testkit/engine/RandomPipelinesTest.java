@@ -183,6 +183,29 @@ class RandomPipelinesTest {
     checkEveryVersion(Drivers.anyThresholds(job, Drivers.slicedAt(700, folder), random), random);
   }
 
+  /** The other tests' records are too short to compress, and so never travel in their blocks. */
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("fewSeeds")
+  void soDoesEveryVersionWhoseRecordsTravelPacked(long seed, @TempDir Path folder) {
+    Random random = new Random(~seed);
+    try (JobDriver driver = Drivers.anyThresholds(new RandomJob(seed), folder, random)) {
+      for (int version = 1; version <= 6; version++) {
+        List<Change> changes = new ArrayList<>();
+        while (changes.size() < 200) {
+          String tag = "t".repeat(random.nextInt(random.nextInt(8) == 0 ? 30_000 : 300));
+          changes.add(Change.upsert(new RandomJob.Item(random.nextInt(120), tag, version)));
+        }
+        driver.submitSnapshot(RandomJob.INPUTS.get(version % 2), changes);
+        if (random.nextBoolean()) {
+          submitSome(driver, random);
+        }
+        driver.run(random.nextInt(4) == 0 ? Mode.FULL : Mode.AUTO);
+        driver.checkAgainstRerun();
+      }
+      assertThat(driver.engine().verify(driver.job(), 6).ok()).isTrue();
+    }
+  }
+
   private static void checkEveryVersion(JobDriver driver, Random random) {
     try (driver) {
       RunReport report = null;
