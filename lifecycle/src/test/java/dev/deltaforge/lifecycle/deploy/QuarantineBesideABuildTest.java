@@ -1,6 +1,7 @@
 package dev.deltaforge.lifecycle.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.job.JobCode;
@@ -95,11 +96,37 @@ class QuarantineBesideABuildTest {
       RunReport idle = command.runOnce(Mode.AUTO, Progress.IGNORED);
 
       assertThat(store.head().job()).isEqualTo(next.identity());
+      assertThat(cutover.mode()).isNotEqualTo(Mode.NONE);
       assertThat(idle.mode()).isEqualTo(Mode.NONE);
       for (RunReport report : List.of(cutover, idle)) {
         assertThat(report.records()).isEqualTo(1);
         assertThat(report.quarantinedRecords()).isEqualTo(1);
       }
+    }
+  }
+
+  @Test
+  void afterAnUpgradeANewJobDoesNotGoLiveByQuarantiningWhatTheOldOneReads() throws IOException {
+    String lenient = SOURCE.replace("length() == 1", "length() > 0");
+    List<Path> old = List.of(JobJars.build(folder, folder.resolve("old.jar"), lenient));
+    List<Path> next = List.of(JobJars.build(folder, folder.resolve("next.jar"), SOURCE));
+    try (Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
+        ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {
+      Engine engine = Lifecycle.engine(store, runner, new PoisonPolicy(1));
+      JobCode live = Jobs.deploy(store, "Mine", old, Map.of("inputs", "old"));
+      var command = new DeploymentRunner(store, engine, runner, runner);
+      submit(store, "old", "a");
+      command.runOnce(Mode.AUTO, Progress.IGNORED);
+      String onOlderJava = live.identity().replaceFirst(" java\\d+", " java11");
+      engine.run(new JobCode(onOlderJava, live.graph(), live.className(), live.jars()), Mode.AUTO);
+      Jobs.deploy(store, "Mine", next, Map.of("inputs", "old"));
+      submit(store, "old", Files.createDirectories(folder.resolve("poison/go")).getParent());
+
+      Throwable failure = catchThrowable(() -> command.runOnce(Mode.AUTO, Progress.IGNORED));
+
+      assertThat(Engine.idleAt(store.head()).records()).isEqualTo(2);
+      assertThat(store.head().job()).isEqualTo(live.identity());
+      assertThat(failure).hasMessageContaining("IllegalStateException");
     }
   }
 
