@@ -27,6 +27,7 @@ final class MessageLines implements FileSource {
   private static final int BYTES_IN_A_FILE = 1400 << 10;
 
   private static final String NAME = "kafka://messages/";
+  private static final String UNCONVERTED = "a message could not be converted";
   private static final Pattern REFUSAL =
       Pattern.compile("line (\\d+) of " + NAME + "(\\d+) (.*)\\.");
 
@@ -72,9 +73,12 @@ final class MessageLines implements FileSource {
         throw e;
       }
       MessageLines file = files.get(Integer.parseInt(line.group(2)));
+      if (line.group(3).endsWith(UNCONVERTED)) {
+        // The converter refuses it again. The parser counts no lines while it looks at a file's
+        // start.
+        file.messages.forEach(file.converter::lineOf);
+      }
       var message = file.messages.get(Integer.parseInt(line.group(1)) - 1);
-      // If the converter refused the message, it does so again.
-      var unused = file.converter.lineOf(message);
       throw file.converter.refusal(message, line.group(3));
     }
   }
@@ -107,7 +111,7 @@ final class MessageLines implements FileSource {
           } catch (DeltaForgeException refusal) {
             // The parser then checks the lines before this one, so the first bad message is
             // reported.
-            throw new IOException(refusal);
+            throw new IOException(UNCONVERTED, refusal);
           }
         }
         int count = Math.min(length, line.remaining());
