@@ -19,15 +19,22 @@ import java.util.regex.Pattern;
 /**
  * A schema of Kafka Connect. It tells which numbers are dates and times, and which strings are
  * decimals or JSON, so that they can be written as the input's fields take them.
+ *
+ * @param isNarrow whether it is a decimal or a string of bits that is declared to be short
  */
 record ConnectType(
     String type,
     String name,
     int scale,
+    boolean isNarrow,
     boolean defaultsToNull,
     Map<String, ConnectType> children) {
   /** That of a message which has no schema. */
-  static final ConnectType UNKNOWN = new ConnectType("", "", 0, false, Map.of());
+  static final ConnectType UNKNOWN = new ConnectType("", "", 0, false, false, Map.of());
+
+  // PostgreSQL keeps a value of up to 24 bytes in its row.
+  private static final int NARROW_DIGITS = 38;
+  private static final int NARROW_BITS = 128;
 
   private static final String ITEMS = "items";
   private static final Set<String> COMPOSITES = Set.of("array", "map", "struct");
@@ -51,27 +58,39 @@ record ConnectType(
       children.put(ITEMS, of(schema.required(ITEMS)));
     }
     JsonSpan parameters = schema.fields().get("parameters");
-    String scale = parameters == null ? "" : parameters.text("scale");
     return new ConnectType(
         type,
         schema.text("name"),
-        scale.isEmpty() ? 0 : Integer.parseInt(scale),
+        number(parameters, "scale", 0),
+        number(parameters, "connect.decimal.precision", Integer.MAX_VALUE) <= NARROW_DIGITS
+            || number(parameters, "length", Integer.MAX_VALUE) <= NARROW_BITS,
         schema.text("optional").equals("true") && !schema.fields().containsKey("default"),
         children);
+  }
+
+  private static int number(JsonSpan parameters, String name, int otherwise) throws IOException {
+    String text = parameters == null ? "" : parameters.text(name);
+    return text.isEmpty() ? otherwise : Integer.parseInt(text);
   }
 
   ConnectType child(String field) {
     return children.getOrDefault(field, UNKNOWN);
   }
 
-  /** Returns whether a value has parts. If there is no schema, its field's shape tells. */
-  boolean isComposite(Shape shape) {
+  /**
+   * Returns whether a value can be large, and of a type for which Debezium may have no placeholder.
+   * Only its field's shape tells Base64 from text, and any type if there is no schema.
+   */
+  boolean mayLackPlaceholder(Shape shape) {
     if (shape instanceof Shape.Maybe maybe) {
-      return isComposite(maybe.value());
+      return mayLackPlaceholder(maybe.value());
     } else if (shape instanceof Shape.Reversed reversed) {
-      return isComposite(reversed.value());
+      return mayLackPlaceholder(reversed.value());
     }
-    return type.isEmpty() ? !(shape instanceof Shape.Scalar) : COMPOSITES.contains(type);
+    // Plain bytes have a placeholder. Decimals, bits and Base64 have none.
+    boolean isEncoded = type.equals("bytes") ? !name.isEmpty() : shape == Shape.Scalar.BYTES;
+    return (isEncoded && !isNarrow)
+        || (type.isEmpty() ? !(shape instanceof Shape.Scalar) : COMPOSITES.contains(type));
   }
 
   /**

@@ -140,7 +140,7 @@ final class MessageConverter {
     if (!isComplete(message, record)) {
       return null;
     } else if (!format.takesNulls() && DoubtfulNulls.mayBeInFlattened(message, record)) {
-      refuseNullComposites(message, new Payload(record, ConnectType.UNKNOWN));
+      refuseDoubtfulNulls(message, new Payload(record, ConnectType.UNKNOWN));
     }
     return message.value();
   }
@@ -169,7 +169,7 @@ final class MessageConverter {
         if (!isComplete(message, row.value())) {
           yield null;
         } else if (!format.takesNulls() && DoubtfulNulls.mayBeIn(message, event)) {
-          refuseNullComposites(message, row);
+          refuseDoubtfulNulls(message, row);
         }
         yield objectOf(row, /* isDelete= */ false);
       }
@@ -201,10 +201,10 @@ final class MessageConverter {
   }
 
   /** Some arrays have a placeholder, but their schemas are also those of arrays that have none. */
-  private void refuseNullComposites(ConsumerRecord<?, ?> message, Payload row) {
+  private void refuseDoubtfulNulls(ConsumerRecord<?, ?> message, Payload row) {
     for (Map.Entry<String, JsonSpan> column : row.value().fields().entrySet()) {
       Shape shape = column.getValue().isNull() ? shapes.get(column.getKey()) : null;
-      if (shape != null && row.type().child(column.getKey()).isComposite(shape)) {
+      if (shape != null && row.type().child(column.getKey()).mayLackPlaceholder(shape)) {
         throw new DeltaForgeException(
             ErrorCode.BAD_INPUT,
             """

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** JSON is written with single quotes here. */
 class MessageConverterTest {
@@ -97,6 +98,24 @@ class MessageConverterTest {
   }
 
   @Test
+  void onlyAWideDecimalCanBeLeftOutOfAnUpdate() {
+    String decimal =
+        "'type':'bytes','name':'org.apache.kafka.connect.data.Decimal',"
+            + "'parameters':{'connect.decimal.precision':'%d'}";
+    assertThat(updatedToNull("price", decimal.formatted(38))).isEqualTo("{'price':null}");
+    assertThatThrownBy(() -> updatedToNull("price", decimal.formatted(78)))
+        .hasMessageContaining("null in the column 'price'");
+  }
+
+  /** This is what binary.handling.mode=base64 sends for a large bytea that was left alone. */
+  @Test
+  @ExpectedToFail(value = "it is taken for a null text", withExceptions = AssertionError.class)
+  void aNullInPlaceOfUnchangedBase64IsNotTakenForAString() {
+    assertThatThrownBy(() -> updatedToNull("text", "'type':'string','optional':true"))
+        .hasMessageContaining("null in the column 'text'");
+  }
+
+  @Test
   void eachMessageIsReadByItsOwnSchema() {
     String decimal =
         "'type':'bytes','name':'org.apache.kafka.connect.data.Decimal','parameters':{'scale':'%d'}";
@@ -133,12 +152,20 @@ class MessageConverterTest {
   }
 
   private String typed(String field, String type, String value) {
+    return typed("c", field, type, value);
+  }
+
+  private String updatedToNull(String field, String type) {
+    return typed("u", field, type, "null");
+  }
+
+  private String typed(String operation, String field, String type, String value) {
     return line(
         "{'id':1}",
         """
         {'schema':{'type':'struct','fields':[{'field':'after','type':'struct','fields':[{'field':'%s',%s}]}]},
-         'payload':{'op':'c','after':{'%1$s':%3$s}}}"""
-            .formatted(field, type, value));
+         'payload':{'op':'%4$s','after':{'%1$s':%3$s}}}"""
+            .formatted(field, type, value, operation));
   }
 
   private String line(String key, String value) {

@@ -2,6 +2,7 @@ package dev.deltaforge.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.api.input.Input;
@@ -18,6 +19,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -55,6 +57,14 @@ class DebeziumIT {
       Optional<Map<String, String>> tags) {}
 
   record Scored(long id, Optional<String> note, Optional<List<Double>> scores) {}
+
+  record Scalars(
+      long id,
+      Optional<byte[]> bits,
+      Optional<BigDecimal> amount,
+      Optional<byte[]> blob,
+      Optional<BigDecimal> price,
+      Optional<byte[]> flags) {}
 
   @TempDir Path folder;
   private KafkaBroker kafka;
@@ -221,6 +231,56 @@ class DebeziumIT {
     }
   }
 
+  @Test
+  void soDoesOneThatMayStandForAnUnchangedScalar(
+      @TempDir Path databaseHome, @TempDir Path kafkaHome, @TempDir Path connectHome)
+      throws Exception {
+    try (var postgres = new PostgresServer(databaseHome);
+        var broker = new KafkaBroker(kafkaHome);
+        var store = new Library(folder);
+        var connect = new Connect(connectHome)) {
+      database = postgres;
+      kafka = broker;
+      library = store;
+      library.deploy(
+          "items",
+          (pipeline, books) ->
+              pipeline.output(
+                  "items", pipeline.input(Input.of("items", Scalars.class, "id")), "id"));
+      String url = kafka.create(TOPIC, 1);
+      add(url, Map.of("format", "debezium"));
+      database.sql(
+          """
+          CREATE TABLE items (id bigint PRIMARY KEY, note text, bits varbit, amount numeric(1000),
+            blob bytea, price numeric(20, 2), flags bit(8));
+          ALTER TABLE items ALTER note SET STORAGE PLAIN, ALTER bits SET STORAGE EXTERNAL,
+            ALTER amount SET STORAGE EXTERNAL, ALTER blob SET STORAGE EXTERNAL;
+          INSERT INTO items (id, bits) VALUES (0, repeat('1', 90000)::varbit);
+          INSERT INTO items (id, note, amount) VALUES (1, repeat('x', 3000), repeat('7', 90)::numeric);
+          INSERT INTO items (id, blob) VALUES (2, repeat('x', 9000)::bytea);
+          INSERT INTO items VALUES (3, '', '101', 1, 'x', NULL, NULL)""");
+      connect.snapshot("first", "binary.handling.mode=base64");
+      kafka.awaitEnd(TOPIC, 0, 4);
+      database.sql("UPDATE items SET note = 'seen' WHERE id = 3");
+      syncAt(5, Resume.NONE);
+
+      List<String> columns = List.of("bits", "amount", "blob");
+      SoftAssertions each = new SoftAssertions();
+      for (int row = 0; row < columns.size(); row++) {
+        int offset = 5 + row;
+        add(url, Map.of("format", "debezium", "skip", "0:0-" + (offset - 1)));
+        String others =
+            row == 0 ? "amount = 1" : row == 1 ? "bits = '1'" : "bits = '1', amount = 1";
+        database.sql("UPDATE items SET %s WHERE id = %d".formatted(others, row));
+        each.assertThat(catchThrowable(() -> syncAt(offset + 1, Resume.NONE)))
+            .as(columns.get(row))
+            .hasMessageContaining("null in the column '%s'", columns.get(row))
+            .hasMessageNotContaining("skip=");
+      }
+      each.assertAll();
+    }
+  }
+
   private void add(String url, Map<String, String> options) {
     library.service.removeConnector(ConnectorSpec.Kind.SOURCE, "in");
     library.service.addConnector(
@@ -253,7 +313,7 @@ class DebeziumIT {
     }
 
     /** Starts a connector of a new name, which begins with a snapshot. */
-    void snapshot(String name) throws Exception {
+    void snapshot(String name, String... settings) throws Exception {
       Files.writeString(
           folder.resolve("worker.properties"),
           """
@@ -281,8 +341,10 @@ class DebeziumIT {
           database.user=test
           database.password=%s
           database.dbname=postgres
+          %s
           """
-              .formatted(name, database.port, PostgresServer.PASSWORD));
+              .formatted(
+                  name, database.port, PostgresServer.PASSWORD, String.join("\n", settings)));
       start();
     }
 
