@@ -52,7 +52,6 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
   private List<Worker> withBorrowed = List.of();
   private Set<String> excluded = Set.of();
   private ShardAssignment assignment;
-  private ShardAssignment lastAssignment;
   private ShardAssignment largeRuns;
   private BackgroundPlacement background;
 
@@ -399,14 +398,7 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
       Capacity capacity = capacity();
       background = null;
       assignment =
-          ShardAssignment.ofState(
-              partitions,
-              workers,
-              capacity.preferredCores(),
-              slowHosts,
-              membership.losses(),
-              lastAssignment);
-      lastAssignment = assignment;
+          ShardAssignment.ofState(partitions, workers, capacity.preferredCores(), slowHosts);
       largeRuns = capacity.hasOtherWorkers(partitions) ? null : assignment;
     }
     return assignment;

@@ -74,24 +74,10 @@ final class ShardAssignment {
     standbys = hasStandbys ? chooseStandbys() : nobodyForEachShard();
   }
 
-  /**
-   * Returns the assignment to preferred workers, which uses at most {@code mostCores} cores.
-   *
-   * @param losses the names of the workers that have lost an executor, the latest last
-   * @param before the assignment that this one replaces, or null
-   */
+  /** Returns the assignment to preferred workers, which uses at most {@code mostCores} cores. */
   static ShardAssignment ofState(
-      int partitions,
-      List<Worker> workers,
-      int mostCores,
-      Set<String> slowHosts,
-      List<String> losses,
-      ShardAssignment before) {
-    var assignment = new ShardAssignment(partitions, workers, mostCores, slowHosts, true);
-    if (before != null && before.owners.length == assignment.owners.length) {
-      assignment.leaveShardsWithSubstitutes(losses, before);
-    }
-    return assignment;
+      int partitions, List<Worker> workers, int mostCores, Set<String> slowHosts) {
+    return new ShardAssignment(partitions, workers, mostCores, slowHosts, true);
   }
 
   /** Returns the assignment for a run that is too large for those, which uses all the workers. */
@@ -179,27 +165,6 @@ final class ShardAssignment {
     return coresOf(isSpare) >= owners.length
         ? matchAmong(isSpare)
         : IntStream.range(0, owners.length).map(this::nextOwner).toArray();
-  }
-
-  /**
-   * A worker that has come back has a new JVM, whose first run takes seconds more. So it changes
-   * places with the standby replica that stood in, unless that is slow or has a shard of its own.
-   */
-  private void leaveShardsWithSubstitutes(List<String> losses, ShardAssignment before) {
-    Set<Integer> busy = IntStream.of(owners).boxed().collect(Collectors.toSet());
-    for (int shard = 0; shard < owners.length; shard++) {
-      int owner = owners[shard];
-      int standby = standbys[shard];
-      if (!executorsOf(owner).isEmpty()
-          && !executorsOf(standby).isEmpty()
-          && !busy.contains(standby)
-          && !slowHosts.contains(workers.get(standby).host())
-          && losses.indexOf(workers.get(owner).name()) > losses.indexOf(workers.get(standby).name())
-          && before.executors(shard, owners.length).equals(executorsOf(standby))) {
-        owners[shard] = standby;
-        standbys[shard] = owner;
-      }
-    }
   }
 
   private int nextOwner(int shard) {

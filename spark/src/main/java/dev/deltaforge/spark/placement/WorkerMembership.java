@@ -41,9 +41,6 @@ final class WorkerMembership {
   private final Map<String, String> caches = new HashMap<>();
   private final Map<String, Absence> absent = new HashMap<>();
 
-  /** The names of the workers that have lost an executor, the latest last. */
-  private final Set<String> losses = new LinkedHashSet<>();
-
   /** By host, the workers that the master has listed and whose first executor has not come yet. */
   private final Map<String, Absence> expected = new HashMap<>();
 
@@ -98,8 +95,6 @@ final class WorkerMembership {
     String cache = caches.remove(executor);
     borrowed.remove(executor);
     if (kept.remove(executor)) {
-      losses.remove(nameOf(info, cache));
-      losses.add(nameOf(info, cache));
       absent.put(
           nameOf(info, cache),
           new Absence(info.executorHost(), info.totalCores(), clock.instant().plus(GRACE)));
@@ -109,10 +104,6 @@ final class WorkerMembership {
 
   List<String> borrowed() {
     return List.copyOf(borrowed);
-  }
-
-  List<String> losses() {
-    return List.copyOf(losses);
   }
 
   boolean isIntroduced(String executor) {
@@ -167,7 +158,6 @@ final class WorkerMembership {
     absent.forEach((name, gone) -> byName.put(name, gone.asWorker(name)));
     byName.values().forEach(worker -> expected.remove(worker.host()));
     expected.forEach((host, coming) -> byName.put(host, coming.asWorker(host)));
-    losses.retainAll(byName.keySet());
     changed = false;
     List<Worker> workers = List.copyOf(byName.values());
     return mostKept == Integer.MAX_VALUE ? workers : seats.handOver(workers);

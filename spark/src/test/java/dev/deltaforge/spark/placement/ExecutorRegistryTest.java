@@ -169,42 +169,6 @@ class ExecutorRegistryTest {
   }
 
   @Test
-  void aSpareThatStoodInKeepsTheShardAndTheRestartedWorkerBecomesItsStandby() {
-    join(16);
-    registry.limitPreferredWorkers(4, SMALL_RUN);
-    String owner = preferredWorkers(4).get(0);
-    leave(owner.substring("host".length()));
-    List<String> meanwhile = preferredWorkers(4);
-
-    join("new", owner, 1);
-
-    assertThat(preferredWorkers(4)).isEqualTo(meanwhile);
-    assertThat(registry.preferredLocations(0, 4)).endsWith(owner);
-
-    leave(meanwhile.get(0).substring("host".length()));
-    assertThat(preferredWorkers(4)).startsWith(owner);
-    join("newer", meanwhile.get(0), 1);
-    assertThat(preferredWorkers(4)).startsWith(owner);
-  }
-
-  @Test
-  void aSpareThatNeverStoodInTakesNoShardFromAWorkerThatOnceLostItsExecutor() {
-    join(16);
-    registry.limitPreferredWorkers(4, SMALL_RUN);
-    List<String> owners = preferredWorkers(4);
-    leave(owners.get(0).substring("host".length()));
-    String spare = preferredWorkers(4).get(0);
-    join("new", owners.get(0), 1);
-    leave(spare.substring("host".length()));
-    assertThat(preferredWorkers(4)).isEqualTo(owners);
-
-    // The spare is forgotten, and a worker with an empty cache becomes the standby replica.
-    now = now.plusSeconds(3600);
-
-    assertThat(preferredWorkers(4)).isEqualTo(owners);
-  }
-
-  @Test
   void nobodyDoesTwoSharesInABigRunOrForLong() {
     join(250);
     leave("17");
