@@ -2,28 +2,23 @@ package dev.deltaforge.server;
 
 import static dev.deltaforge.server.Rig.submit;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.client.Client;
 import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.engine.task.Cancellations;
 import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.server.election.Candidate;
 import dev.deltaforge.server.election.StoreElection;
-import dev.deltaforge.server.election.Timer;
 import dev.deltaforge.server.standby.Standby;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -111,48 +106,6 @@ class StandbyIT extends ServerCase {
   }
 
   @Test
-  void aRehearsalGivesWayToAnUploadAndIsMadeUpFor() throws Exception {
-    Node leader = leaderWithTwoVersions();
-    Node next = new Node();
-    await(() -> leader.election.members().contains(new Candidate(next.server.url(), false, true)));
-    WatchedRunner spare = next.runners.get(0);
-    int ofASeries = spare.workflows.get();
-    spare.gate = new CompletableFuture<>();
-    spare.workers = List.of("worker", "new worker");
-    await(() -> spare.workflows.get() > ofASeries);
-
-    leader.election.countUploads(1);
-    await(() -> spare.isCancelled);
-    spare.gate.complete(null);
-    leader.election.countUploads(-1);
-
-    await(() -> spare.workflows.get() > 2 * ofASeries);
-  }
-
-  @Test
-  void aRehearsalThatGaveWayDoesNotStartAgainInsideTheSameLongTick() throws Exception {
-    Node leader = leaderWithTwoVersions();
-    Node next = new Node();
-    await(() -> leader.election.members().contains(new Candidate(next.server.url(), false, true)));
-    WatchedRunner spare = next.runners.get(0);
-    int ofASeries = spare.workflows.get();
-    spare.gate = new CompletableFuture<>();
-    spare.workers = List.of("worker", "new worker");
-    await(() -> spare.workflows.get() > ofASeries);
-    var tick = new Timer();
-    tick.restart();
-
-    leader.election.countUploads(1);
-    await(() -> spare.isCancelled);
-    spare.gate.complete(null);
-    Thread.sleep(12_000);
-
-    int workflows = spare.workflows.get();
-    assumeTrue(tick.isWithin(Duration.ofSeconds(30)));
-    assertThat(workflows).isEqualTo(ofASeries + 1);
-  }
-
-  @Test
   void aStandbyThatLosesItsWorkersLeavesItsPlaceToAnother() throws Exception {
     leaderWithTwoVersions();
     Node next = new Node();
@@ -223,8 +176,6 @@ class StandbyIT extends ServerCase {
     final ExecutorWait owner;
     final AtomicInteger workflows = new AtomicInteger();
     volatile List<String> workers = List.of("worker");
-    volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
-    volatile boolean isCancelled;
     volatile boolean isCutOff;
     volatile boolean closed;
 
@@ -241,10 +192,6 @@ class StandbyIT extends ServerCase {
     @Override
     public Workflow open(JobCode job, int shards) {
       workflows.incrementAndGet();
-      while (!gate.isDone()) {
-        isCancelled = Cancellations.isCancelledOnThisThread();
-        LockSupport.parkNanos(10_000_000);
-      }
       return threads.open(job, shards);
     }
 

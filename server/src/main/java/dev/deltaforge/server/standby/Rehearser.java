@@ -12,7 +12,6 @@ import dev.deltaforge.server.schedule.DaemonThreads;
 import dev.deltaforge.store.Store;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -26,16 +25,8 @@ final class Rehearser {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearser.class);
   private static final int ROUNDS = 3;
   private static final int MOST_FAILURES = 6;
-
-  /** A tick beside a rehearsal takes twice as long, but ticks must not keep the standby cold. */
-  private static final int MOST_YIELDS = 6;
-
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
   private static final Duration LONGEST_WAIT_FOR_A_PAUSE = Duration.ofSeconds(10);
-
-  /** A leader that has paused once is likely to again, even if its ticks are long. */
-  private static final Duration LONGEST_WAIT_AFTER_YIELDING = Duration.ofSeconds(30);
-
   private static final Duration BETWEEN_SERIES = Duration.ofMinutes(10);
   private static final Duration BETWEEN_CHECKS = Duration.ofMillis(100);
 
@@ -76,10 +67,8 @@ final class Rehearser {
     private final BooleanSupplier wanted;
     private final Timer age = new Timer();
     private final Timer busy = new Timer();
-    private Duration longestWait = LONGEST_WAIT_FOR_A_PAUSE;
     private int rounds;
     private int failures;
-    private int yields;
     private int comparisons;
     private long comparedHead = -1;
     private long unsuitableHead = -1;
@@ -159,11 +148,8 @@ final class Rehearser {
 
     private boolean isGoodMoment() {
       busy.startIfStopped();
-      return isPause() || busy.exceeds(longestWait);
-    }
-
-    private boolean isPause() {
-      return election.activity().running() == null && election.uploads() == 0;
+      return (election.activity().running() == null && election.uploads() == 0)
+          || busy.exceeds(LONGEST_WAIT_FOR_A_PAUSE);
     }
 
     /** Returns the result of some work, or throws if it had to be cancelled. */
@@ -184,29 +170,13 @@ final class Rehearser {
 
     private void rehearse(JobCode code, long head) throws InterruptedException {
       busy.stop();
-      longestWait = LONGEST_WAIT_FOR_A_PAUSE;
       var pause = new Timer();
-      boolean mayYield = yields < MOST_YIELDS && isPause();
-      var hasYielded = new AtomicBoolean();
       BooleanSupplier mustStop =
           () -> {
             pause.runWhile(election.activity().running() == null);
-            hasYielded.compareAndSet(false, mayYield && !isPause());
-            return hasYielded.get() || (pause.exceeds(BEFORE_CLEAN_UP) && isOvertaken(head));
+            return pause.exceeds(BEFORE_CLEAN_UP) && isOvertaken(head);
           };
-      boolean isDone;
-      try {
-        isDone = attempt(() -> Rehearsal.run(store, runner, code), mustStop);
-      } catch (RuntimeException e) {
-        if (!hasYielded.get()) {
-          throw e;
-        }
-        yields++;
-        longestWait = LONGEST_WAIT_AFTER_YIELDING;
-        LOG.info("A rehearsal gave way to the leader's work.");
-        return;
-      }
-      if (isDone) {
+      if (attempt(() -> Rehearsal.run(store, runner, code), mustStop)) {
         newWhenDone = newWorkers;
         rehearsedJob = code.identity();
         LOG.info("Rehearsal {} of {} is done.", ++rounds, ROUNDS);
