@@ -49,6 +49,7 @@ The read is excused if all readers were waiting for one server. Faults with seve
   a precondition gives up after 20 lost races, and this option is the way out of that. So an overtaken batch is judged again after its commit, which took 30 lines.
 - **After a lost answer, the repeat listed nothing** if its files had left the inbox, or were staged and had been published. The receipts cannot hold a list, since they are kept for ever,
   and keeping the files would cost a day's uploads. Such requests now save their lists under `refetch/` before they commit, which took 110 lines.
+  A second review showed that a race and then a failure just after the commit still lost a URL. So for these requests the judgement is a precondition after all, in 45 more lines, and 20 lost races end in a 503. A single upload remains the way out.
 - **A staged repeat listed nothing if one of its files had no revisit,** because that file is not kept. The fix took two lines.
 
 The review's own mistakes also raised alarms. Its model did not know that a revisit may precede its fetch within a batch, nor that `batches` then counts that line twice, so it took a source's file too early.

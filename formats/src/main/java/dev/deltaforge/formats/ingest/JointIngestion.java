@@ -12,6 +12,7 @@ import dev.deltaforge.protocol.Submitted.Refetch;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.Upload.Accepted;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.model.Batch;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,8 +78,11 @@ final class JointIngestion implements AutoCloseable {
 
   /** As the other {@code accept}. Throws with this code if the files must be read again. */
   Accepted accept(Batch batch, Function<Batch, Accepted> append, ErrorCode code) {
-    if (!shares.get(0).isRepeat()) {
-      refetchLists.ifPresent(lists -> lists.add(refetch()));
+    if (refetchLists.isPresent()
+        && !shares.get(0).isRepeat()
+        && shares.stream().anyMatch(it -> it.revisits().hasJudged())) {
+      skippedRevisits().forEach(it -> upload().require(it.listingOnly()));
+      upload().require(new RefetchIsSaved(refetchLists.get()));
     }
     Accepted accepted;
     try (Rebasing rebasing = new Rebasing(shares.get(0).store(), code)) {
@@ -119,17 +123,19 @@ final class JointIngestion implements AutoCloseable {
   }
 
   private Refetch refetchOnceAccepted(Accepted accepted, boolean mayReadAll) {
-    Refetch before = refetch();
-    shares.stream()
-        .filter(it -> it.submission().kind() == Kind.CHANGES_SKIPPING_REVISITS)
-        .forEach(it -> it.revisits().judgeIfOvertaken(accepted.inputVersion()));
+    skippedRevisits().forEach(it -> it.judgeIfOvertaken(accepted.inputVersion()));
     Refetch now = refetch();
-    if (!now.equals(before)) {
-      refetchLists.ifPresent(lists -> lists.add(now));
-    }
     return accepted.duplicate() && now.count() == 0
         ? refetchLists.map(lists -> lists.all(mayReadAll)).orElse(now)
         : now;
+  }
+
+  private List<RevisitGuard> skippedRevisits() {
+    return shares.stream()
+        .filter(it -> it.submission().kind() == Kind.CHANGES_SKIPPING_REVISITS)
+        .map(BatchIngestion::revisits)
+        .filter(RevisitGuard::hasJudged)
+        .toList();
   }
 
   private Refetch refetch() {
@@ -142,5 +148,31 @@ final class JointIngestion implements AutoCloseable {
   @Override
   public void close() {
     shares.stream().limit(1).forEach(BatchIngestion::close);
+  }
+
+  /**
+   * Is checked after the guards, so the list of their last judgement is durable before the commit.
+   */
+  private final class RefetchIsSaved implements Precondition {
+    private final RefetchLists lists;
+    private Refetch saved = Refetch.NONE;
+
+    RefetchIsSaved(RefetchLists lists) {
+      this.lists = lists;
+    }
+
+    @Override
+    public void check() {
+      Refetch now = refetch();
+      if (!now.equals(saved)) {
+        lists.add(now);
+        saved = now;
+      }
+    }
+
+    @Override
+    public boolean holdsAfter(long logged, List<Batch> sameEntry) {
+      return true;
+    }
   }
 }

@@ -102,6 +102,33 @@ final class RevisitGuard implements Precondition {
   }
 
   /**
+   * Returns a precondition that keeps {@link #refetch} true up to the commit, and refuses nothing.
+   */
+  Precondition listingOnly() {
+    return new Precondition() {
+      @Override
+      public void check() {
+        catchUp();
+      }
+
+      @Override
+      public boolean holdsAfter(long logged, List<Batch> sameEntry) {
+        return RevisitGuard.this.holdsAfter(logged, sameEntry);
+      }
+    };
+  }
+
+  synchronized boolean hasJudged() {
+    return found.isPresent();
+  }
+
+  private synchronized void catchUp() {
+    if (!stillHoldsAfter(store.accepted())) {
+      store.atHead(head -> judgeAt(head, early -> false));
+    }
+  }
+
+  /**
    * Judges a batch again that was accepted without this precondition, if another batch has changed
    * its pages between the first judgement and its place in the log.
    */
@@ -136,9 +163,7 @@ final class RevisitGuard implements Precondition {
 
   @Override
   public synchronized void check() {
-    if (!stillHoldsAfter(store.accepted())) {
-      store.atHead(head -> judgeAt(head, early -> false));
-    }
+    catchUp();
     if (stale() > 0) {
       throw new DeltaForgeException(
           ErrorCode.BAD_INPUT,

@@ -48,7 +48,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Revisit records of fetches in other files and batches. */
 class RevisitTest {
@@ -164,7 +163,6 @@ class RevisitTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the list is saved too late", withExceptions = AssertionError.class)
   void soDoesTheListOfARepeatWhoseFirstTryFailedAfterItsCommit() throws IOException {
     send(response(URL, "a", "open", 1));
     mode = null;

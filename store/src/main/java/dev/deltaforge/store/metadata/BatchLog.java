@@ -125,7 +125,7 @@ public final class BatchLog implements AutoCloseable {
         ErrorCode.UNAVAILABLE,
         """
         Cannot accept batch '%s': other batches kept changing its input while it was checked. \
-        Send it again, with --confirm or --skip-revisits if it needs no check."""
+        Send it again, as one upload with --confirm or --skip-revisits if it needs no check."""
             .formatted(batch.id()));
   }
 
