@@ -86,7 +86,9 @@ record FileSubmission(
     List<BatchIngestion> shares = ingestion.shares();
     boolean isRepeat = shares.stream().allMatch(BatchIngestion::isRepeat);
     InboxClaim inbox = new InboxClaim(store, ingestion.upload(), id, batch.locations(), asker);
-    ingestion.savingRefetch(inbox.paths());
+    if (!inbox.paths().isEmpty()) {
+      ingestion.savingRefetch(inbox.paths());
+    }
     boolean isRead = false;
     try {
       FileSources sources =
