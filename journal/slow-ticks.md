@@ -64,3 +64,24 @@ These are means of eight ticks on 5 workers, with the usual load for each, on a 
 We had suspected the compilers and the standby, but they are a tenth and under a hundredth. The rest is messages between 40 young JVMs, and profiles of each kind of process were flat.
 Of the leader's 1.5 s for a run, 1.13 were Spark's jobs, 0.09 the version's entry, 0.07 sealing the draft, and 0.04 each the manifests and the calls before the first stage.
 So no small change reaches half of the freshness or 0.6 of the cost of `e6e3e644`. Neither did [resident workers](resident-workers.md).
+
+## The local targets
+
+These are three clusters of `qa/benchmarks/run ticks --recovery 4`, with 16 workers on a machine of 32 cores that ran nothing else. Each fault struck five times.
+The machine was virtual, and its cores waited for their host for 66 s in cluster A, 8 s in B and 956 s in C. A and B ran `7fc4ecf88`, and C ran `a5fea4a56`.
+
+| | median and range | target | |
+| --- | --- | --- | --- |
+| extra wait: leader and driver killed (A) | 1.16 s (0.80 to 1.27) | 4 s | met |
+| leader frozen (A) | 4.53 s (4.31 to 5.07) | 8 s | met |
+| leader cut off (C) | 6.36 s (6.06 to 8.04) | 8 s | the slowest **missed** |
+| worker killed (B) | 0.64 s (0.41 to 0.66) | 3 s | met |
+| worker frozen (B) | 1.96 s (1.85 to 2.00) | 4 s | met |
+| the first tick after the build (B; C) | 2.88 s; 4.65 s | 5 s more than a warm one | met |
+| freshness (B; C) | 1.15 s (1.09 to 1.30); 1.58 s (1.10 to 1.99) | 0.86 s | **missed** |
+| a tick's core-seconds (B; C) | 15.0 (13.5 to 18.3); 18.3 (13.9 to 23.1) | 11.4 | **missed** |
+| p99 of 2,000 reads a second with `at_least` (A; C) | 38 ms; 74 ms | 10 ms | **missed** |
+| without it (B) | 44 ms | | |
+
+The targets for freshness and cost follow from [earlier figures](standby.md#results) of `e6e3e644`, which did not run beside these. There the reads' p99 was 7 ms in two runs of three, and we do not know whether the host or the code made it worse.
+Every tick found exactly the changed pages, but only B ended with a `verify`. A stopped for lack of `nft`, and C reached our time limit of 420 s after its last fault.
