@@ -37,9 +37,8 @@ Pausing the filling of caches during a late run (`92d4358b3`) is gone again. Wit
 
 ## A worker that comes back
 
-In a second trial, a worker whose executor had been replaced took its shard back, and its cold JVM delayed that run by 7 s. It now changes places with the spare worker that stood in.
-Where no worker is spare, it still takes its shard back cold. A server that never saw the loss also gives it the shard again, whose derived state it has kept as the standby replica.
-An independent review found that any later standby replica took the shard too, with an empty cache. So the spare worker must also have had the shard in the assignment before.
+In a second trial, a worker whose executor had been replaced took its shard back, and its cold JVM delayed that run by 7 s. We had it change places with the spare worker that stood in (`69f20eb6d`).
+An independent review found that any later standby replica took the shard too, with an empty cache. Once that was mended, a third trial showed no gain, since the spare was as cold in the standby's application. **It is removed again.**
 
 ## Slow hosts
 
