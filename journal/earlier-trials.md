@@ -1,6 +1,6 @@
 # Earlier trials: 253, 66 and 260 workers
 
-These runs came before [the one on 1,000 machines](../docs/reference/scale.md). Each is set against the targets of its day, which for 253 workers were looser than today's.
+These runs came before [the one on 1,000 machines](thousand-run.md). Each is set against the targets of its day, which for 253 workers were looser than today's.
 
 ## From 5 to 253 workers, before 0.1
 

@@ -575,7 +575,7 @@ Those in bold gave a wrong answer or lost data.
 | 32 | One page exhausted the heap and killed ten executors, or held a run for hours, without being named. A job's `System.exit` ended the server | [the record is named](../docs/guides/quarantine.md) within three attempts or 20 s of CPU time, and can be quarantined |
 | 33 | A join took quadratic time when a key lost many rows on one side and gained many on the other | it [pairs only rows that exist together](join-delta-rule.md) |
 | 34 | Clients without a token that never read their answers made `/healthz` answer 429 | an unread answer holds no thread |
-| 35 | On 1,000 machines `verify` never finished, as a few missing links made a whole stage start again and again | fetches [are relayed](damaged-network.md), long runs replicate their shuffle output, and healthy tasks run on. `verify` has since [finished there](../docs/reference/scale.md) |
+| 35 | On 1,000 machines `verify` never finished, as a few missing links made a whole stage start again and again | fetches [are relayed](damaged-network.md), long runs replicate their shuffle output, and healthy tasks run on. `verify` has since [finished there](thousand-run.md) |
 
 Independent reviews found these in the new code, before it was released.
 

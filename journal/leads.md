@@ -20,6 +20,9 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Limits of the newer parts
 
+- Seen: `batches` does not name a source's files, so finding the version to roll back to takes guessing. `source add` accepts a missing folder without a warning.
+- Read: without `REPLICA IDENTITY FULL`, a Kafka source may take a false null for a long `numeric` if events have no schemas, or from flattened events without Debezium's marks.
+- Not tried: many large uploads at once in an ingest process of 512 MB, since each now reserves 7 MiB.
 - Read: an Iceberg catalog that is restored more than about eight versions back names deleted metadata, and its tables must be dropped.
 - The README in the archive links to files that only a checkout has.
 - A bare `approve` takes an unseen hold if the one that its operator saw has closed and another has opened. `--hold` names one exactly.

@@ -35,7 +35,7 @@ The others are of 6 workers with the same load each, on a machine with two to fi
 The 9.7 s came just after five of the six workers had been killed in turn. The standby's new executors had not rehearsed yet, since it does that at most every ten minutes.
 With kills one tick apart, the last victim's new executor is still cold. Nothing warms a leader's replaced executor.
 
-A standby executor held 320 to 360 MB with its JVM sized for 4 GiB. A worker's daemons had [peaked at 2.7 GB](../docs/reference/scale.md). Its start and three rehearsals took 15 to 20 core-seconds on the busy machine, and the next two minutes under one.
+A standby executor held 320 to 360 MB with its JVM sized for 4 GiB. A worker's daemons had [peaked at 2.7 GB](thousand-run.md). Its start and three rehearsals took 15 to 20 core-seconds on the busy machine, and the next two minutes under one.
 The three ticks after a change of leader took up to 3.9 s, since the next standby starts meanwhile.
 
 Calm ticks on 16 workers, in three turns with `e6e3e644` on a quiet machine, have the standby together with packs, ingest processes and the cheaper engine. Each figure is one run's median.

@@ -1,6 +1,6 @@
 # The misses on 1,000 machines
 
-[The run](../docs/reference/scale.md) of `2d18be76` was exact, and missed five targets. This page says where the time went. It rests on the runs' own reports, on a meter that read every daemon's
+[The run](thousand-run.md) of `2d18be76` was exact, and missed five targets. This page says where the time went. It rests on the runs' own reports, on a meter that read every daemon's
 CPU time every 2 s, and on `vmstat` and a flight recording of one worker during the healthy full run. We did not repeat the run, so **no cause below has been confirmed at that size.**
 Two have since been reproduced and fixed on fewer machines: [uneven servers](uneven-servers.md) and [cold lookups](cold-lookups.md).
 

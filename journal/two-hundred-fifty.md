@@ -23,7 +23,7 @@ The machines were virtual, differed in speed up to twofold, and their network ra
 | the leader killed | **289 s** | 6 s |
 | the first tick after the build; after the rebuild | 68 s; 123 s | twice a warm tick |
 
-The faults struck resident workers with 223 shards, where no worker is spare. [Resident workers are gone again](resident-workers.md), so today's code has not met a fault at this width.
+The faults struck resident workers with 223 shards, where no worker is spare. [Resident workers are gone again](resident-workers.md), and [later runs](thousand-again.md) struck the code without them.
 The two widths are not a clean comparison, since we freed the workers' memory between them. The default stays at 125.
 
 ## The killed leader
