@@ -56,3 +56,11 @@ They cost about 130 core-seconds both times, while `e6e3e644` went from 146–16
 
 Free lookups, free compaction and a free commit would together just reach 0.75. Outside the compilers no method takes 3% of a tick, or 4% of a day.
 What could still pay has a price that we have not accepted: code compiled ahead of time on a newer Java, [a native gzip decoder](gzip.md#libdeflate-one-block-at-a-time), or [totals that are saved without a lookup](cost-of-a-day.md#what-might-come-next), which weakens the audit.
+
+## The random pipelines
+
+The five seeded methods of `RandomPipelinesTest` ran with the seeds 0 to 3,999, half at `9e6cc63e` and half at `203a88b8`. None failed, but four of the 20,000 cases, with seeds above 3,679, were stopped unfinished.
+Their stores had grown to 19 to 103 MB, and 51 million of the test's rows had filled a heap of 8 GB. With 24 GB they were still running after a few minutes.
+
+Under JaCoCo, the first 32 seeds reach every line of the list packer, the hash aggregate, the bulk load, rankings on bytes and early cutoff. They also reach shared sorts, slices and markers.
+They reach neither Parquet nor order values, and little of the recognition of lines by their bytes.
