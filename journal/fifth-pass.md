@@ -43,6 +43,7 @@ These ran while that machine's host was busy, where equal builds differed by a f
 
 [The benchmarks](../docs/reference/benchmarks.md#each-load) have the shares of `2bf8893b`, with the seeds 93100 to 93402. Its cold builds met their target, which those of `e655b052` had missed an hour before.
 They cost about 130 core-seconds both times, while `e6e3e644` went from 146–164 to 170–175, so that is no gain of ours. Six rounds of the daily bill, two on each set of cores, ran into a time limit and gave no figures.
+We repeated it without `e6e3e644`. Its ratio fell from 1.3–1.5 to 1.1, in good part because DuckDB cost more on that host.
 
 ## Why the targets stay missed
 
