@@ -3,10 +3,16 @@ package dev.deltaforge.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
@@ -17,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A writer freezes with the third metadata file in hand, and wakes to write the fourth. */
 class FolderWarehouseTest {
@@ -26,7 +33,7 @@ class FolderWarehouseTest {
 
   @BeforeEach
   void open() {
-    warehouse = new FolderWarehouse(new Settings(lake.toString(), "space", "", 1, Duration.ZERO));
+    warehouse = openWarehouse();
     frozen = commitOn(commitOn(create()));
   }
 
@@ -44,9 +51,50 @@ class FolderWarehouseTest {
 
   @Test
   void itLeavesATableAloneThatWasRestoredAndHasGoneOn() throws IOException {
-    Files.delete(lake.resolve("space/books/metadata/v3.metadata.json"));
+    assertThatWakingKeeps(restoreAndGoOn());
+  }
 
-    assertThatWakingKeeps(commitOn(warehouse.load("books").orElseThrow()));
+  /** A reader looks after each step of the woken writer, which could die after any of them. */
+  @Test
+  @ExpectedToFail(
+      value = "the stale file is the newest until its writer deletes it",
+      withExceptions = AssertionError.class)
+  void readersNeverSeeItsSnapshotIfItFrozeBetweenItsCheckAndItsWrite()
+      throws ReflectiveOperationException {
+    List<Long> seen = new ArrayList<>();
+    try (FolderWarehouse writer = openWarehouse()) {
+      Field field = FolderWarehouse.class.getDeclaredField("storage");
+      field.setAccessible(true);
+      Object storage = field.get(writer);
+      InvocationHandler freezing =
+          (proxy, method, arguments) -> {
+            if (seen.isEmpty() && method.getName().equals("putIfAbsent")) {
+              seen.add(restoreAndGoOn().currentSnapshot().snapshotId());
+            }
+            Object result = method.invoke(storage, arguments);
+            if (!seen.isEmpty()) {
+              seen.add(warehouse.load("books").orElseThrow().currentSnapshot().snapshotId());
+            }
+            return result;
+          };
+      field.set(
+          writer,
+          Proxy.newProxyInstance(
+              Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, freezing));
+
+      assertThatThrownBy(() -> commitOn(frozen, writer)).isInstanceOf(CommitFailedException.class);
+    }
+
+    assertThat(seen).as("the snapshots that readers saw").containsOnly(seen.get(0));
+  }
+
+  private TableMetadata restoreAndGoOn() throws IOException {
+    Files.delete(lake.resolve("space/books/metadata/v3.metadata.json"));
+    return commitOn(warehouse.load("books").orElseThrow());
+  }
+
+  private FolderWarehouse openWarehouse() {
+    return new FolderWarehouse(new Settings(lake.toString(), "space", "", 1, Duration.ZERO));
   }
 
   private void assertThatWakingKeeps(TableMetadata newest) {
@@ -61,10 +109,14 @@ class FolderWarehouseTest {
   }
 
   private TableMetadata commitOn(TableMetadata base) {
+    return commitOn(base, warehouse);
+  }
+
+  private static TableMetadata commitOn(TableMetadata base, FolderWarehouse writer) {
     try (var folder = new TableFolder(base.location())) {
       var draft = new Draft(base, folder, 1);
       draft.replaceRows(Stream.empty(), Map.of());
-      return warehouse.commit("books", base, draft.current());
+      return writer.commit("books", base, draft.current());
     }
   }
 }
