@@ -68,3 +68,8 @@ There were 49 faults, such as kills, freezes, cut links, lost disks and a failin
 
 Two alarms were the review's own mistakes. Its first record lacked the sizes of some of the source's batches, which clean-up drops from the list, so that campaign could not be judged.
 And its load once pinned version −5. The checker reported each of five corruptions that were put into a sound record.
+
+## After the last fix
+
+The same four campaigns ran on `077be073`, two on HDFS and two on S3, beside the long tests. Their 6,361 batches met 46 faults with no loss and no wrong answer, and all 34 bounds on time held.
+The checker still called the run incomplete: on S3Proxy, it could not confirm that a writer had slept through a clean-up.

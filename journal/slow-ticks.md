@@ -84,3 +84,6 @@ The machine was virtual, and its cores waited for their host for 66 s in cluster
 
 The targets for freshness and cost follow from [earlier figures](standby.md#results) of `e6e3e644`, which did not run beside these. There the reads' p99 was 7 ms in two runs of three, and we do not know whether the host or the code made it worse.
 Every tick found exactly the changed pages, but only B ended with a `verify`. A stopped for lack of `nft`, and C reached our time limit of 420 s after its last fault.
+
+Three more clusters of `077be073`, without faults, took turns with `c11c0138` and passed `verify`. Their ticks cost 15.3 to 15.6 core-seconds, and their reads' p99 was 20, 12 and 16 ms.
+Only one of the older build's three ended within our time limit, with 19.1 core-seconds and 6.8 ms. So the reads' tail has probably become worse since then. We did not find the cause.
