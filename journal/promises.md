@@ -71,5 +71,5 @@ And its load once pinned version −5. The checker reported each of five corrupt
 
 ## After the last fix
 
-The same four campaigns ran on `077be073`, two on HDFS and two on S3, beside the long tests. Their 6,361 batches met 46 faults with no loss and no wrong answer, and all 34 bounds on time held.
-The checker still called the run incomplete: on S3Proxy, it could not confirm that a writer had slept through a clean-up.
+The same four campaigns ran on `077be073`, two on HDFS and two on S3, beside the long tests. Their 6,361 batches met 45 faults with no loss and no wrong answer, and all 34 bounds on time held.
+The checker still called the run incomplete: on S3Proxy, the fault in which writers sleep through a clean-up did not count as struck.
