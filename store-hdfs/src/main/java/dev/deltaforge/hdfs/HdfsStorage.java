@@ -7,12 +7,14 @@ import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.ParallelCalls;
+import dev.deltaforge.store.io.Provenance;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -165,9 +167,15 @@ final class HdfsStorage implements FolderStorage {
   }
 
   @Override
-  public boolean isCopy(String folder) {
+  public Provenance provenance(String folder) {
     List<String> marks = list(folder).stream().filter(it -> it.startsWith(MARK)).toList();
-    return !marks.isEmpty() && !marks.contains(markOf(folder));
+    String own = markOf(folder);
+    if (marks.isEmpty() || marks.contains(own)) {
+      return Provenance.ORIGINAL;
+    }
+    // Two clusters give out the same ids, but a stamp has a time too.
+    return new Provenance.Copied(
+        own + " " + stamp(folder + "/" + Collections.min(marks)).orElse(0));
   }
 
   private String markOf(String folder) {

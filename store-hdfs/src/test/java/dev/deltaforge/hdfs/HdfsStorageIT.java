@@ -13,6 +13,7 @@ import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.FolderStorageContract;
+import dev.deltaforge.store.io.Provenance;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.read.ResumingCursor;
 import dev.deltaforge.zset.Cursor;
@@ -82,13 +83,13 @@ class HdfsStorageIT extends FolderStorageContract {
       new FolderCopier(storage, storage, path -> false).update("first", "copy");
       storage.move("first", "renamed");
 
-      assertThat(storage.isCopy("renamed")).isFalse();
-      assertThat(storage.isCopy("copy")).isTrue();
+      assertThat(storage.provenance("renamed")).isEqualTo(Provenance.ORIGINAL);
+      assertThat(storage.provenance("copy")).isInstanceOf(Provenance.Copied.class);
 
       storage.replace("copy/file", new byte[2]);
       storage.markAsOriginal("copy");
       assertThat(storage.size("copy/file")).hasValue(2);
-      assertThat(storage.isCopy("copy")).isFalse();
+      assertThat(storage.provenance("copy")).isEqualTo(Provenance.ORIGINAL);
     }
   }
 

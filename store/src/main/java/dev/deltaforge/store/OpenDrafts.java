@@ -92,7 +92,7 @@ public final class OpenDrafts {
 
   /** A copy of the store may have caught the draft's files half written, so it sees no marker. */
   private String sharedFor(String purpose) {
-    String key = storage.location() + " " + logs.versions().lineage() + " " + purpose;
+    String key = storage.location() + " " + logs.identity() + " " + purpose;
     return "/shared-" + UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8));
   }
 

@@ -1,7 +1,5 @@
 package dev.deltaforge.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.CleanUp;
@@ -71,8 +69,8 @@ public record RestoreFence(Store restored) {
     return restored.storage().size(fence()).isPresent();
   }
 
-  /** The logs that take the place of these have another lineage. */
+  /** The logs that take the place of these have another identity. */
   private String fence() {
-    return "replacing-" + UUID.nameUUIDFromBytes(restored.lineage().getBytes(UTF_8));
+    return "replacing-" + restored.identity();
   }
 }

@@ -24,6 +24,7 @@ import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.metadata.StoreLogs.StoreMetadata;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.StoreIdentity;
 import dev.deltaforge.store.model.Version;
 import java.nio.charset.StandardCharsets;
 import java.time.Clock;
@@ -128,14 +129,12 @@ public final class Store implements AutoCloseable {
 
   /** Returns a name that only this store and its copies have, and that may be shown. */
   public String id() {
-    return UUID.nameUUIDFromBytes(secret()).toString();
+    return logs.metadata().id();
   }
 
-  /**
-   * Tells this store from its backups, which have its id. A plain copy of its files has the same.
-   */
-  public String lineage() {
-    return logs.versions().lineage();
+  /** Returns what tells this store from all others, its own copies too. Costs nothing. */
+  public StoreIdentity identity() {
+    return logs.identity();
   }
 
   /** Returns whether a backup or a restore made this store. */
@@ -600,9 +599,9 @@ public final class Store implements AutoCloseable {
     return storage.list("").stream().anyMatch(name -> name.startsWith(RESTORED));
   }
 
-  /** The backups that early releases made of one store all have its lineage. */
+  /** The backups that early releases made of one store all have its identity. */
   private String markOfRestore() {
-    String backup = id() + " " + lineage() + " " + head().id() + " " + accepted();
+    String backup = identity() + " " + head().id() + " " + accepted();
     return RESTORED + UUID.nameUUIDFromBytes(backup.getBytes(StandardCharsets.UTF_8));
   }
 

@@ -104,7 +104,9 @@ class PlainCopyTest {
       assertFails(ErrorCode.EXPIRED, () -> store.version(2));
       assertThat(wordsOf(store, 1)).hasSize(1);
       assertThat(wordsOf(store, first)).hasSize(2);
-      assertThat(store.lineage()).isEqualTo(open(renamed).lineage());
+      assertThat(store.identity())
+          .isEqualTo(reader.identity())
+          .isNotEqualTo(open(renamed).identity());
     }
   }
 

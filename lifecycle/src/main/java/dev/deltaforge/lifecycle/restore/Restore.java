@@ -149,7 +149,7 @@ public record Restore(Store backup, String location) {
 
   /** Throws if the store has a history of its own, and returns whether it has published nothing. */
   private boolean isUnused(Store restored, Store old) {
-    if (!restored.isRestoredFrom(backup) || restored.lineage().equals(old.lineage())) {
+    if (!restored.isRestoredFrom(backup) || restored.identity().equals(old.identity())) {
       throw refusal(
           "%s holds the old store, or a copy that `restore` did not make. Restore to an empty place."
               .formatted(location));
@@ -260,7 +260,7 @@ public record Restore(Store backup, String location) {
   /** The command {@code backup} makes such a copy, which has no mark. */
   private boolean isUnusedCopyOfBackup(Store store) {
     return store.id().equals(backup.id())
-        && !store.lineage().equals(backup.lineage())
+        && !store.identity().equals(backup.identity())
         && store.cameFromBackup()
         && store.mayBeUnusedBackup()
         && store.head().id().equals(backup.head().id())

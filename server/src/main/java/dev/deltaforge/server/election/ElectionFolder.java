@@ -6,7 +6,6 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import java.util.Base64;
 import java.util.List;
-import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -40,12 +39,11 @@ record ElectionFolder(Storage storage, String folder) {
   record Listing(long term, List<Member> members, List<String> challengers) {}
 
   /**
-   * A backup that takes its original's place gets another folder. A server that still runs on the
+   * A copy that takes its original's place gets another folder. A server that still runs on the
    * original would otherwise keep the lead, though the new servers cannot call it.
    */
   static ElectionFolder of(Store store) {
-    return new ElectionFolder(
-        store.storage(), "servers/" + UUID.nameUUIDFromBytes(store.lineage().getBytes(UTF_8)));
+    return new ElectionFolder(store.storage(), "servers/" + store.identity());
   }
 
   Listing list() {

@@ -97,7 +97,7 @@ public final class Peers {
   public Peers(Store store, Tokens tokens) {
     signer =
         new Signer(
-            new Signer(store.secret()).sign("peers of " + store.lineage(), tokens.ofWriters()));
+            new Signer(store.secret()).sign("peers of " + store.identity(), tokens.ofWriters()));
   }
 
   /** Has {@code handler} answer the calls on a topic, each on a thread of its own. */

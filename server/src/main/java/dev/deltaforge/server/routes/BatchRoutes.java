@@ -37,7 +37,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.Supplier;
 
 /** Takes batches: in one request, or as staged files that one last request accepts together. */
@@ -68,8 +67,7 @@ public final class BatchRoutes {
 
   /** Returns what a client may name in a header, so that a process of another store declines. */
   public static String nameOf(Store store) {
-    return UUID.nameUUIDFromBytes((store.id() + store.lineage()).getBytes(StandardCharsets.UTF_8))
-        .toString();
+    return store.identity().text();
   }
 
   public List<Route> routes(RequestLimiters limiters) {

@@ -30,15 +30,12 @@ public interface FolderStorage extends Storage, Inbox {
     throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "This storage cannot replace " + path);
   }
 
-  /** Marks a folder so that {@link #isCopy} can tell it from its copies. This never fails. */
+  /** Marks a folder so that {@link #provenance} can tell it from its copies. This never fails. */
   default void markAsOriginal(String folder) {}
 
-  /**
-   * Returns whether a folder seems to be a copy of one that was {@linkplain #markAsOriginal
-   * marked}. A rename makes no copy. A change of its files' owner or permissions may seem to.
-   */
-  default boolean isCopy(String folder) {
-    return false;
+  /** Returns what a folder's marks show. A rename makes no copy. */
+  default Provenance provenance(String folder) {
+    return Provenance.ORIGINAL;
   }
 
   @Override

@@ -233,9 +233,9 @@ public final class LocalStorage implements FolderStorage {
   }
 
   @Override
-  public boolean isCopy(String folder) {
+  public Provenance provenance(String folder) {
     try {
-      return new OriginalMark(resolve(folder), ownership).isCopied();
+      return new OriginalMark(resolve(folder), ownership).read();
     } catch (IOException e) {
       throw failure("look at", resolve(folder), e);
     }

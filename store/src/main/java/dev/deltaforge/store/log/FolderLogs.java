@@ -3,6 +3,7 @@ package dev.deltaforge.store.log;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Provenance;
 import java.util.List;
 import java.util.Optional;
 
@@ -79,7 +80,7 @@ record FolderLogs(FolderStorage storage) implements LogStore {
   }
 
   @Override
-  public boolean isCopy(String home) {
-    return storage.isCopy(home);
+  public Provenance provenance(String home) {
+    return storage.provenance(home);
   }
 }

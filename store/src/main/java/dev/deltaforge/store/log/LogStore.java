@@ -1,5 +1,6 @@
 package dev.deltaforge.store.log;
 
+import dev.deltaforge.store.io.Provenance;
 import dev.deltaforge.store.io.Storage;
 import java.util.Optional;
 
@@ -46,9 +47,11 @@ public interface LogStore {
   /** Puts another charter in the place of the current one, in one step. */
   void replaceCharter(String home, byte[] charter);
 
-  /** Marks the logs so that {@link #isCopy} can tell them from their copies. This never fails. */
+  /**
+   * Marks the logs so that {@link #provenance} can tell them from their copies. This never fails.
+   */
   void markAsOriginal(String home);
 
-  /** Returns whether the logs seem to be a plain copy of marked ones. */
-  boolean isCopy(String home);
+  /** Returns whether the logs are a plain copy of marked ones. */
+  Provenance provenance(String home);
 }

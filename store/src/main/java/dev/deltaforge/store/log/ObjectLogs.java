@@ -6,6 +6,7 @@ import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Provenance;
 import dev.deltaforge.store.io.Storage;
 import java.util.List;
 import java.util.Optional;
@@ -91,9 +92,12 @@ final class ObjectLogs implements LogStore {
   }
 
   @Override
-  public boolean isCopy(String home) {
+  public Provenance provenance(String home) {
     List<String> marks = objects.list(home).stream().filter(it -> it.startsWith(MARK)).toList();
-    return !marks.isEmpty() && !marks.contains(markOf(home));
+    String own = markOf(home);
+    return marks.isEmpty() || marks.contains(own)
+        ? Provenance.ORIGINAL
+        : new Provenance.Copied(own);
   }
 
   /** A copy lies elsewhere, or its files were written later. A hash of content would not differ. */

@@ -18,6 +18,7 @@ import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.StoreIdentity;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.util.List;
@@ -186,8 +187,8 @@ public final class CopiedLogs {
   }
 
   /**
-   * Records how long each log is, and a number for the next version. The logs refuse to open if
-   * they ever get shorter.
+   * Records an identity, how long each log is, and a number for the next version. The logs refuse
+   * to open if they ever get shorter.
    */
   private void seal(Instant now) {
     seal(now, same -> same);
@@ -203,7 +204,8 @@ public final class CopiedLogs {
   private void seal(Instant now, UnaryOperator<byte[]> summary) {
     Map<String, Long> heads = new TreeMap<>();
     IN_ORDER.forEach(name -> heads.put(name, log(name).head()));
-    Origin origin = new Origin(heads, open().versions().numbersOfCopy(now), null);
+    Origin origin =
+        new Origin(heads, open().versions().numbersOfCopy(now), StoreIdentity.random().text());
     String charter = home + LogStore.CHARTER;
     byte[] sealed;
     try (EntryFile metadata = new EntryFile(target, logs.charter(home), 0)) {

@@ -1,20 +1,22 @@
 package dev.deltaforge.store.metadata;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.deltaforge.store.io.Provenance;
 import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.LogStore;
 import dev.deltaforge.store.log.SavedJson;
+import dev.deltaforge.store.model.StoreIdentity;
 import dev.deltaforge.zset.io.FileIO;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * What a copy of a store knows of its making. It is the body of the metadata's file, which no store
  * can lack.
  *
  * @param heads the last entry that each log had when the backup was made
- * @param lineage null, unless a plain copy has changed the numbers from which it was derived
+ * @param lineage the text of the identity. A store that is no copy has none, and a copy by an
+ *     earlier release has none or JSON
  */
 record Origin(
     Map<String, Long> heads,
@@ -27,20 +29,39 @@ record Origin(
         : SavedJson.read(body, Origin.class);
   }
 
-  /** Servers that start before and after a plain copy's jump must agree on this. */
-  String lineageOrNumbers() {
-    return lineage != null ? lineage : new String(SavedJson.write(numbers), StandardCharsets.UTF_8);
+  /** Without a saved one, the secret is what is random, and the numbers tell its copies apart. */
+  private StoreIdentity identity(StoreLogs.StoreMetadata metadata) {
+    return lineage != null && !lineage.startsWith("{")
+        ? new StoreIdentity(lineage)
+        : StoreIdentity.from(
+            metadata.id() + new String(SavedJson.write(numbers), StandardCharsets.UTF_8));
   }
 
-  /** Returns what tells this backup from others, or nothing if no backup made the store. */
-  Optional<String> backup() {
-    return heads.isEmpty() ? Optional.empty() : Optional.of(lineageOrNumbers());
-  }
+  /** All that a charter says. */
+  record Charter(StoreLogs.StoreMetadata metadata, Origin origin, StoreIdentity identity) {}
 
   /** The logs in whose charter an origin is saved. */
   record Place(FileIO files, LogStore logs, String home) {
-    boolean isPlainCopy() {
-      return logs.isCopy(home);
+    /**
+     * A plain copy has its own identity before anybody writes to it. That is saved before the copy
+     * is marked, and the marks are read first, so all processes agree.
+     */
+    Charter read() {
+      Provenance provenance = logs.provenance(home);
+      try (EntryFile file = metadata()) {
+        var metadata = SavedJson.read(file.summary(), StoreLogs.StoreMetadata.class);
+        Origin origin = in(file);
+        return new Charter(
+            metadata,
+            origin,
+            provenance instanceof Provenance.Copied copy
+                ? StoreIdentity.from(metadata.id() + copy.trace())
+                : origin.identity(metadata));
+      }
+    }
+
+    boolean mayBePlainCopy() {
+      return !logs.provenance(home).equals(Provenance.ORIGINAL);
     }
 
     void markAsOriginal() {
@@ -53,11 +74,11 @@ record Origin(
       }
     }
 
-    void save(VersionNumbers numbers) {
+    void save(VersionNumbers numbers, StoreIdentity identity) {
       byte[] file;
       try (EntryFile metadata = metadata()) {
         Origin was = in(metadata);
-        Origin next = new Origin(was.heads, numbers, was.lineageOrNumbers());
+        Origin next = new Origin(was.heads, numbers, identity.text());
         file = EntryFile.encode(0, 0, metadata.summary(), SavedJson.write(next));
       }
       logs.replaceCharter(home, file);

@@ -12,12 +12,15 @@ import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.LogStore;
 import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.log.SavedJson;
+import dev.deltaforge.store.model.StoreIdentity;
 import dev.deltaforge.zset.Partitions;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -131,26 +134,33 @@ public record StoreLogs(
 
   private static StoreLogs open(Storage storage, String home, UnaryOperator<CommitLog> guard) {
     LogStore logs = LogStore.of(storage);
-    try (EntryFile metadata = new EntryFile(storage, logs.charter(home), 0)) {
-      Origin origin = Origin.in(metadata);
-      Function<String, CommitLog> log =
-          name -> guard.apply(logs.log(home + name, origin.heads().getOrDefault(name, 0L)));
-      Register<RetentionState> retentionState =
-          new Register<>(log.apply(RETENTION), RetentionState.class);
-      return new StoreLogs(
-          home,
-          SavedJson.read(metadata.summary(), StoreMetadata.class),
-          new BatchLog(storage, log.apply(BATCHES), retentionState),
-          new VersionLog(
-              log.apply(VERSIONS),
-              new Manifests(storage),
-              new Origin.Place(storage, logs, home),
-              origin,
-              new VersionHighWaterMark(storage.location(), metadata.summary(), origin.backup()),
-              () -> retentionState.get().oldestKept()),
-          retentionState,
-          new Register<>(log.apply(DEPLOYMENT), Deployment.class));
-    }
+    Origin.Place place = new Origin.Place(storage, logs, home);
+    Origin.Charter charter = place.read();
+    Map<String, Long> heads = charter.origin().heads();
+    Function<String, CommitLog> log =
+        name -> guard.apply(logs.log(home + name, heads.getOrDefault(name, 0L)));
+    Register<RetentionState> retentionState =
+        new Register<>(log.apply(RETENTION), RetentionState.class);
+    return new StoreLogs(
+        home,
+        charter.metadata(),
+        new BatchLog(storage, log.apply(BATCHES), retentionState),
+        new VersionLog(
+            log.apply(VERSIONS),
+            new Manifests(storage),
+            place,
+            charter,
+            new VersionHighWaterMark(
+                storage.location(),
+                SavedJson.write(charter.metadata()),
+                Optional.of(charter.identity().text()).filter(any -> !heads.isEmpty())),
+            () -> retentionState.get().oldestKept()),
+        retentionState,
+        new Register<>(log.apply(DEPLOYMENT), Deployment.class));
+  }
+
+  public StoreIdentity identity() {
+    return versions.identity();
   }
 
   /**
@@ -206,6 +216,11 @@ public record StoreLogs(
             "A store has from 1 to %d partitions, not %d.".formatted(Partitions.MAX, partitions));
       }
       return new StoreMetadata(partitions, secret);
+    }
+
+    /** Returns a name that a store shares with its copies, and that may be shown. */
+    public String id() {
+      return UUID.nameUUIDFromBytes(secretBytes()).toString();
     }
 
     public byte[] secretBytes() {

@@ -8,9 +8,11 @@ import dev.deltaforge.store.log.CommitLog;
 import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.StoreIdentity;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
@@ -26,13 +28,15 @@ public final class VersionLog {
   /** Matters only if the clock has gone back since an earlier restore. */
   private static final long LEAST_JUMP = 1_000_000;
 
+  private static final long WIDEST_SPREAD = 10_000_000_000L;
+
   private final CommitLog log;
 
   private final Cache<Long, Version> versions;
   private final Cache<Long, SavedState> states;
   private final Manifests manifests;
   private final Cache<Long, Optional<TableDelta>> deltas;
-  private final String lineage;
+  private final StoreIdentity identity;
   private final Origin.Place place;
   private final VersionHighWaterMark highWaterMark;
   private final LongSupplier oldestKept;
@@ -47,7 +51,7 @@ public final class VersionLog {
       CommitLog log,
       Manifests manifests,
       Origin.Place place,
-      Origin origin,
+      Origin.Charter charter,
       VersionHighWaterMark highWaterMark,
       LongSupplier oldestKept) {
     this.oldestKept = oldestKept;
@@ -55,8 +59,8 @@ public final class VersionLog {
     this.manifests = manifests;
     this.place = place;
     this.highWaterMark = highWaterMark;
-    checked = new AtomicReference<>(new Checked(origin.numbers(), 0));
-    lineage = origin.lineageOrNumbers();
+    checked = new AtomicReference<>(new Checked(charter.origin().numbers(), 0));
+    identity = charter.identity();
     versions = Caffeine.newBuilder().maximumSize(CACHED_VERSIONS).build();
     states = Caffeine.newBuilder().maximumSize(CACHED_STATES).build();
     deltas = Caffeine.newBuilder().maximumSize(CACHED_DELTAS).build();
@@ -67,9 +71,8 @@ public final class VersionLog {
     log.create(SavedJson.write(empty), StateCodec.encode(State.EMPTY));
   }
 
-  /** Returns text that never changes, and that differs between a store and each backup of it. */
-  public String lineage() {
-    return lineage;
+  StoreIdentity identity() {
+    return identity;
   }
 
   /** Returns the confirmed last version. */
@@ -165,7 +168,7 @@ public final class VersionLog {
         VersionNumbers ofCopy = numbersOfCopy(now, used);
         // A rival marks the store before it publishes, so this never jumps after its version.
         if (mustJump(used)) {
-          place.save(ofCopy);
+          place.save(ofCopy, identity);
         }
       }
       place.markAsOriginal();
@@ -187,7 +190,7 @@ public final class VersionLog {
   }
 
   private boolean mustJump(long used) {
-    return place.isPlainCopy() || (used > 0 && numberIn(log.headUnshared() + 1) <= used);
+    return place.mayBePlainCopy() || (used > 0 && numberIn(log.headUnshared() + 1) <= used);
   }
 
   /**
@@ -201,8 +204,16 @@ public final class VersionLog {
   private VersionNumbers numbersOfCopy(Instant now, long used) {
     long head = log.head();
     VersionNumbers numbers = numbers();
-    long highest = Math.max(numbers.numberIn(head), used);
-    return numbers.jumpingAt(head + 1, Math.max(now.toEpochMilli() * 1000, highest + LEAST_JUMP));
+    // The original may have a jump that it has not used yet.
+    long highest = Math.max(numbers.numberIn(head + 1) - 1, used);
+    long time = now.toEpochMilli() * 1000;
+    long lag = highest + LEAST_JUMP - time;
+    if (lag <= 0) {
+      return numbers.jumpingAt(head + 1, time);
+    }
+    // A clock that lags behind the numbers does not keep two copies apart, so chance does.
+    long spread = ThreadLocalRandom.current().nextLong(Math.min(lag, WIDEST_SPREAD));
+    return numbers.jumpingAt(head + 1, highest + LEAST_JUMP + spread);
   }
 
   /** Returns a published version, unless its entry is gone. */

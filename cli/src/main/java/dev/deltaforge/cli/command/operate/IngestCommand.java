@@ -93,9 +93,7 @@ public final class IngestCommand extends Subcommand {
         Storage storage = Storage.at(location);
         try {
           Store now = Store.open(storage);
-          if (server.isOutdated()
-              || !now.id().equals(store.id())
-              || !now.lineage().equals(store.lineage())) {
+          if (server.isOutdated() || !now.identity().equals(store.identity())) {
             return Optional.of(now);
           }
         } catch (DeltaForgeException e) {
