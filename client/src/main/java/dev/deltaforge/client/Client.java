@@ -497,7 +497,7 @@ public final class Client implements Service {
                 spec.fields(),
                 "options",
                 spec.options()));
-    var request = new Request("PUT", "/v1/%ss/%s", spec.kind(), spec.name());
+    var request = atRevision(new Request("PUT", "/v1/%ss/%s", spec.kind(), spec.name()));
     return servers.ask(
         limited(request, limit).sending(BodyPublishers.ofByteArray(definition)),
         ConnectorStatus.class);
@@ -516,9 +516,9 @@ public final class Client implements Service {
 
   @Override
   public ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, Resume choice) {
+    var request = new Request("POST", "/v1/%ss/%s/syncs", kind, name);
     return servers.ask(
-        new Request("POST", "/v1/%ss/%s/syncs", kind, name)
-            .with(choice.flag(), choice == Resume.NONE ? null : true),
+        choice == Resume.NONE ? request : atRevision(request.with(choice.flag(), true)),
         ConnectorStatus.class);
   }
 
@@ -532,7 +532,16 @@ public final class Client implements Service {
   public ConsumerStatus saveConsumer(
       String name, long version, String versionId, ConsumerLimit limit) {
     var request = new Request("PUT", "/v1/consumers/%s", name).with("version", version);
-    return servers.ask(limited(request.with("version_id", versionId), limit), ConsumerStatus.class);
+    limited(request.with("version_id", versionId), limit);
+    try {
+      return servers.ask(request, ConsumerStatus.class);
+    } catch (DeltaForgeException e) {
+      if (e.code() != ErrorCode.OUTDATED) {
+        throw e;
+      }
+      // Only a step forward needs no revision.
+      return servers.ask(atRevision(request), ConsumerStatus.class);
+    }
   }
 
   @Override
@@ -567,7 +576,13 @@ public final class Client implements Service {
   }
 
   private boolean remove(Request request) {
-    return servers.askFor("removed", request).get("removed").asBoolean();
+    return servers.askFor("removed", atRevision(request)).get("removed").asBoolean();
+  }
+
+  /** Names the present state of the consumers and connectors, so that no late copy can act. */
+  private Request atRevision(Request request) {
+    JsonNode listed = servers.askFor("revision", new Request("GET", "/v1/consumers"));
+    return request.withHeader(Headers.UP_TO, listed.get("revision").asLong());
   }
 
   private static Request limited(Request request, ConsumerLimit limit) {

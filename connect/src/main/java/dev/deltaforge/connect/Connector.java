@@ -1,7 +1,6 @@
 package dev.deltaforge.connect;
 
 import dev.deltaforge.protocol.ConnectorSpec;
-import dev.deltaforge.protocol.Resume;
 
 /**
  * Moves rows between the store and one other system. Any number of processes may run the same
@@ -25,9 +24,9 @@ public interface Connector {
   /**
    * Moves all that there was when the call began. One thread calls this at a time.
    *
-   * @param choice what the operator has asked for
+   * @param order what the operator has asked for
    */
-  void catchUp(Resume choice);
+  void catchUp(SyncOrder order);
 
   /** Makes the work under way, and all later work, fail soon. Any thread may call this. */
   void stop();

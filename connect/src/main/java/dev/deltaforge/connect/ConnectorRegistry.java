@@ -33,8 +33,19 @@ public record ConnectorRegistry(Store store) {
    *
    * @param limit of a sink's consumer; null for the one that it has, or else the default
    */
-  ConnectorStatus add(ConnectorSpec spec, ConsumerLimit limit, Connector.Factory factory) {
+  ConnectorStatus add(
+      ConnectorSpec spec, ConsumerLimit limit, Connector.Factory factory, long seen) {
     Consumers.checkName(spec.name());
+    return store
+        .consumers()
+        .refusingForGood(
+            Registry.keyOf(spec.kind(), spec.name()),
+            seen,
+            () -> checkAndAdd(spec, limit, factory, seen));
+  }
+
+  private ConnectorStatus checkAndAdd(
+      ConnectorSpec spec, ConsumerLimit limit, Connector.Factory factory, long seen) {
     if (spec.url() == null || spec.toString().length() > LONGEST_DEFINITION) {
       throw refusal(
           "A %s needs a URL, and a definition of at most %d characters."
@@ -51,7 +62,9 @@ public record ConnectorRegistry(Store store) {
     String key = Registry.keyOf(spec.kind(), spec.name());
     store
         .consumers()
-        .update(
+        .request(
+            key,
+            seen,
             registry -> {
               Registry.Entry known = registry.connectors().get(key);
               if (known != null && !known.spec().equals(spec)) {
@@ -70,12 +83,15 @@ public record ConnectorRegistry(Store store) {
   }
 
   /** Forgets a connector, and returns whether there was one. The other system is left as it is. */
-  public boolean remove(ConnectorSpec.Kind kind, String name) {
+  public boolean remove(ConnectorSpec.Kind kind, String name, long seen) {
+    Consumers.checkName(name);
     String key = Registry.keyOf(kind, name);
     boolean wasThere = store.consumers().registry().connectors().containsKey(key);
     store
         .consumers()
-        .update(
+        .request(
+            key,
+            seen,
             registry -> {
               boolean hasConsumer =
                   kind == ConnectorSpec.Kind.SINK && registry.connectors().containsKey(key);

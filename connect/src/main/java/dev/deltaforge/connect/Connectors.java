@@ -47,16 +47,25 @@ public final class Connectors implements AutoCloseable {
    * Checks a connector, and saves it in the store.
    *
    * @param limit of a sink's consumer; null for the default
+   * @param seen the revision that the request names
    */
-  public ConnectorStatus add(ConnectorSpec spec, ConsumerLimit limit) {
-    return registry.add(spec, limit, factoryOf(spec));
+  public ConnectorStatus add(ConnectorSpec spec, ConsumerLimit limit, long seen) {
+    return registry.add(spec, limit, factoryOf(spec), seen);
   }
 
   /** Catches a connector up on the caller's thread, and ends its pause if it has one. */
-  public ConnectorStatus sync(ConnectorSpec.Kind kind, String name, Resume choice) {
+  public ConnectorStatus sync(ConnectorSpec.Kind kind, String name, Resume choice, long seen) {
     ConnectorSpec spec = registry.status(kind, name).spec();
+    SyncOrder order = SyncOrder.place(registry.store(), spec, choice, seen);
     registry.resume(spec);
-    runningOf(spec).catchUp(choice);
+    try {
+      runningOf(spec).catchUp(order);
+    } catch (DeltaForgeException e) {
+      if (e.code().blame() != ErrorCode.Blame.CIRCUMSTANCE) {
+        order.refuse();
+      }
+      throw e;
+    }
     return registry.status(kind, name);
   }
 

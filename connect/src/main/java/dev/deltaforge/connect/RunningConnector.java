@@ -3,7 +3,6 @@ package dev.deltaforge.connect;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
-import dev.deltaforge.protocol.Resume;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,9 +37,10 @@ final class RunningConnector {
     this.registry = registry;
   }
 
-  synchronized void catchUp(Resume choice) {
+  synchronized void catchUp(SyncOrder order) {
     try {
-      connector.catchUp(choice);
+      connector.catchUp(order);
+      order.spend();
     } catch (Throwable e) {
       // Spark does not declare its checked exceptions, and a module may lack a class.
       DeltaForgeException failure = config.withoutPassword(e);
@@ -90,7 +90,7 @@ final class RunningConnector {
       long startNanos = System.nanoTime();
       try {
         if (failuresInARow.get() > 0 || connector.seemsBehind()) {
-          catchUp(Resume.NONE);
+          catchUp(SyncOrder.NONE);
         }
       } catch (DeltaForgeException e) {
         pause =

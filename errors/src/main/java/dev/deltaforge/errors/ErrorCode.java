@@ -8,6 +8,8 @@ public enum ErrorCode {
   BAD_INPUT(Blame.CALLER),
   /** A batch's id already names other content. */
   ID_REUSED(Blame.CALLER),
+  /** The request does not name the state that it would change, so it may be a late copy. */
+  OUTDATED(Blame.CALLER),
   /** No such store, input, table or version. */
   NOT_FOUND(Blame.CALLER),
   /** The version has been cleaned up. */

@@ -2,7 +2,7 @@ package dev.deltaforge.protocol;
 
 /** The names of HTTP headers that both the client and the server use. */
 public final class Headers {
-  /** Names the newest version, or deployment, that a client means to act on. */
+  /** Names the newest version, deployment or revision that a client means to act on. */
   public static final String UP_TO = "DeltaForge-Up-To";
 
   /** Gives the id of the version that a split is of, or that streamed changes lead to. */

@@ -106,7 +106,7 @@ public final class Server implements AutoCloseable {
                     .routes(limiters),
                 new ConnectorRoutes(ConnectorSpec.Kind.SINK, service, election).routes(limiters),
                 new ConnectorRoutes(ConnectorSpec.Kind.SOURCE, service, election).routes(limiters),
-                new ConsumerRoutes(service).routes(limiters),
+                new ConsumerRoutes(store.consumers()).routes(limiters),
                 new DeploymentRoutes(service).routes(limiters),
                 new FailedRunRoutes(new FailedRuns(store)).routes(limiters),
                 List.of(peers.route()),

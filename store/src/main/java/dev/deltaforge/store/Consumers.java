@@ -8,12 +8,15 @@ import dev.deltaforge.protocol.ConsumerStatus;
 import dev.deltaforge.store.io.Watch;
 import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.metadata.RetentionState;
+import dev.deltaforge.store.metadata.Revisions;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Version;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
@@ -64,7 +67,34 @@ public final class Consumers {
 
   /** Commits a change, anew after each lost race, and returns the result. */
   public Registry update(UnaryOperator<Registry> change) {
-    return logs.retentionState().update(state -> changed(state, change)).registryOrEmpty();
+    return commit(state -> {}, change);
+  }
+
+  /**
+   * Commits what a request asks for one consumer or connector. If the request is not {@linkplain
+   * Revisions#admits admitted}, it passes only if it would change nothing. A refusal counts as a
+   * revision too, so that a copy cannot act once the cause is gone.
+   */
+  public Registry request(String key, long seen, UnaryOperator<Registry> change) {
+    return request(key, seen, state -> {}, change);
+  }
+
+  /** Lets no copy act of a request that is refused for its caller's mistake. */
+  public <T> T refusingForGood(String key, long seen, Supplier<T> request) {
+    try {
+      return request.get();
+    } catch (DeltaForgeException e) {
+      if (e.code().blame() == ErrorCode.Blame.CALLER && e.code() != ErrorCode.OUTDATED) {
+        long head = store.head().number();
+        update(it -> it.revisions().admits(key, seen) ? revised(it, key, head) : it);
+      }
+      throw e;
+    }
+  }
+
+  /** As the other {@code save}, for a call within this process. */
+  public ConsumerStatus save(String name, long version, String versionId, ConsumerLimit limit) {
+    return save(name, version, versionId, limit, Revisions.ALL_SEEN);
   }
 
   /**
@@ -72,8 +102,10 @@ public final class Consumers {
    * EXPIRED} unless the store keeps that version.
    *
    * @param limit null leaves it as it is
+   * @param seen the revision that the request names. A step forward needs none
    */
-  public ConsumerStatus save(String name, long version, String versionId, ConsumerLimit limit) {
+  public ConsumerStatus save(
+      String name, long version, String versionId, ConsumerLimit limit, long seen) {
     checkName(name);
     if (version != 0 && !store.kept().has(version, versionId)) {
       throw new DeltaForgeException(
@@ -88,16 +120,17 @@ public final class Consumers {
           return registry.withConsumer(
               name, new Registry.Position(version, id, limitOf(registry, name, limit)));
         };
-    RetentionState after =
-        logs.retentionState()
-            .update(
-                state -> {
-                  if (version != 0) {
-                    state.checkKept(version);
-                  }
-                  return changed(state, change);
-                });
-    return statusOf(name, after.registryOrEmpty().consumers().get(name));
+    Consumer<RetentionState> check =
+        state -> {
+          if (version != 0) {
+            state.checkKept(version);
+          }
+        };
+    Registry after =
+        seen == Revisions.NONE_SEEN
+            ? commit(check, it -> stepped(name, it, change.apply(it)))
+            : request(keyOf(name), seen, check, change);
+    return statusOf(name, after.consumers().get(name));
   }
 
   /** Returns the limit that is asked for, or if that is null, the one that the consumer has. */
@@ -112,8 +145,16 @@ public final class Consumers {
 
   /** Forgets a consumer, and returns whether there was one. */
   public boolean remove(String name) {
+    return remove(name, Revisions.ALL_SEEN);
+  }
+
+  /** As the other {@code remove}, for a request that names a revision. */
+  public boolean remove(String name, long seen) {
+    checkName(name);
     boolean wasThere = registry().consumers().containsKey(name);
-    update(
+    request(
+        keyOf(name),
+        seen,
         registry -> {
           refuseSink(registry, name);
           return registry.withConsumer(name, null);
@@ -148,6 +189,55 @@ public final class Consumers {
         seconds.orElse(null),
         version != 0 && version < oldest,
         position.limit());
+  }
+
+  private Registry request(
+      String key, long seen, Consumer<RetentionState> check, UnaryOperator<Registry> change) {
+    long head = store.head().number();
+    UnaryOperator<Registry> ifAdmitted =
+        registry -> {
+          Registry next = change.apply(registry);
+          if (registry.revisions().admits(key, seen)) {
+            return revised(next, key, head);
+          } else if (!next.equals(registry)) {
+            throw registry.revisions().refusalOf(key);
+          }
+          return registry;
+        };
+    return refusingForGood(key, seen, () -> commit(check, ifAdmitted));
+  }
+
+  private Registry commit(Consumer<RetentionState> check, UnaryOperator<Registry> change) {
+    return logs.retentionState()
+        .update(
+            state -> {
+              check.accept(state);
+              return changed(state, change);
+            })
+        .registryOrEmpty();
+  }
+
+  /**
+   * Lets a save without a revision pass if its version dates it: after the consumer's last removal
+   * or step back, and after its last save.
+   */
+  private static Registry stepped(String name, Registry before, Registry after) {
+    Registry.Position from = before.consumers().get(name);
+    Registry.Position to = after.consumers().get(name);
+    boolean isForward = from == null || to.version() > from.version();
+    if (to.equals(from)
+        || (isForward && to.version() > before.revisions().of(keyOf(name)).head())) {
+      return after;
+    }
+    throw before.revisions().refusalOf(keyOf(name));
+  }
+
+  private static Registry revised(Registry registry, String key, long head) {
+    return registry.withRevisions(registry.revisions().after(key, head));
+  }
+
+  private static String keyOf(String consumer) {
+    return "consumer/" + consumer;
   }
 
   private double secondsSince(Version version) {

@@ -1,6 +1,7 @@
 package dev.deltaforge.connect.deliver;
 
 import dev.deltaforge.connect.Connector;
+import dev.deltaforge.connect.SyncOrder;
 import dev.deltaforge.connect.sink.Sink;
 import dev.deltaforge.connect.sink.Step;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -50,8 +51,8 @@ final class SinkConnector implements Connector {
   }
 
   @Override
-  public void catchUp(Resume choice) {
-    boolean reloads = choice == Resume.RELOAD;
+  public void catchUp(SyncOrder order) {
+    boolean reloads = order.choice() == Resume.RELOAD;
     long wanted = store.head().number();
     long passed = reloads ? Long.MAX_VALUE : 0;
     do {

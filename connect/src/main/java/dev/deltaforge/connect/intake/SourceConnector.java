@@ -2,11 +2,11 @@ package dev.deltaforge.connect.intake;
 
 import dev.deltaforge.connect.Connector;
 import dev.deltaforge.connect.ConnectorConfig;
+import dev.deltaforge.connect.SyncOrder;
 import dev.deltaforge.connect.source.Source;
 import dev.deltaforge.connect.source.SourceProvider;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.store.model.SourcePosition;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -50,12 +50,12 @@ final class SourceConnector implements Connector {
   }
 
   @Override
-  public void catchUp(Resume asked) {
+  public void catchUp(SyncOrder order) {
     SourceProvider provider = sources.providerOf(config.spec().url());
-    Resume choice = asked;
+
     for (int races = 1; ; races++) {
       try (var intake =
-          new StoreIntake(sources, config.spec(), provider.prefix(), choice, this::checkWanted)) {
+          new StoreIntake(sources, config.spec(), provider.prefix(), order, this::checkWanted)) {
         try {
           intake.resume();
           read(provider, intake);
@@ -65,7 +65,6 @@ final class SourceConnector implements Connector {
           if (stopped || races == MOST_RACES || !intake.isOvertaken()) {
             throw config.withoutPassword(e);
           }
-          choice = intake.unspentChoice();
         }
       }
     }

@@ -1,6 +1,7 @@
 package dev.deltaforge.connect.intake;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.connect.SyncOrder;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.SourceBatch;
 import dev.deltaforge.errors.DamagedFileException;
@@ -53,6 +54,7 @@ final class StoreIntake implements Intake, AutoCloseable {
   private final String prefix;
   private final Runnable checkWanted;
   private final Input<?> input;
+  private final SyncOrder order;
   private Resume choice;
   private boolean hasMoved;
 
@@ -62,12 +64,12 @@ final class StoreIntake implements Intake, AutoCloseable {
   private SourceMarks marks;
 
   StoreIntake(
-      Sources sources, ConnectorSpec spec, String prefix, Resume choice, Runnable checkWanted) {
+      Sources sources, ConnectorSpec spec, String prefix, SyncOrder order, Runnable checkWanted) {
     this.sources = sources;
     this.store = sources.store();
     this.spec = spec;
     this.prefix = prefix;
-    this.choice = choice;
+    this.order = order;
     this.checkWanted = checkWanted;
     at = store.sources().of(spec.name()).orElse(null);
     input = sources.job().get().input(inputOf(spec));
@@ -76,23 +78,23 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   /** Carries out the operator's choice, or throws if the source cannot go on without one. */
   void resume() {
+    choice = order.choice();
+    if (choice != Resume.NONE && store.acceptedAs(idOfOrder()).isPresent()) {
+      choice = Resume.NONE;
+    }
     if (choice == Resume.RELOAD) {
       moveAlone(new SourcePoint(nextStep(), Map.of(), true), marksOfNothing());
     } else if (at != null && !(at.prefix().equals(prefix) && at.input().equals(input.name()))) {
       throw lost("an earlier source of that name had another input, or another kind of URL");
     } else if (at != null && at.paused() != null) {
       Resume answer = choice;
-      // The operator meant this pause, even if another process ends it first.
       choice = Resume.NONE;
       endPause(answer, at.paused());
     } else if (choice == Resume.REPLAY || choice == Resume.SKIP) {
-      // An earlier try of the same request may have ended the pause.
+      // A late copy must not end the next pause.
+      order.spend();
       choice = Resume.NONE;
     }
-  }
-
-  Resume unspentChoice() {
-    return choice;
   }
 
   boolean hasMoved() {
@@ -270,7 +272,7 @@ final class StoreIntake implements Intake, AutoCloseable {
   }
 
   private void moveAlone(SourcePoint point, List<Segment> segments) {
-    SourceMove move = moveTo(newId(), point, segments);
+    SourceMove move = moveTo(idOfOrder(), point, segments);
     try (Upload upload = store.upload()) {
       upload.accept(move.alone(move.to().batch()));
     }
@@ -300,6 +302,11 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   private boolean isSet(String option) {
     return Boolean.parseBoolean(spec.options().get(option));
+  }
+
+  /** The batch that carries out a choice has this id, so the store takes only one. */
+  private String idOfOrder() {
+    return SourceMove.idPrefixOf(spec.name()) + order.id();
   }
 
   private String newId() {

@@ -24,6 +24,7 @@ import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.server.service.LocalService;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.metadata.Revisions;
 import dev.deltaforge.store.model.Table;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -109,7 +110,8 @@ final class Library implements AutoCloseable {
             /* largeBytes= */ 100_000);
     try (var connectors =
         new Connectors(store, Map.of(ConnectorSpec.Kind.SINK, sinks), variable -> password)) {
-      return connectors.sync(ConnectorSpec.Kind.SINK, sink, reload ? Resume.RELOAD : Resume.NONE);
+      return connectors.sync(
+          ConnectorSpec.Kind.SINK, sink, reload ? Resume.RELOAD : Resume.NONE, Revisions.ALL_SEEN);
     }
   }
 
@@ -123,7 +125,7 @@ final class Library implements AutoCloseable {
                     ConnectorSpec.Kind.SOURCE,
                     new Sources(store, () -> job, () -> ingest, Optional::empty, location -> null)),
                 variable -> password)) {
-      connectors.sync(ConnectorSpec.Kind.SOURCE, source, Resume.NONE);
+      connectors.sync(ConnectorSpec.Kind.SOURCE, source, Resume.NONE, Revisions.ALL_SEEN);
     }
   }
 

@@ -47,8 +47,9 @@ public sealed interface LeaderRequest {
 
   record Verify(long version) implements LeaderRequest {}
 
-  /** Catches a connector up. */
-  record Sync(ConnectorSpec.Kind kind, String name, Resume choice) implements LeaderRequest {}
+  /** Catches a connector up. A choice names the revision that its sender has seen. */
+  record Sync(ConnectorSpec.Kind kind, String name, Resume choice, long seen)
+      implements LeaderRequest {}
 
   /** Stops the run and the verifications under way. */
   record Cancel() implements LeaderRequest {}

@@ -138,7 +138,7 @@ final class Problems {
     return switch (code) {
       case BAD_USAGE, BAD_INPUT -> 400;
       case NOT_FOUND -> 404;
-      case ID_REUSED, CHECK_FAILED, CANCELLED -> 409;
+      case ID_REUSED, OUTDATED, CHECK_FAILED, CANCELLED -> 409;
       case EXPIRED -> 410;
       case OVERLOADED -> 429;
       case LOST_RACE, UNAVAILABLE -> 503;

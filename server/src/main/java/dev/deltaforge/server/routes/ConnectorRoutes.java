@@ -9,7 +9,6 @@ import static io.javalin.http.HandlerType.POST;
 import static io.javalin.http.HandlerType.PUT;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import dev.deltaforge.client.Service;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
@@ -18,13 +17,14 @@ import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.election.LeaderRequest;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
+import dev.deltaforge.server.service.LocalService;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 
 /** Adds, lists and removes the connectors of one kind on any server. The leader syncs them. */
-public record ConnectorRoutes(ConnectorSpec.Kind kind, Service service, Election election) {
+public record ConnectorRoutes(ConnectorSpec.Kind kind, LocalService service, Election election) {
   private static final int LONGEST_BODY = 64 << 10;
 
   /** Comes in the body, so that a password in it by mistake reaches no proxy's log. */
@@ -45,23 +45,34 @@ public record ConnectorRoutes(ConnectorSpec.Kind kind, Service service, Election
   }
 
   private void list(Context request) throws IOException {
-    Responses.report(request, Map.of(kind + "s", service.connectors(kind)));
+    long revision = service.revision();
+    Responses.report(request, Map.of("revision", revision, kind + "s", service.connectors(kind)));
   }
 
   private void add(Context request) throws IOException {
-    Responses.json(request, service.addConnector(specIn(request), ConsumerRoutes.limitIn(request)));
+    Responses.json(
+        request,
+        service.addConnector(
+            specIn(request), ConsumerRoutes.limitIn(request), ConsumerRoutes.revisionIn(request)));
   }
 
   private void remove(Context request) throws IOException {
     Responses.json(
-        request, Map.of("removed", service.removeConnector(kind, request.pathParam("name"))));
+        request,
+        Map.of(
+            "removed",
+            service.removeConnector(
+                kind, request.pathParam("name"), ConsumerRoutes.revisionIn(request))));
   }
 
   private void sync(Context request) throws IOException {
     var given = new RequestParameters(request);
     Resume choice = Resume.of(it -> given.flag(it.flag()));
     Responses.json(
-        request, election.ask(new LeaderRequest.Sync(kind, request.pathParam("name"), choice)));
+        request,
+        election.ask(
+            new LeaderRequest.Sync(
+                kind, request.pathParam("name"), choice, ConsumerRoutes.revisionIn(request))));
   }
 
   /** The parser's message is left out, since it quotes the body. */

@@ -6,12 +6,15 @@ import static io.javalin.http.HandlerType.DELETE;
 import static io.javalin.http.HandlerType.GET;
 import static io.javalin.http.HandlerType.PUT;
 
-import dev.deltaforge.client.Service;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConsumerLimit;
+import dev.deltaforge.protocol.Headers;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
+import dev.deltaforge.store.Consumers;
+import dev.deltaforge.store.metadata.Registry;
+import dev.deltaforge.store.metadata.Revisions;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
@@ -20,7 +23,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Keeps the positions of named consumers. Any server can, without the leader. */
-public record ConsumerRoutes(Service service) {
+public record ConsumerRoutes(Consumers consumers) {
   public List<Route> routes(RequestLimiters limiters) {
     return List.of(
         new Route(GET, "/v1/consumers", READ, limiters.adminTasks(), this::list),
@@ -40,8 +43,19 @@ public record ConsumerRoutes(Service service) {
             seconds.orElse(ConsumerLimit.DEFAULT.seconds()));
   }
 
+  /** Returns the revision of the consumers and connectors that a request has seen. */
+  static long revisionIn(Context request) {
+    return request.header(Headers.UP_TO) == null
+        ? Revisions.NONE_SEEN
+        : Math.min(RequestParameters.limitInHeader(request, Headers.UP_TO), Revisions.ALL_SEEN - 1);
+  }
+
   private void list(Context request) throws IOException {
-    Responses.json(request, Map.of("consumers", service.consumers()));
+    Registry registry = consumers.registry();
+    Responses.json(
+        request,
+        Map.of(
+            "revision", registry.revisions().newest(), "consumers", consumers.statusOf(registry)));
   }
 
   private void save(Context request) throws IOException {
@@ -54,11 +68,17 @@ public record ConsumerRoutes(Service service) {
     }
     Responses.json(
         request,
-        service.saveConsumer(
-            request.pathParam("name"), version, id.orElse(null), limitIn(request)));
+        consumers.save(
+            request.pathParam("name"),
+            version,
+            id.orElse(null),
+            limitIn(request),
+            revisionIn(request)));
   }
 
   private void remove(Context request) throws IOException {
-    Responses.json(request, Map.of("removed", service.removeConsumer(request.pathParam("name"))));
+    Responses.json(
+        request,
+        Map.of("removed", consumers.remove(request.pathParam("name"), revisionIn(request))));
   }
 }

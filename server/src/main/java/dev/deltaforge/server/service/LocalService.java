@@ -62,6 +62,7 @@ import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.Registry;
+import dev.deltaforge.store.metadata.Revisions;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.read.TableChanges;
 import dev.deltaforge.store.read.TableReader;
@@ -406,7 +407,12 @@ public class LocalService implements Service {
 
   @Override
   public ConnectorStatus addConnector(ConnectorSpec spec, ConsumerLimit limit) {
-    return connectors.add(spec, limit);
+    return addConnector(spec, limit, Revisions.ALL_SEEN);
+  }
+
+  /** As the other {@code addConnector}, for a request that names the revision which it has seen. */
+  public ConnectorStatus addConnector(ConnectorSpec spec, ConsumerLimit limit, long seen) {
+    return connectors.add(spec, limit, seen);
   }
 
   @Override
@@ -419,12 +425,32 @@ public class LocalService implements Service {
 
   @Override
   public boolean removeConnector(ConnectorSpec.Kind kind, String name) {
-    return new ConnectorRegistry(store).remove(kind, name);
+    return removeConnector(kind, name, Revisions.ALL_SEEN);
+  }
+
+  /**
+   * As the other {@code removeConnector}, for a request that names the revision which it has seen.
+   */
+  public boolean removeConnector(ConnectorSpec.Kind kind, String name, long seen) {
+    return new ConnectorRegistry(store).remove(kind, name, seen);
   }
 
   @Override
   public ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, Resume choice) {
-    return connectors.sync(kind, name, choice);
+    return syncConnector(kind, name, choice, Revisions.ALL_SEEN);
+  }
+
+  /**
+   * As the other {@code syncConnector}, for a request that names the revision which it has seen.
+   */
+  public ConnectorStatus syncConnector(
+      ConnectorSpec.Kind kind, String name, Resume choice, long seen) {
+    return connectors.sync(kind, name, choice, seen);
+  }
+
+  /** Returns the newest revision of the consumers and connectors. */
+  public long revision() {
+    return store.consumers().registry().revisions().newest();
   }
 
   @Override

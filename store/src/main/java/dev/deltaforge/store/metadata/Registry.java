@@ -15,9 +15,15 @@ import java.util.TreeSet;
  * either comes before the fence and holds it back, or comes after it and sees it.
  *
  * @param connectors by kind and name. A sink also has a consumer, under the sink's name
+ * @param revisions absent from what 0.3.0 saved
  */
-public record Registry(Map<String, Position> consumers, Map<String, Entry> connectors) {
-  public static final Registry EMPTY = new Registry(Map.of(), Map.of());
+public record Registry(
+    Map<String, Position> consumers, Map<String, Entry> connectors, Revisions revisions) {
+  public static final Registry EMPTY = new Registry(Map.of(), Map.of(), Revisions.FIRST);
+
+  public Registry {
+    revisions = revisions == null ? Revisions.FIRST : revisions;
+  }
 
   /** The version that a consumer has. */
   public record Position(long version, String versionId, ConsumerLimit limit) {}
@@ -40,12 +46,17 @@ public record Registry(Map<String, Position> consumers, Map<String, Entry> conne
 
   /** Sets a consumer, or removes it if {@code position} is null. */
   public Registry withConsumer(String name, Position position) {
-    return new Registry(with(consumers, name, position), connectors);
+    return new Registry(with(consumers, name, position), connectors, revisions);
   }
 
   /** Sets a connector, or removes it if {@code entry} is null. */
   public Registry withConnector(String key, Entry entry) {
-    return new Registry(consumers, with(connectors, key, entry));
+    return new Registry(consumers, with(connectors, key, entry), revisions);
+  }
+
+  /** Returns the same consumers and connectors, with another record of requests. */
+  public Registry withRevisions(Revisions next) {
+    return new Registry(consumers, connectors, next);
   }
 
   /**

@@ -1,0 +1,113 @@
+package dev.deltaforge.connect;
+
+import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.metadata.Registry;
+import dev.deltaforge.store.metadata.RequestKeys;
+import dev.deltaforge.store.metadata.Revisions;
+import java.util.UUID;
+
+/**
+ * An operator's choice for a connector. The store keeps it, so that it is carried out once, however
+ * many copies of the request reach however many leaders.
+ */
+public final class SyncOrder {
+  /** Only catches up, which is harmless to repeat. */
+  public static final SyncOrder NONE = new SyncOrder(null, null, Resume.NONE, null);
+
+  private final Store store;
+  private final String key;
+  private final Resume choice;
+  private final String id;
+
+  private SyncOrder(Store store, String key, Resume choice, String id) {
+    this.store = store;
+    this.key = key;
+    this.choice = choice;
+    this.id = id;
+  }
+
+  /** Enters a choice in the store, or finds it there. Throws {@code OUTDATED} if it is too late. */
+  static SyncOrder place(Store store, ConnectorSpec spec, Resume choice, long seen) {
+    if (choice == Resume.NONE) {
+      return NONE;
+    }
+    String key = Registry.keyOf(spec.kind(), spec.name());
+    var asked =
+        new Revisions.Sync(RequestKeys.keyOf(choice, seen), UUID.randomUUID().toString(), false);
+    long head = store.head().number();
+    Registry after =
+        store
+            .consumers()
+            .update(it -> it.withRevisions(placed(it.revisions(), key, asked, seen, head)));
+    return new SyncOrder(store, key, choice, after.revisions().of(key).sync().id());
+  }
+
+  /**
+   * Returns the choice, or {@code NONE} once it is spent. It asks the store. Call it after reading
+   * the state that the choice would change, so that a process which slept in between loses its
+   * race.
+   */
+  public Resume choice() {
+    if (choice == Resume.NONE) {
+      return choice;
+    }
+    Revisions revisions = store.consumers().registry().revisions();
+    if (!isLastIn(revisions)) {
+      throw revisions.refusalOf(key);
+    }
+    return revisions.of(key).sync().spent() ? Resume.NONE : choice;
+  }
+
+  /** Returns an id that all copies of the request share, for the commit that carries it out. */
+  public String id() {
+    return id;
+  }
+
+  /** Notes that the choice was carried out, or had nothing to do. Repeats then only catch up. */
+  public void spend() {
+    end(/* isRefused= */ false);
+  }
+
+  /** Notes that the choice was refused, unless it is spent. Repeats are then refused too. */
+  void refuse() {
+    end(/* isRefused= */ true);
+  }
+
+  private void end(boolean isRefused) {
+    if (choice == Resume.NONE) {
+      return;
+    }
+    store
+        .consumers()
+        .update(
+            registry -> {
+              Revisions revisions = registry.revisions();
+              Revisions.Sync open = revisions.of(key).sync();
+              return !isLastIn(revisions) || open.spent()
+                  ? registry
+                  : registry.withRevisions(
+                      revisions.withSync(
+                          key, isRefused ? null : new Revisions.Sync(open.request(), id, true)));
+            });
+  }
+
+  private boolean isLastIn(Revisions revisions) {
+    Revisions.Sync last = revisions.of(key).sync();
+    return last != null && last.id().equals(id);
+  }
+
+  private static Revisions placed(
+      Revisions revisions, String key, Revisions.Sync asked, long seen, long head) {
+    if (revisions.admits(key, seen)) {
+      return revisions.after(key, head).withSync(key, asked);
+    }
+    Revisions.Sync last = revisions.of(key).sync();
+    // Without a revision, a new request would pass for a repeat.
+    if (last == null || !last.request().equals(asked.request()) || seen == Revisions.NONE_SEEN) {
+      throw revisions.refusalOf(key);
+    }
+    return revisions;
+  }
+}
