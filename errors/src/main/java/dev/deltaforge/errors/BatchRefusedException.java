@@ -19,4 +19,9 @@ public final class BatchRefusedException extends DeltaForgeException {
       throw new IllegalArgumentException(code + " is no verdict on a request: " + message, cause);
     }
   }
+
+  @Override
+  public DeltaForgeException reworded(String message, Throwable cause) {
+    return new BatchRefusedException(code(), message, cause);
+  }
 }

@@ -18,4 +18,14 @@ public class DeltaForgeException extends RuntimeException {
   public ErrorCode code() {
     return code;
   }
+
+  /** Returns this failure in other words. A verdict stays one. */
+  public final DeltaForgeException reworded(String message) {
+    return reworded(message, this);
+  }
+
+  /** As the other {@code reworded}, with another cause, which may be null. */
+  public DeltaForgeException reworded(String message, Throwable cause) {
+    return new DeltaForgeException(code, message, cause);
+  }
 }

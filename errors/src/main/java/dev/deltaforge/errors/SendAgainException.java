@@ -10,4 +10,9 @@ public final class SendAgainException extends DeltaForgeException {
   public SendAgainException(ErrorCode code, String message) {
     super(code, message);
   }
+
+  @Override
+  public DeltaForgeException reworded(String message, Throwable cause) {
+    return new SendAgainException(code(), message);
+  }
 }

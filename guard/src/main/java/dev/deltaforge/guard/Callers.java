@@ -71,6 +71,19 @@ final class Callers {
     return STACK.walk(frames -> nearest(frames.iterator(), true));
   }
 
+  /** Names the class that has called the constructor of an exception, from within its hook. */
+  static String makerOfException() {
+    return STACK.walk(
+        frames ->
+            frames
+                .map(StackFrame::getDeclaringClass)
+                .dropWhile(type -> !Throwable.class.isAssignableFrom(type))
+                .dropWhile(Throwable.class::isAssignableFrom)
+                .map(Class::getName)
+                .findFirst()
+                .orElse(""));
+  }
+
   /** Puts a loader that is being constructed under its maker's guard. */
   static void adopt(ClassLoader made, GuardedLoader maker) {
     MADE_BY_JOBS.put(made.getUnnamedModule(), new WeakReference<>(maker));

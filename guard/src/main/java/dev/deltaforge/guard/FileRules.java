@@ -78,6 +78,24 @@ final class FileRules {
             + " without the file, deploy with --absent %s.".formatted(path));
   }
 
+  /** Hears that the job itself deletes or renames a file. */
+  Object remove(Object file) {
+    Path path = pathOf(file);
+    if (path != null) {
+      scratch.forget(path);
+    }
+    return file;
+  }
+
+  /** {@link File#mkdir} gives no reason when it fails, so the disk is tried first. */
+  Object makeFolder(Object file) {
+    Path path = pathOf(file);
+    if (path != null && scratch.contains(path)) {
+      scratch.problemWithNewFolder().ifPresent(guard::noteFault);
+    }
+    return file;
+  }
+
   /** A link in the scratch folder may lead only to what the job can read without it. */
   Object link(Object link, Object target) {
     Path path = absolute(link).resolveSibling((Path) target).normalize();
@@ -119,7 +137,13 @@ final class FileRules {
   }
 
   private boolean isWritable(Path path) {
-    return scratch.contains(path) || isUnder(WRITABLE, path);
+    if (!scratch.contains(path)) {
+      return isUnder(WRITABLE, path);
+    }
+    scratch
+        .lostOnTheWayTo(path)
+        .ifPresent(lost -> guard.noteFault("Something else has deleted " + lost));
+    return true;
   }
 
   private boolean isDeclared(Path path) {

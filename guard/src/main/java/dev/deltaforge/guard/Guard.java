@@ -1,5 +1,7 @@
 package dev.deltaforge.guard;
 
+import dev.deltaforge.errors.DeltaForgeException;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +28,9 @@ public final class Guard {
 
     /** Is called at the first refusal. */
     default void refused(RefusedException refusal) {}
+
+    /** Is called whenever the machine fails the code, as a full scratch disk does. */
+    default void faulted(String message) {}
   }
 
   private static final ThreadLocal<String> LAST_ON_THREAD = new ThreadLocal<>();
@@ -73,7 +78,32 @@ public final class Guard {
 
   /** Returns the one folder in which the code may write. It is deleted with the guard. */
   public Path scratch() {
-    return scratch.folder();
+    try {
+      return scratch.folder();
+    } catch (DeltaForgeException e) {
+      noteFault(e.getMessage());
+      throw e;
+    }
+  }
+
+  /**
+   * From now on, it is the machine's fault if anything that the scratch folder has now vanishes.
+   */
+  public void expectScratchToStay() {
+    try {
+      scratch.expectContents();
+    } catch (IOException changing) {
+      // A thread of the job's is at work there. What has been seen is expected all the same.
+    }
+  }
+
+  /**
+   * Says that the machine has failed the code. Nothing that it computes from then on may be used.
+   */
+  public void noteFault(String reason) {
+    listener.faulted(
+        "The machine failed a job's use of a file%s: %s. Check its limits, and the disk of %s."
+            .formatted(Callers.place(), reason, System.getProperty("java.io.tmpdir")));
   }
 
   /**

@@ -64,6 +64,7 @@ final class HookInstaller {
     MethodHandles.lookup().ensureInitialized(DefaultsRules.class);
     MethodHandles.lookup().ensureInitialized(PlugInRules.class);
     MethodHandles.lookup().ensureInitialized(OwnPaths.class);
+    MethodHandles.lookup().ensureInitialized(MachineFaults.class);
     ModuleLayer.boot()
         .findModule("java.desktop")
         .ifPresent(it -> open(jvm, it, "javax.imageio.spi"));

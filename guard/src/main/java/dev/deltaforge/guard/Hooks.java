@@ -5,6 +5,7 @@ import static dev.deltaforge.guard.Hook.PROCEED;
 import dev.deltaforge.guard.Hook.Effect;
 import dev.deltaforge.guard.Hook.Rule;
 import java.io.File;
+import java.io.FileOutputStream;
 import java.net.InetAddress;
 import java.net.URLConnection;
 import java.nio.file.DirectoryStream;
@@ -45,6 +46,7 @@ final class Hooks {
   static List<Hook> all() {
     Hooks all = new Hooks();
     all.files();
+    all.faults();
     all.listings();
     all.variables();
     all.properties();
@@ -102,6 +104,20 @@ final class Hooks {
     Rule type =
         forJob((guard, file, unused) -> URLConnection.guessContentTypeFromName(file.toString()));
     answer("java.nio.file.Files", "probeContentType", "(", type, 0);
+  }
+
+  private void faults() {
+    Rule reason = (words, unused) -> MachineFaults.onException(words);
+    replace("java.io.IOException", "<init>", STRING, reason, 1);
+    replace("java.io.FileNotFoundException", "<init>", TWO_STRINGS, reason, 2);
+    replace("java.nio.file.FileSystemException", "<init>", STRING + "L", reason, 3);
+    Rule write = (stream, unused) -> MachineFaults.onWrite((FileOutputStream) stream);
+    replace("java.io.FileOutputStream", "write", "(", write, 0);
+    Rule removal = forJobsFile((guard, file, unused) -> guard.files.remove(file));
+    replace(FILE, "delete renameTo", "(", removal, 0);
+    replace(UNIX, "unlink rename rmdir", "(", removal, 0);
+    replace(
+        FILE, "mkdir", "(", forJobsFile((guard, file, unused) -> guard.files.makeFolder(file)), 0);
   }
 
   /** Each machine's file system lists a folder in an order of its own, so a job gets it sorted. */

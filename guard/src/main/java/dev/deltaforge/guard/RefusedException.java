@@ -1,13 +1,12 @@
 package dev.deltaforge.guard;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.UnfitJobException;
 
 /** A job asked for something undeclared. Its deployment is at fault, and never a record. */
-public final class RefusedException extends DeltaForgeException {
+public final class RefusedException extends UnfitJobException {
   private static final long serialVersionUID = 1;
 
   RefusedException(String message) {
-    super(ErrorCode.BAD_USAGE, message);
+    super(message);
   }
 }

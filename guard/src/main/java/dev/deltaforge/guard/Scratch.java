@@ -6,15 +6,22 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.Cleaner;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 
 /** A temporary folder that is made on first use, and deleted once unreachable or at exit. */
 public final class Scratch {
   private volatile Path folder;
+
+  /** The files and folders on which the job may count, since it has not removed them. */
+  private final NavigableSet<String> expected = new ConcurrentSkipListSet<>();
 
   public synchronized Path folder() {
     if (folder == null) {
@@ -24,6 +31,7 @@ public final class Scratch {
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE, "Cannot make the job's scratch folder: " + e, e);
       }
+      expected.add(folder.toString());
       Removal.register(this, folder);
     }
     return folder;
@@ -31,6 +39,44 @@ public final class Scratch {
 
   boolean contains(Path path) {
     return folder != null && path.startsWith(folder);
+  }
+
+  /** Expects all that is there now to stay, until the job itself removes it. */
+  void expectContents() throws IOException {
+    if (folder != null && expected.contains(folder.toString())) {
+      try (Stream<Path> paths = Files.walk(folder)) {
+        paths.forEach(path -> expected.add(path.toString()));
+      } catch (UncheckedIOException e) {
+        throw e.getCause();
+      }
+    }
+  }
+
+  void forget(Path path) {
+    if (expected.remove(path.toString())) {
+      expected.subSet(path + "/", path + "/" + Character.MAX_VALUE).clear();
+    }
+  }
+
+  /** Returns the file, or the nearest folder above it, that is expected and gone. */
+  Optional<Path> lostOnTheWayTo(Path path) {
+    return Stream.iterate(path, this::contains, Path::getParent)
+        .filter(it -> expected.contains(it.toString()))
+        .findFirst()
+        .filter(it -> !Files.exists(it, LinkOption.NOFOLLOW_LINKS));
+  }
+
+  /** Returns why no folder can be made now, if that is so. */
+  Optional<String> problemWithNewFolder() {
+    try {
+      if (expected.contains(folder.toString())) {
+        // Beside the folder, so that no listing of the job's shows it.
+        Files.delete(Files.createTempDirectory(folder.getParent(), "deltaforge-probe-"));
+      }
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(e.toString());
+    }
   }
 
   /** Starts its threads only in a process that has a scratch folder. */

@@ -3,8 +3,10 @@ package dev.deltaforge.guard;
 import java.beans.EventHandler;
 import java.beans.Expression;
 import java.io.File;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.nio.file.FileSystem;
@@ -40,6 +42,11 @@ public final class Outside {
 
   public static InputStream open(String url) throws IOException {
     return (InputStream) call(URI.create(url).toURL(), "openStream");
+  }
+
+  /** Returns a file on which each of the job's own writes fails, as on a full disk. */
+  public static OutputStream fullDisk() {
+    return (OutputStream) call(FileOutputStream.class, "new", "/dev/full");
   }
 
   public static boolean delete(Object file) {

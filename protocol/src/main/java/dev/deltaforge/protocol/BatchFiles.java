@@ -1,7 +1,9 @@
 package dev.deltaforge.protocol;
 
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.SendAgainException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -45,7 +47,7 @@ public final class BatchFiles {
   /** Refuses the name that an unset variable gives, which Java takes for the current folder. */
   public static void checkNamed(String location) {
     if (location.isEmpty()) {
-      throw new DeltaForgeException(
+      throw new BatchRefusedException(
           ErrorCode.BAD_USAGE,
           "The name of a file is empty. Nothing was accepted. For the current folder, write a dot.");
     }
@@ -90,7 +92,7 @@ public final class BatchFiles {
   /** Refuses a file of an unconfirmed snapshot, if an export has left records out of it. */
   public static void checkNoPartialExport(String name) {
     if (isPartialExport(name)) {
-      throw new DeltaForgeException(
+      throw new BatchRefusedException(
           ErrorCode.BAD_USAGE,
           """
           %s is from an export that left out its version's quarantined records, so this snapshot \
@@ -134,12 +136,14 @@ public final class BatchFiles {
     }
   }
 
-  /** Returns the refusal of a batch, one of whose files cannot be read. */
+  /**
+   * Says that a file of a batch cannot be read. With a cause, which may pass, that is no verdict.
+   */
   public static DeltaForgeException unreadable(String name, String reason, IOException cause) {
-    return new DeltaForgeException(
-        ErrorCode.BAD_USAGE,
-        "Cannot read %s: %s. None of the batch was accepted.".formatted(name, reason),
-        cause);
+    String message = "Cannot read %s: %s. None of the batch was accepted.".formatted(name, reason);
+    return cause == null
+        ? new BatchRefusedException(ErrorCode.BAD_USAGE, message)
+        : new SendAgainException(ErrorCode.BAD_USAGE, message);
   }
 
   private static List<Path> entries(Path folder) throws IOException {

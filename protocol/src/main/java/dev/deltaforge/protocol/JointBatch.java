@@ -1,5 +1,6 @@
 package dev.deltaforge.protocol;
 
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Submission.Kind;
@@ -96,6 +97,6 @@ public record JointBatch(String id, List<Share> shares, boolean ignoresTableLog)
   }
 
   private static DeltaForgeException refusal(String why) {
-    return new DeltaForgeException(ErrorCode.BAD_USAGE, why + " Nothing was accepted.");
+    return new BatchRefusedException(ErrorCode.BAD_USAGE, why + " Nothing was accepted.");
   }
 }

@@ -1,6 +1,6 @@
 package dev.deltaforge.protocol;
 
-import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,7 +20,7 @@ public final class LocalPaths {
     for (Path name : whole) {
       boolean leavesLink = name.toString().equals("..") && Files.isSymbolicLink(plain);
       if (leavesLink && !Files.isDirectory(plain)) {
-        throw new DeltaForgeException(
+        throw new BatchRefusedException(
             ErrorCode.BAD_USAGE,
             "%s leads nowhere, since the link %s reaches no folder.".formatted(path, plain));
       }

@@ -1,6 +1,6 @@
 package dev.deltaforge.protocol;
 
-import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.ErrorCode;
 import java.util.List;
 import java.util.Locale;
@@ -45,7 +45,7 @@ public record QuarantineRequest(
   /** Refuses a request of which this is not true. */
   public static void require(boolean holds, String message) {
     if (!holds) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, message + " Nothing was accepted.");
+      throw new BatchRefusedException(ErrorCode.BAD_USAGE, message + " Nothing was accepted.");
     }
   }
 }

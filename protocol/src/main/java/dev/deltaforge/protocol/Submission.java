@@ -1,6 +1,6 @@
 package dev.deltaforge.protocol;
 
-import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.ErrorCode;
 import java.util.Optional;
 import java.util.UUID;
@@ -64,7 +64,7 @@ public record Submission(String id, Optional<String> input, Kind kind, boolean i
   /** Refuses an id that no batch may have. */
   public static void checkId(String id) {
     if (id.isEmpty() || id.length() > LONGEST_ID) {
-      throw new DeltaForgeException(
+      throw new BatchRefusedException(
           ErrorCode.BAD_USAGE,
           "A batch's id has from 1 to %,d characters. Nothing was accepted.".formatted(LONGEST_ID));
     }

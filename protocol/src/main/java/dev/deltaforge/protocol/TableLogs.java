@@ -1,5 +1,6 @@
 package dev.deltaforge.protocol;
 
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.io.File;
@@ -76,7 +77,7 @@ public final class TableLogs {
   }
 
   private static DeltaForgeException refusal(String file, String marker) {
-    return new DeltaForgeException(
+    return new BatchRefusedException(
         ErrorCode.BAD_USAGE,
         """
         %s belongs to a table whose log says which of its files count, as %s shows. That log is not \

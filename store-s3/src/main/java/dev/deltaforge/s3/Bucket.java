@@ -42,7 +42,8 @@ record Bucket(S3Client client, String name, String root) {
           Name the server in AWS_ENDPOINT_URL, and give credentials as for any of Amazon's tools.""");
     }
     try {
-      return new Bucket(client.get(), url.group(1), (url.group(2) + "/").substring(1));
+      return new Bucket(
+          new SdkFailures(client.get()), url.group(1), (url.group(2) + "/").substring(1));
     } catch (SdkException e) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE, "Cannot set up the client for S3: " + e.rawMessage());

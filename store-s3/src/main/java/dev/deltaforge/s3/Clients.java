@@ -2,10 +2,18 @@ package dev.deltaforge.s3;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.time.Duration;
+import java.util.Optional;
 import javax.xml.stream.XMLStreamException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
@@ -54,6 +62,7 @@ final class Clients {
             settings ->
                 settings
                     .addExecutionInterceptor(new RequestCounter())
+                    .addExecutionInterceptor(new FirstByte())
                     .retryStrategy(
                         AwsRetryStrategy.standardRetryStrategy().toBuilder()
                             .maxAttempts(TRIES)
@@ -88,6 +97,25 @@ final class Clients {
             "Cannot tell where S3 is. Set AWS_REGION to the bucket's region, or AWS_ENDPOINT_URL to your server.");
       }
       return Region.US_EAST_1;
+    }
+  }
+
+  /** The SDK would not repeat a request whose reply is cut off right after its headers. */
+  private static final class FirstByte implements ExecutionInterceptor {
+    @Override
+    public Optional<InputStream> modifyHttpResponseContent(
+        Context.ModifyHttpResponse reply, ExecutionAttributes unused) {
+      return reply.responseBody().map(FirstByte::await);
+    }
+
+    private static InputStream await(InputStream body) {
+      PushbackInputStream whole = new PushbackInputStream(body);
+      try {
+        whole.unread(whole.readNBytes(1));
+        return whole;
+      } catch (IOException e) {
+        throw RetryableException.create("the reply was cut off", e);
+      }
     }
   }
 }

@@ -3,18 +3,24 @@ package dev.deltaforge.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.s3server.Relay.Fate;
 import dev.deltaforge.s3server.S3Server;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.io.OpenFile;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.regions.Region;
 
 class S3StorageTest extends S3Contract {
   S3StorageTest() {
@@ -72,5 +78,37 @@ class S3StorageTest extends S3Contract {
     assertThat(unfinished.get()).containsExactlyInAnyOrder("file", "theirs");
     new S3Storage(bucket).abandonUnfinished(Instant.now().plus(Duration.ofDays(1)));
     assertThat(unfinished.get()).containsExactly("theirs");
+  }
+
+  @Test
+  void aReplyThatIsCutAfterItsHeadersIsAskedForAgain() {
+    Storage storage = connect();
+    storage.putIfAbsent("a/file", new byte[1]);
+    AtomicBoolean wasCut = new AtomicBoolean();
+    S3Server.shared().relay().rule(request -> wasCut.getAndSet(true) ? Fate.PASS : Fate.LOSE_BODY);
+
+    assertThat(storage.list("a")).containsExactly("file");
+    assertThat(wasCut).isTrue();
+  }
+
+  @Test
+  void anyExceptionOfTheSdkIsAnOutage() {
+    try (var client =
+        Clients.builder()
+            .endpointOverride(URI.create(S3Server.shared().endpoint()))
+            .region(Region.of(S3Server.REGION))
+            .credentialsProvider(
+                () -> {
+                  throw new IllegalStateException("hidden");
+                })
+            .build()) {
+      Storage storage = new S3Storage(Bucket.at(S3Server.shared().newLocation(), () -> client));
+
+      assertThatThrownBy(() -> storage.list("a"))
+          .hasMessageNotContaining("hidden")
+          .isInstanceOfSatisfying(
+              DeltaForgeException.class,
+              e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+    }
   }
 }

@@ -267,7 +267,7 @@ public final class Branch implements AutoCloseable {
               closed
                   ? lease
                   : RetentionState.Lease.ofBranch(base.number(), until, lease.branchAim()));
-    } catch (DeltaForgeException e) {
+    } catch (RuntimeException e) {
       LOG.warn("Could not renew the lease on version {}: {}", base.number(), e.getMessage());
     }
   }

@@ -1,6 +1,5 @@
 package dev.deltaforge.store;
 
-import dev.deltaforge.errors.DeltaForgeException;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -43,7 +42,7 @@ final class RenewingPin implements AutoCloseable {
     }
     try {
       pin.renew(LEASE);
-    } catch (DeltaForgeException e) {
+    } catch (RuntimeException e) {
       LOG.warn("Reading version {} without a pin. {}", pin.version(), e.getMessage());
     }
   }

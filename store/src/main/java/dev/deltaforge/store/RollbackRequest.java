@@ -2,6 +2,7 @@ package dev.deltaforge.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.BatchList;
@@ -164,7 +165,7 @@ record RollbackRequest(
     }
     long unlisted = undone.total() - undone.batches().size();
     list.append(unlisted > 0 ? "  and %d earlier\n".formatted(unlisted) : "");
-    return new DeltaForgeException(
+    return new BatchRefusedException(
         ErrorCode.BAD_USAGE,
         """
         A rollback to version %d would undo these batches, %d of them still pending:
@@ -174,11 +175,14 @@ record RollbackRequest(
   }
 
   private DeltaForgeException reworded(DeltaForgeException refused) {
-    if (refused.code() != ErrorCode.EXPIRED) {
+    if (refused.code() == ErrorCode.NOT_FOUND
+        && (toVersion < 0 || toVersion > store.head().number())) {
+      return new BatchRefusedException(refused.code(), refused.getMessage(), refused);
+    } else if (refused.code() != ErrorCode.EXPIRED) {
       return refused;
     }
     if (logs.versions().isSkipped(toVersion)) {
-      return new DeltaForgeException(
+      return new BatchRefusedException(
           ErrorCode.EXPIRED,
           """
           Cannot roll back to version %d: this store was restored from a backup that was made before \
@@ -186,7 +190,7 @@ record RollbackRequest(
               .formatted(toVersion),
           refused);
     }
-    return new DeltaForgeException(
+    return new BatchRefusedException(
         ErrorCode.EXPIRED,
         """
         Cannot roll back to version %d: it has expired and been cleaned up, and the oldest kept is \
@@ -197,7 +201,7 @@ record RollbackRequest(
   }
 
   private DeltaForgeException idReused(Receipt receipt) {
-    return new DeltaForgeException(
+    return new BatchRefusedException(
         ErrorCode.ID_REUSED,
         """
         Cannot roll back under the id '%s': it names another batch, input version %d. Nothing was \

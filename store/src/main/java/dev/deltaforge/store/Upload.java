@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.SendAgainException;
@@ -202,7 +203,7 @@ public final class Upload implements AutoCloseable {
     boolean own = receipt.upload().equals(folder);
     workspace.mayBeNamed(own);
     if (!receipt.content().equals(batch.content()) || !receipt.input().equals(batch.input())) {
-      throw new DeltaForgeException(
+      throw new BatchRefusedException(
           ErrorCode.ID_REUSED,
           """
           Cannot accept batch '%s': that id was accepted before, as input version %d, with other \

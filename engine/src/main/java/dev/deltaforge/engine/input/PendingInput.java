@@ -5,8 +5,7 @@ import dev.deltaforge.engine.batch.OrderMark;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.StateEdit;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.UnfitJobException;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Part;
@@ -95,8 +94,7 @@ public record PendingInput(
     Set<String> undeclared = new TreeSet<>(parts.keySet());
     graph.storedInputs().forEach(input -> undeclared.remove(input.name()));
     if (!undeclared.isEmpty()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
+      throw new UnfitJobException(
           """
           Batches are pending for the input '%s', which the job does not declare. They stay pending. \
           Deploy a job that declares it, even without using it, and let it go live; after one run \

@@ -2,8 +2,7 @@ package dev.deltaforge.engine.job;
 
 import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.api.graph.Graph;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.UnfitJobException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +37,7 @@ public final class CostlyCopies {
 
     List<CostlyMap<?, ?>> again = CostlyVersions.mapsOf(job.defineForCostlyMap());
     if (!keysOf(again).equals(keysOf(declared))) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
+      throw new UnfitJobException(
           """
           The job declares other costly maps each time that it is defined. Nothing was published. \
           Let their names and labels depend on nothing but the job's bundle.""");

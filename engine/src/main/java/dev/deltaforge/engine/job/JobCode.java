@@ -5,7 +5,7 @@ import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Names;
 import java.util.List;
@@ -65,13 +65,13 @@ public record JobCode(
     List<Input<?>> inputs = graph.inputs();
     List<String> names = inputs.stream().map(Input::name).toList();
     if (name.isEmpty() && inputs.size() != 1) {
-      throw new DeltaForgeException(
+      throw new BatchRefusedException(
           ErrorCode.BAD_USAGE,
           "The job has the inputs %s. Say with --input which one is meant.".formatted(names));
     }
     int found = name.map(names::indexOf).orElse(0);
     if (found < 0) {
-      throw new DeltaForgeException(
+      throw new BatchRefusedException(
           ErrorCode.NOT_FOUND,
           "The job has no input '%s'. %s".formatted(name.get(), Names.hint(name.get(), names)));
     }

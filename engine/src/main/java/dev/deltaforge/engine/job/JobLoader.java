@@ -8,6 +8,7 @@ import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.JobFiles;
 import dev.deltaforge.api.graph.ModuleHost;
 import dev.deltaforge.api.graph.Modules;
+import dev.deltaforge.engine.watch.Heap;
 import dev.deltaforge.engine.watch.HoldingHooks;
 import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.engine.watch.JobHooks;
@@ -17,12 +18,14 @@ import dev.deltaforge.engine.watch.JvmHooks;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.UnfitJobException;
 import dev.deltaforge.guard.Declared;
 import dev.deltaforge.guard.Guard;
 import dev.deltaforge.guard.GuardedLoader;
 import dev.deltaforge.guard.Policy;
 import dev.deltaforge.guard.RefusedException;
 import dev.deltaforge.zset.io.FileIO;
+import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -86,6 +89,7 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
   private volatile Definition definition;
   private volatile boolean tainted;
   private final AtomicReference<Guard> refuser = new AtomicReference<>();
+  private final AtomicReference<String> fault = new AtomicReference<>();
   private volatile CostlyCopies costlyCopies;
   private volatile long deployedAtMillis;
   private volatile JobBinding binding = JobBinding.NONE;
@@ -141,6 +145,13 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
               public void refused(RefusedException refusal) {
                 running().refuser.compareAndSet(null, guard());
                 taint();
+              }
+
+              @Override
+              public void faulted(String message) {
+                running().fault.compareAndSet(null, message);
+                taint();
+                TaskMonitor.current().noteMachineFault();
               }
             });
   }
@@ -279,6 +290,12 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
   }
 
   @Override
+  public Optional<DeltaForgeException> machineFault() {
+    return Optional.ofNullable(running().fault.get())
+        .map(message -> new DeltaForgeException(ErrorCode.UNAVAILABLE, message));
+  }
+
+  @Override
   public void taint() {
     running().tainted = true;
     pools().noteTainted();
@@ -305,10 +322,10 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
         Files.deleteIfExists(file.toPath());
       }
     } catch (IOException e) {
-      throw new DeltaForgeException(
-          e instanceof ZipException ? ErrorCode.BAD_USAGE : ErrorCode.UNAVAILABLE,
-          "Cannot open %s as a jar: %s.".formatted(name, e.getMessage()),
-          e);
+      String message = "Cannot open %s as a jar: %s.".formatted(name, e.getMessage());
+      throw e instanceof ZipException
+          ? new UnfitJobException(message, e)
+          : new DeltaForgeException(ErrorCode.UNAVAILABLE, message, e);
     }
   }
 
@@ -329,6 +346,8 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
           module.parameters().forEach(name -> own.note(LoadRecord.Kind.PARAMETER, name));
         }
         costlyCopies = new CostlyCopies(this, graph);
+        guard.expectScratchToStay();
+        modules.values().forEach(module -> module.guard.expectScratchToStay());
         isDefined = true;
         return graph;
       }
@@ -349,15 +368,15 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
     } catch (RuntimeException | LinkageError | JobHooks.ExitError e) {
       throw unfit(className, e.toString(), e);
     } finally {
-      if (!isDefined || refusal().isPresent()) {
+      Optional<DeltaForgeException> noted = machineFault().or(this::refusal);
+      if (!isDefined || noted.isPresent()) {
         pools.close();
       }
-      // A refusal explains any other failure, and counts even if the job has caught it.
-      refusal()
-          .ifPresent(
-              refusal -> {
-                throw refusal;
-              });
+      // Either explains any other failure, and counts even if the job has caught it.
+      noted.ifPresent(
+          failure -> {
+            throw failure;
+          });
     }
   }
 
@@ -385,6 +404,9 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
       defined.add(type);
       return type;
     } catch (IOException e) {
+      if (!(e instanceof ZipException || e instanceof EOFException)) {
+        guard.noteFault(e.toString());
+      }
       throw new ClassNotFoundException(name, e);
     } catch (BufferUnderflowException | IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new ClassFormatError("The class file of %s is cut short.".formatted(name));
@@ -490,9 +512,10 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
   }
 
   private static DeltaForgeException unfit(String className, String problem, Throwable cause) {
-    return new DeltaForgeException(
-        ErrorCode.BAD_USAGE,
-        "Cannot load the job %s: %s.".formatted(className, problem.replaceFirst("\\.$", "")),
-        cause);
+    String message =
+        "Cannot load the job %s: %s.".formatted(className, problem.replaceFirst("\\.$", ""));
+    return Heap.isFaultOfJvm(cause)
+        ? new DeltaForgeException(ErrorCode.UNAVAILABLE, message, cause)
+        : new UnfitJobException(message, cause);
   }
 }

@@ -4,6 +4,8 @@ import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.UnfitJobException;
+import dev.deltaforge.guard.RefusedException;
 import dev.deltaforge.zset.io.FileIO;
 import java.io.Serializable;
 import java.util.List;
@@ -40,8 +42,7 @@ public record JobName(
 
   /** Returns the job's pipeline, or throws if it is not the one that the driver has. */
   public Graph load(FileIO files) {
-    return LoadedJobs.named(
-            key, heldByDriver, () -> checked(JobLoader.define(files, className, bundle, binding)))
+    return LoadedJobs.named(key, heldByDriver, () -> checked(define(files)))
         .graph()
         .borrowing(borrowed);
   }
@@ -51,19 +52,33 @@ public record JobName(
     return LoadedJobs.find(key).map(JobCode::graph).orElseGet(() -> load(files));
   }
 
+  /** The driver has loaded the same bundle, so a failure here tells of this machine. */
+  private JobCode define(FileIO files) {
+    try {
+      return JobLoader.define(files, className, bundle, binding);
+    } catch (RefusedException e) {
+      throw e;
+    } catch (UnfitJobException e) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          e.getMessage()
+              + " It was loaded where the run began, so look at the machine of this task. Nothing was published.",
+          e);
+    }
+  }
+
   private JobCode checked(JobCode job) {
     if (job.identity().equals(identity)) {
       return job;
     } else if (!JobIdentity.withoutPlan(job.identity()).equals(JobIdentity.withoutPlan(identity))) {
       throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
+          ErrorCode.UNAVAILABLE,
           """
           A worker loads %s as other code than the server does: %s. Nothing was published. \
           Run the same versions of Java and DeltaForge on both."""
               .formatted(className, JobIdentity.difference(identity, job.identity())));
     }
-    throw new DeltaForgeException(
-        ErrorCode.BAD_USAGE,
+    throw new UnfitJobException(
         """
         On a worker, %s declares another plan than on the server%s. Nothing was published. \
         Give every machine the settings that its define() reads. If a function captures a value \

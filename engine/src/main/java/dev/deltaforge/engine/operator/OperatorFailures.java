@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.operator;
 
 import dev.deltaforge.engine.job.JobLoader;
+import dev.deltaforge.engine.watch.Heap;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -76,7 +77,7 @@ public final class OperatorFailures {
     return thrown instanceof StackOverflowError
         ? !isOfChain(thrown)
         : !(thrown instanceof DeltaForgeException
-            || thrown instanceof VirtualMachineError
+            || Heap.isFaultOfJvm(thrown)
             || thrown instanceof ThreadDeath
             || failureToLoadIn(thrown).isPresent());
   }
@@ -207,6 +208,13 @@ public final class OperatorFailures {
               .formatted(step, key, thrown.getMessage()));
     }
     Throwable cause = unwrap(thrown);
+    if (Heap.isFaultOfJvm(cause)) {
+      return new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "The JVM failed in step '%s', at key %s: %s%s. Nothing was published, and the batches stay pending."
+              .formatted(step, key, cause, placeOf(cause)),
+          cause);
+    }
     Optional<Throwable> unloadable = failureToLoadIn(cause);
     if (unloadable.isPresent()) {
       return new DeltaForgeException(

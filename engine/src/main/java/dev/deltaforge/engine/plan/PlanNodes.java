@@ -2,8 +2,7 @@ package dev.deltaforge.engine.plan;
 
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.task.Stage;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.UnfitJobException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -82,8 +81,7 @@ final class PlanNodes {
     }
     List<Integer> used = Arrays.stream(levels).distinct().sorted().boxed().toList();
     if (used.size() > Stage.LIMIT) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
+      throw new UnfitJobException(
           "The job chains more than "
               + Stage.LIMIT
               + " stages, and cannot run. Each join or reducer in a row takes up to three. Split it into jobs of which one reads the other's export.");

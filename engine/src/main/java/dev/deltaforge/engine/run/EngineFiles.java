@@ -1,10 +1,13 @@
 package dev.deltaforge.engine.run;
 
 import dev.deltaforge.api.graph.ContextLoader;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.zset.io.FileIO;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.function.LongSupplier;
 
 /**
@@ -22,6 +25,8 @@ record EngineFiles(FileIO files, ClassLoader loader) implements FileIO {
   public NewFile create(String path) {
     try (var unused = ContextLoader.set(loader)) {
       return new Writer(files.create(path), loader);
+    } catch (RuntimeException e) {
+      throw ofStorage(e);
     }
   }
 
@@ -29,6 +34,8 @@ record EngineFiles(FileIO files, ClassLoader loader) implements FileIO {
   public OpenFile open(String path) {
     try (var unused = ContextLoader.set(loader)) {
       return new Reader(files.open(path), loader);
+    } catch (RuntimeException e) {
+      throw ofStorage(e);
     }
   }
 
@@ -36,6 +43,8 @@ record EngineFiles(FileIO files, ClassLoader loader) implements FileIO {
   public void prefetch(String path, int length) {
     try (var unused = ContextLoader.set(loader)) {
       files.prefetch(path, length);
+    } catch (RuntimeException e) {
+      throw ofStorage(e);
     }
   }
 
@@ -43,6 +52,8 @@ record EngineFiles(FileIO files, ClassLoader loader) implements FileIO {
   public Optional<LongSupplier> cacheMisses() {
     try (var unused = ContextLoader.set(loader)) {
       return files.cacheMisses();
+    } catch (RuntimeException e) {
+      throw ofStorage(e);
     }
   }
 
@@ -51,6 +62,8 @@ record EngineFiles(FileIO files, ClassLoader loader) implements FileIO {
     public void write(byte[] bytes, int offset, int length) {
       try (var unused = ContextLoader.set(loader)) {
         file.write(bytes, offset, length);
+      } catch (RuntimeException e) {
+        throw ofStorage(e);
       }
     }
 
@@ -58,6 +71,8 @@ record EngineFiles(FileIO files, ClassLoader loader) implements FileIO {
     public void endWriting() {
       try (var unused = ContextLoader.set(loader)) {
         file.endWriting();
+      } catch (RuntimeException e) {
+        throw ofStorage(e);
       }
     }
 
@@ -65,6 +80,8 @@ record EngineFiles(FileIO files, ClassLoader loader) implements FileIO {
     public void finish() {
       try (var unused = ContextLoader.set(loader)) {
         file.finish();
+      } catch (RuntimeException e) {
+        throw ofStorage(e);
       }
     }
 
@@ -72,6 +89,8 @@ record EngineFiles(FileIO files, ClassLoader loader) implements FileIO {
     public void close() {
       try (var unused = ContextLoader.set(loader)) {
         file.close();
+      } catch (RuntimeException e) {
+        throw ofStorage(e);
       }
     }
   }
@@ -81,6 +100,8 @@ record EngineFiles(FileIO files, ClassLoader loader) implements FileIO {
     public void read(long position, byte[] into, int offset, int length) {
       try (var unused = ContextLoader.set(loader)) {
         file.read(position, into, offset, length);
+      } catch (RuntimeException e) {
+        throw ofStorage(e);
       }
     }
 
@@ -88,6 +109,8 @@ record EngineFiles(FileIO files, ClassLoader loader) implements FileIO {
     public boolean distrust() {
       try (var unused = ContextLoader.set(loader)) {
         return file.distrust();
+      } catch (RuntimeException e) {
+        throw ofStorage(e);
       }
     }
 
@@ -95,7 +118,19 @@ record EngineFiles(FileIO files, ClassLoader loader) implements FileIO {
     public void close() {
       try (var unused = ContextLoader.set(loader)) {
         file.close();
+      } catch (RuntimeException e) {
+        throw ofStorage(e);
       }
     }
+  }
+
+  /** Within a step, any exception but ours would be taken for the job's. */
+  private static RuntimeException ofStorage(RuntimeException thrown) {
+    return thrown instanceof DeltaForgeException || thrown instanceof CancellationException
+        ? thrown
+        : new DeltaForgeException(
+            ErrorCode.UNAVAILABLE,
+            "The storage failed with %s. Nothing was published; run again.".formatted(thrown),
+            thrown);
   }
 }

@@ -3,7 +3,7 @@ package dev.deltaforge.engine.schema;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.UnfitJobException;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 
@@ -119,8 +119,7 @@ public record SchemaChange(Graph job, Past past, SchemaRetirement retirement) {
   }
 
   private static DeltaForgeException refusal(Input<?> input, String problem) {
-    return new DeltaForgeException(
-        ErrorCode.BAD_USAGE,
+    return new UnfitJobException(
         """
         Cannot deploy this job: in its input '%1$s', %2$s. The store still has its old job.
         To make the change anyway, migrate: write the records out with 'export --input %1$s', \

@@ -5,12 +5,17 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** How full this process's heap is. */
 public final class Heap {
   public static final long MAX_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** A heap with less than this in use has room for any sound record. */
+  static final long ROOMY_BYTES = MAX_BYTES / 5 * 3;
 
   private static final String[] OTHER_MEMORY = {
     "native thread", "Metaspace", "class space", "buffer memory"
@@ -34,7 +39,7 @@ public final class Heap {
     // inflate a class or compress a batch. Garbage would then be taken for a leak.
     do {
       System.gc();
-      if (usedBytes() - Headroom.bytes() < MAX_BYTES * 0.6) {
+      if (usedBytes() - Headroom.bytes() < ROOMY_BYTES) {
         return true;
       }
     } while (fullCollections() < before + 2 && System.nanoTime() - deadline < 0);
@@ -55,6 +60,13 @@ public final class Heap {
       cause = cause.getCause();
     }
     return false;
+  }
+
+  /** Returns whether the JVM itself has failed, as for lack of threads or of any kind of memory. */
+  public static boolean isFaultOfJvm(Throwable thrown) {
+    return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
+        .limit(DEEPEST_CAUSE)
+        .anyMatch(it -> it instanceof VirtualMachineError && !(it instanceof StackOverflowError));
   }
 
   /** Allocates the reserve if it has been released, and returns whether there was room for it. */

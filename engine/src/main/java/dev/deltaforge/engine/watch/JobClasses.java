@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.watch;
 
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.guard.RefusedException;
 import java.util.Optional;
 
@@ -20,6 +21,12 @@ public interface JobClasses {
 
   /** Returns the first thing that the guard has refused them. That taints them too. */
   Optional<RefusedException> refusal();
+
+  /**
+   * Returns the first time that the machine has failed them, as {@code UNAVAILABLE}. That taints
+   * them too.
+   */
+  Optional<DeltaForgeException> machineFault();
 
   static boolean areTainted(ClassLoader loader) {
     return loader instanceof JobClasses classes && classes.isTainted();

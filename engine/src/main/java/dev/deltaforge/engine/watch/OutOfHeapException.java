@@ -5,6 +5,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.errors.PoisonRecordException;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The heap ran out while a step worked on a key. That blames nobody yet: the error strikes whoever
@@ -14,6 +15,8 @@ public final class OutOfHeapException extends DeltaForgeException {
   private static final long serialVersionUID = 1;
 
   private final FailedRecord suspect;
+  private final String where;
+  private final long allocatedBeforeRecord = TaskMonitor.current().allocatedBeforeRecord();
 
   public OutOfHeapException(String step, String key, Throwable cause) {
     this(cause, at(step, key), null);
@@ -34,6 +37,7 @@ public final class OutOfHeapException extends DeltaForgeException {
             .formatted(where),
         cause);
     this.suspect = suspect;
+    this.where = where;
   }
 
   /**
@@ -52,5 +56,20 @@ public final class OutOfHeapException extends DeltaForgeException {
   /** Returns the failure to report if nothing but this task can have filled the heap. */
   DeltaForgeException confirmed() {
     return suspect == null ? this : new PoisonRecordException(List.of(suspect), getCause());
+  }
+
+  /** Returns the failure to report if other work of this process may have filled the heap. */
+  DeltaForgeException crowdedOut() {
+    return new DeltaForgeException(
+        ErrorCode.UNAVAILABLE,
+        """
+        Out of memory %s, while other work of this process, such as a request, used much of the \
+        heap. Nothing was published; run again. If that goes on, give the process a larger heap."""
+            .formatted(where));
+  }
+
+  /** Returns what an isolated task's thread had allocated before the record, if there is one. */
+  OptionalLong allocatedBeforeSuspect() {
+    return suspect == null ? OptionalLong.empty() : OptionalLong.of(allocatedBeforeRecord);
   }
 }

@@ -58,6 +58,7 @@ public final class TaskMonitor implements AutoCloseable {
   private volatile boolean crowded;
   private volatile JobClasses classes;
   private volatile DeltaForgeException stall;
+  private volatile String placeOfFault = "";
   private final Set<Object> restartReasons;
   private boolean mustRestart;
   private final Queue<Throwable> overflowTraces = new ArrayDeque<>();
@@ -145,10 +146,33 @@ public final class TaskMonitor implements AutoCloseable {
     computes = classes != null && watchdog != null;
   }
 
-  /** Returns the task's failure, if the guard has refused its classes anything. For any thread. */
-  public Optional<DeltaForgeException> refusal() {
-    return Optional.ofNullable(computes ? classes : null)
-        .flatMap(JobClasses::refusal)
+  /** Notes where the task is, since one record may be what fills a disk each time. */
+  public void noteMachineFault() {
+    if (watchdog != null && place != null && placeOfFault.isEmpty()) {
+      placeOfFault = " The job was " + place.describe() + ".";
+    }
+  }
+
+  /**
+   * Returns the task's failure, if the machine has failed its classes or the guard has refused them
+   * anything. For any thread.
+   */
+  public Optional<DeltaForgeException> notedFailure() {
+    Optional<JobClasses> computing = Optional.ofNullable(computes ? classes : null);
+    return computing
+        .flatMap(JobClasses::machineFault)
+        .map(
+            fault ->
+                fault.reworded(
+                    fault.getMessage()
+                        + placeOfFault
+                        + " Nothing was published, and the batches stay pending."))
+        .or(() -> computing.flatMap(TaskMonitor::refusalOf));
+  }
+
+  private static Optional<DeltaForgeException> refusalOf(JobClasses classes) {
+    return classes
+        .refusal()
         .map(
             refusal ->
                 new DeltaForgeException(
@@ -157,11 +181,11 @@ public final class TaskMonitor implements AutoCloseable {
                         + " Nothing was published, and the batches stay pending."));
   }
 
-  void checkNotRefused() {
-    refusal()
+  void checkNothingNoted() {
+    notedFailure()
         .ifPresent(
-            refusal -> {
-              throw refusal;
+            failure -> {
+              throw failure;
             });
   }
 

@@ -91,11 +91,11 @@ public record TaskSupervisor(
 
   private <R> R isolated(Supplier<R> attempt, Runnable release) {
     // Otherwise the watchdog would go by how full the heap was at the last failure.
-    System.gc();
+    HeapUse use = HeapUse.afterCollecting();
     try {
       return watched(attempt, true, release);
     } catch (OutOfHeapException e) {
-      throw Heap.hasRoom() ? e.confirmed() : e;
+      throw use.verdictOn(e);
     }
   }
 
@@ -130,8 +130,8 @@ public record TaskSupervisor(
         throw e;
       }
       monitor.noteThrown(e);
-      // Before any record is blamed, since it may have failed only for what was refused.
-      monitor.checkNotRefused();
+      // Before any record is blamed, since it may have failed only for a refusal or a full disk.
+      monitor.checkNothingNoted();
       if (monitor.stall() != null) {
         monitor.taint();
         throw monitor.stall();
@@ -149,7 +149,7 @@ public record TaskSupervisor(
       throw e;
     }
     if (!monitor.resultStands()) {
-      monitor.checkNotRefused();
+      monitor.checkNothingNoted();
     }
     if (monitor.isTainted() && !isolated && !monitor.resultStands()) {
       throw new Disturbed(monitor.ranOutOfMemory());

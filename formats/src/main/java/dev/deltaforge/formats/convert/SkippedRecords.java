@@ -1,6 +1,6 @@
 package dev.deltaforge.formats.convert;
 
-import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Submitted.LostPages;
 import java.io.Serializable;
@@ -94,7 +94,7 @@ public record SkippedRecords(Count unchanged, List<LostPages> lost) implements S
 
   private static void refuseIfAny(Count count, String message) {
     if (count.records > 0) {
-      throw new DeltaForgeException(
+      throw new BatchRefusedException(
           ErrorCode.BAD_INPUT, message.formatted(count.records, count.example));
     }
   }

@@ -1,7 +1,6 @@
 package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.protocol.JointBatch;
@@ -36,11 +35,13 @@ public interface Acceptor {
   /** Begins an upload. One of {@link #accept(Handover)} and {@link #end} should follow. */
   Ticket begin(String id);
 
-  /** Returns whether an upload is sure never to be accepted, after this failure of its handover. */
+  /**
+   * Returns whether an upload is sure never to be accepted, after this failure of its handover.
+   * {@code OVERLOADED} does not show that: it may be the answer of a proxy, or to a second copy of
+   * the call.
+   */
   static boolean rulesOut(DeltaForgeException failure) {
-    return Attempt.isRefusal(failure)
-        || failure instanceof SendAgainException
-        || failure.code() == ErrorCode.OVERLOADED;
+    return Attempt.isRefusal(failure) || failure instanceof SendAgainException;
   }
 
   /** Accepts an upload, or throws. */

@@ -7,6 +7,7 @@ import dev.deltaforge.engine.schema.BatchSchema;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.SchemaRetirement;
 import dev.deltaforge.engine.schema.Schemas;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.SendAgainException;
@@ -233,7 +234,7 @@ record BatchIngestion(
         files.stream().allMatch(file -> file.input().equals(input.name()))
             && repeat.hasSame(lines, input, isSnapshot());
     if (!isSame && files.stream().anyMatch(file -> file.schemaVersion() != schema.number())) {
-      throw new DeltaForgeException(
+      throw new BatchRefusedException(
           ErrorCode.ID_REUSED,
           """
           Batch '%s' was accepted before, as input version %d. These files were staged in another \
@@ -242,7 +243,7 @@ record BatchIngestion(
               .formatted(submission.id(), repeat.first().number()));
     }
     if (!isSame && repeat.isOfKind(isSnapshot()) && repeat.isOfEarlierRelease()) {
-      throw new DeltaForgeException(
+      throw new BatchRefusedException(
           ErrorCode.ID_REUSED,
           """
           Batch '%s' was accepted as input version %d by an earlier release, which may have made \

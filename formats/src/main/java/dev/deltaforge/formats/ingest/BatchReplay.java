@@ -1,6 +1,6 @@
 package dev.deltaforge.formats.ingest;
 
-import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.InboxClaim.Asker;
 import dev.deltaforge.formats.parse.ParsedFile;
@@ -45,7 +45,7 @@ record BatchReplay(Ingest ingest, Store store) {
     ParsedFile lines =
         ParsedFile.join(ingest.parse(ingestion, sources.at(List.of(location)), Optional.empty()));
     if (!repeat.hasSame(lines, ingestion.input(), isSnapshot)) {
-      throw new DeltaForgeException(
+      throw new BatchRefusedException(
           ErrorCode.ID_REUSED,
           "%s has other records than batch '%s' had, so the replay stopped before it. Correct the files, and repeat the command."
               .formatted(location, original.id()));

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -27,6 +28,10 @@ import java.util.stream.Collectors;
 final class FileSources {
   /** What Java puts for the bytes of a name that it cannot decode. */
   private static final int UNDECODABLE = 0xFFFD;
+
+  /** How a disk, HDFS and S3 say that a path cannot be listed by this user, or by anybody. */
+  private static final Pattern NOT_FOR_US =
+      Pattern.compile("NotDirectoryException|AccessDenied|AccessControlException");
 
   private final Storage store;
   private final InboxClaim inbox;
@@ -173,13 +178,22 @@ final class FileSources {
     String url = location.replaceFirst("/+$", "");
     // The top of a bucket has no parent.
     int name = url.matches("[^/]*//[^/]*") ? url.length() : url.lastIndexOf('/') + 1;
-    try (Storage parent = store.beside(url.substring(0, name))) {
+    try (Storage parent = open(url.substring(0, name))) {
       // A deposed NameNode lacks the newest files, so this connection must first leave it.
       parent.confirm(() -> null);
       List<StoredFile> files = under(parent, url.substring(name));
       checkClosed(parent, files);
       stored.computeIfAbsent(parent.location(), any -> new ArrayList<>()).addAll(files);
       return List.copyOf(files);
+    }
+  }
+
+  /** The URL may be wrong, or the settings of this process. Either way the sender must act. */
+  private Storage open(String url) {
+    try {
+      return store.beside(url);
+    } catch (DeltaForgeException e) {
+      throw e.code() == ErrorCode.BAD_USAGE ? new SendAgainException(e.code(), e.getMessage()) : e;
     }
   }
 
@@ -214,6 +228,10 @@ final class FileSources {
     try {
       return storage.list(path);
     } catch (DeltaForgeException e) {
+      if (!NOT_FOR_US.matcher(e.getMessage()).find()) {
+        // An outage does not show that the table has no log.
+        throw e;
+      }
       return List.of();
     }
   }

@@ -2,9 +2,9 @@ package dev.deltaforge.formats.ingest;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.StoredFile;
 import dev.deltaforge.protocol.BatchFiles;
@@ -86,7 +86,7 @@ final class InboxClaim {
     this.names = new TakenNames(id, paths);
     for (String path : paths) {
       if (paths.stream().filter(other -> (other + "/").startsWith(path + "/")).count() > 1) {
-        throw new DeltaForgeException(
+        throw new BatchRefusedException(
             ErrorCode.BAD_USAGE, "The batch names files of %s twice.".formatted(path));
       }
     }
@@ -277,9 +277,7 @@ final class InboxClaim {
                   isRefusal
                       ? " and the option that lets them pass, or move them back and use a new id"
                       : "");
-      throw e instanceof SendAgainException
-          ? new SendAgainException(e.code(), message)
-          : new DeltaForgeException(e.code(), message, e);
+      throw e.reworded(message);
     }
   }
 
@@ -315,7 +313,7 @@ final class InboxClaim {
           && TakenList.ofTaker(storage, earlier.path())
               .filter(it -> content.equals(it.content()))
               .isEmpty()) {
-        throw new DeltaForgeException(
+        throw new BatchRefusedException(
             ErrorCode.BAD_USAGE,
             """
             An earlier try at batch '%s' took files that this one leaves out, such as %s/%s. None \
@@ -337,7 +335,7 @@ final class InboxClaim {
       hasLink |= storage.status(path).filter(it -> it.kind() == FileStatus.Kind.LINK).isPresent();
     }
     if (hasLink) {
-      throw new DeltaForgeException(
+      throw new BatchRefusedException(
           ErrorCode.BAD_USAGE,
           """
           A server takes only plain files and folders, but %s has a link in it or on the way to it. \
@@ -350,7 +348,7 @@ final class InboxClaim {
   private void refuseIfPartlyLost(String found, Map<String, FileStatus> entries) {
     for (String listed : TakenList.listedUnder(storage, found)) {
       if (!entries.containsKey(listed.substring(found.length()))) {
-        throw new DeltaForgeException(
+        throw new BatchRefusedException(
             ErrorCode.BAD_USAGE,
             """
             An earlier try at batch '%s' read %s, which is gone now. None of the batch was \
@@ -382,7 +380,7 @@ final class InboxClaim {
   }
 
   private static DeltaForgeException missing(String path) {
-    return new DeltaForgeException(
+    return new BatchRefusedException(
         ErrorCode.NOT_FOUND,
         """
         The store has no %s. If an earlier try took it, repeat that try with its id and paths. \

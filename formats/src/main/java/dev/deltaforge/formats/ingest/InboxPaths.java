@@ -2,7 +2,7 @@ package dev.deltaforge.formats.ingest;
 
 import static dev.deltaforge.protocol.LocalPaths.real;
 
-import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.store.io.Folders;
@@ -56,7 +56,7 @@ final class InboxPaths {
         .map(InboxPaths::pathOfEntry)
         .orElseThrow(
             () ->
-                new DeltaForgeException(
+                new BatchRefusedException(
                     ErrorCode.BAD_USAGE, location + " is not in the store's inbox."));
   }
 
@@ -128,7 +128,7 @@ final class InboxPaths {
 
   private static String pathOfEntry(String entry) {
     if (List.of(entry.split("/", -1)).stream().anyMatch(name -> name.matches("\\.{0,2}"))) {
-      throw new DeltaForgeException(
+      throw new BatchRefusedException(
           ErrorCode.BAD_USAGE,
           "Name a file or folder inside the inbox, not '%s'.".formatted(entry));
     }

@@ -3,6 +3,7 @@ package dev.deltaforge.formats.ingest;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.FileKeys.FileKey;
@@ -250,7 +251,7 @@ public final class Ingest implements AutoCloseable {
         bytes -> {
           bytes.gather(LONGEST_REQUEST_BYTES);
           if (!bytes.isComplete() || bytes.gathered() > LONGEST_REQUEST_BYTES) {
-            throw new DeltaForgeException(
+            throw new BatchRefusedException(
                 ErrorCode.BAD_INPUT,
                 "The request has over 1 GiB. Nothing was accepted. Send the batch in fewer files.");
           }

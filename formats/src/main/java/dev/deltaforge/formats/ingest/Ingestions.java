@@ -4,6 +4,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.schema.Schemas;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Submission;
@@ -111,14 +112,12 @@ final class Ingestions {
   }
 
   private static DeltaForgeException withWordOf(Receipt first, DeltaForgeException e) {
-    return new DeltaForgeException(
-        e.code(),
+    return e.reworded(
         """
         %s
         The id '%s' was accepted before, as input version %d. That batch stands: do not send its \
         records under another id."""
-            .formatted(e.getMessage(), first.id(), first.number()),
-        e);
+            .formatted(e.getMessage(), first.id(), first.number()));
   }
 
   static boolean blamesTheBatch(DeltaForgeException e) {
@@ -163,7 +162,7 @@ final class Ingestions {
   private void checkOnlyInputIsLive(JobCode newest) {
     String only = newest.input(Optional.empty()).name();
     if (outgoingBeside(newest).filter(live -> !live.hasInput(only)).isPresent()) {
-      throw new DeltaForgeException(
+      throw new BatchRefusedException(
           ErrorCode.BAD_USAGE,
           """
           The job that is being built has the input '%s', but the live one does not. None of the \
@@ -228,7 +227,7 @@ final class Ingestions {
       if (now.hasInput(input.name())
           && !now.input(Optional.of(input.name())).deleteMarker().equals(input.deleteMarker())
           && store.head().inputVersion() > 0) {
-        throw new DeltaForgeException(
+        throw new BatchRefusedException(
             ErrorCode.BAD_USAGE,
             """
             The job that is being built has another delete marker for the input '%s' than the live \

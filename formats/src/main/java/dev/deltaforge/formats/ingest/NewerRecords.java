@@ -16,7 +16,7 @@ import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.shuffle.ExternalSort;
 import dev.deltaforge.engine.state.SetNames;
-import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Part;
@@ -225,7 +225,7 @@ final class NewerRecords {
         }
       }
       if (undone > 0) {
-        throw new DeltaForgeException(
+        throw new BatchRefusedException(
             ErrorCode.BAD_USAGE,
             String.format(
                 Locale.ROOT,

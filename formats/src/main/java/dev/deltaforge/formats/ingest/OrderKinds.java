@@ -4,6 +4,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
@@ -165,7 +166,7 @@ final class OrderKinds {
   }
 
   private static DeltaForgeException refusal(String values) {
-    return new DeltaForgeException(
+    return new BatchRefusedException(
         ErrorCode.BAD_INPUT,
         """
         This batch has %s. A time and a number do not compare, so an older line could replace a \

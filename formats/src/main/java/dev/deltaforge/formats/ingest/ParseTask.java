@@ -9,6 +9,7 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.watch.TaskMonitor;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.parse.HelperThreads;
@@ -43,7 +44,7 @@ record ParseTask(int shard, String input, ParseConfig config, List<FileSource> f
     List<ParsedFile> parsed = new ArrayList<>();
     for (Result result : shardRunner.run("ingest", shards, tasks).results()) {
       if (result.refusal() != null) {
-        throw new DeltaForgeException(ErrorCode.BAD_INPUT, result.refusal());
+        throw new BatchRefusedException(ErrorCode.BAD_INPUT, result.refusal());
       }
       parsed.addAll(result.files());
     }
@@ -80,7 +81,7 @@ record ParseTask(int shard, String input, ParseConfig config, List<FileSource> f
       return new Result(
           new Parser(declared, loader, config, context.files(), buffers, alone).parse(files), null);
     } catch (DeltaForgeException e) {
-      if (e.code() != ErrorCode.BAD_INPUT) {
+      if (!(e instanceof BatchRefusedException)) {
         throw e;
       }
       return new Result(List.of(), e.getMessage());

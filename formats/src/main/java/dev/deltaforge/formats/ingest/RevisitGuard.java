@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.batch.PartLayout;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -165,7 +166,7 @@ final class RevisitGuard implements Precondition {
   public synchronized void check() {
     catchUp();
     if (stale() > 0) {
-      throw new DeltaForgeException(
+      throw new BatchRefusedException(
           ErrorCode.BAD_INPUT,
           """
           This batch would leave pages missing or out of date, because their revisit records or \

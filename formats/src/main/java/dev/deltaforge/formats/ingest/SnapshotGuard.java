@@ -3,7 +3,7 @@ package dev.deltaforge.formats.ingest;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.input.PendingInput;
-import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
 import dev.deltaforge.formats.ingest.DeletionGuard.Loss;
@@ -60,7 +60,7 @@ final class SnapshotGuard implements Precondition {
     Loss loss = store.atHead(this::measure);
     linesToSpare = loss.linesToSpare();
     if (loss.isOverHalf()) {
-      throw new DeltaForgeException(
+      throw new BatchRefusedException(
           ErrorCode.BAD_USAGE,
           """
           This snapshot would delete %s of '%s'. None of it was accepted.

@@ -15,6 +15,7 @@ import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.KeyScales;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.watch.CallTimer;
+import dev.deltaforge.engine.watch.Heap;
 import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.engine.watch.TaskSupervisor;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -151,12 +152,18 @@ public final class InputChecks<T extends Record> {
             "The job was loaded afresh while it checked a batch. Nothing was accepted; submit it again.",
             e);
       }
+      if (Heap.isFaultOfJvm(e)) {
+        throw new DeltaForgeException(
+            ErrorCode.UNAVAILABLE,
+            "The JVM failed while the job checked a batch, as for lack of memory. Nothing was accepted; submit it again.",
+            e);
+      }
       problem = Optional.of("its code threw " + e);
     } finally {
       timer.step();
     }
     if (loader instanceof JobClasses classes && classes.isTainted()) {
-      checkNotRefused(classes, problem.isPresent());
+      checkNothingNoted(classes, problem.isPresent());
     }
     if (timer.hasStopped()) {
       // Another try might pass, so not even a web archive may skip the record.
@@ -166,13 +173,14 @@ public final class InputChecks<T extends Record> {
   }
 
   /** A step's refusal holds up no sound line, but may be why the check has faulted this one. */
-  private static void checkNotRefused(JobClasses classes, boolean hasFaulted) {
+  private static void checkNothingNoted(JobClasses classes, boolean hasFaulted) {
     Optional<RefusedException> refusal =
         Guard.takeRefusalOnThisThread().or(() -> classes.refusal().filter(any -> hasFaulted));
-    if (refusal.isPresent()) {
+    Optional<DeltaForgeException> noted = classes.machineFault().or(() -> refusal);
+    if (noted.isPresent()) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
-          refusal.get().getMessage()
+          noted.get().getMessage()
               + " The batch could not be checked, so none of it was accepted. Then submit it again.");
     }
   }

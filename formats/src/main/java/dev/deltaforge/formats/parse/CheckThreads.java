@@ -3,6 +3,7 @@ package dev.deltaforge.formats.parse;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.engine.watch.TaskThread;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.lang.ref.WeakReference;
@@ -55,7 +56,7 @@ public final class CheckThreads {
   }
 
   private static DeltaForgeException neverReturned() {
-    return new DeltaForgeException(
+    return new BatchRefusedException(
         ErrorCode.BAD_INPUT,
         """
         The job's check of a line has not returned, and cannot be stopped. None of the batch was \

@@ -8,7 +8,7 @@ import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.operator.KeyText;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.watch.CallTimer;
-import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.formats.json.BadLineException;
@@ -381,7 +381,7 @@ public final class Parser {
       for (ChunkResult chunk : chunks) {
         line += chunk.lines();
         if (chunk.problem().isPresent()) {
-          throw new DeltaForgeException(
+          throw new BatchRefusedException(
               ErrorCode.BAD_INPUT,
               """
               Cannot accept the batch: %s %d of %s %s.

@@ -1,12 +1,9 @@
 package dev.deltaforge.formats.source;
 
 import java.io.File;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.SeekableByteChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 
 /** A file on this machine, or a pipe, whose size is 0. */
 public record LocalFile(String name, boolean needsChecksum) implements FileSource {
@@ -20,8 +17,8 @@ public record LocalFile(String name, boolean needsChecksum) implements FileSourc
   }
 
   @Override
-  public InputStream open() throws IOException {
-    return new FileInputStream(name);
+  public InputStream open() {
+    return new LocalReads(name).stream();
   }
 
   @Override
@@ -30,7 +27,7 @@ public record LocalFile(String name, boolean needsChecksum) implements FileSourc
       return FileSource.super.openSeekable(in);
     }
     in.close();
-    return Files.newByteChannel(Path.of(name));
+    return new LocalReads(name).channel();
   }
 
   private boolean isPlainParquet() throws IOException {

@@ -2,8 +2,6 @@ package dev.deltaforge.formats.source;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.zset.io.FileIO;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
@@ -40,7 +38,7 @@ record UnlinkedFiles(String root) implements FileIO {
               ? open(secure, rest)
               : Files.newByteChannel(top.resolve(rest), NOFOLLOW_LINKS));
     } catch (IOException e) {
-      throw failure(name, e);
+      throw LocalReads.failure(name, e);
     }
   }
 
@@ -55,13 +53,6 @@ record UnlinkedFiles(String root) implements FileIO {
     }
   }
 
-  private static DeltaForgeException failure(String name, IOException cause) {
-    return new DeltaForgeException(
-        ErrorCode.UNAVAILABLE,
-        "Cannot read %s (%s). None of the batch was accepted. Try again.".formatted(name, cause),
-        cause);
-  }
-
   private record Reader(String name, SeekableByteChannel channel) implements OpenFile {
     @Override
     public synchronized void read(long position, byte[] into, int offset, int length) {
@@ -73,7 +64,7 @@ record UnlinkedFiles(String root) implements FileIO {
           }
         }
       } catch (IOException e) {
-        throw failure(name, e);
+        throw LocalReads.failure(name, e);
       }
     }
 
@@ -82,7 +73,7 @@ record UnlinkedFiles(String root) implements FileIO {
       try {
         channel.close();
       } catch (IOException e) {
-        throw failure(name, e);
+        throw LocalReads.failure(name, e);
       }
     }
   }

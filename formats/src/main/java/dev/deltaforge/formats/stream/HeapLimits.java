@@ -1,5 +1,6 @@
 package dev.deltaforge.formats.stream;
 
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 
@@ -74,7 +75,7 @@ public record HeapLimits(long heapBytes) {
 
   private void check(long bytes, long most, String what) {
     if (bytes > most) {
-      throw new DeltaForgeException(
+      throw new BatchRefusedException(
           ErrorCode.BAD_INPUT,
           """
           Cannot accept the batch: %s would take over %d MiB of memory, which is too much for a heap \

@@ -7,8 +7,7 @@ import dev.deltaforge.engine.job.JobBinding;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobLoader;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.UnfitJobException;
 import dev.deltaforge.lifecycle.costly.CostlyFunctions;
 import dev.deltaforge.lifecycle.deploy.Deployment.Rollout;
 import dev.deltaforge.store.Store;
@@ -117,8 +116,7 @@ record AnswerHistory(Map<String, FunctionSignature> givenBy) {
   /** Throws if any costly maps are named, which were edited under their old labels. */
   static void refuse(List<String> edited, String outcome) {
     if (!edited.isEmpty()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
+      throw new UnfitJobException(
           """
           The function of the costly map '%s', or something that it uses, may have changed, but its \
           version label has not. %s If it would now answer differently, give it \

@@ -12,8 +12,7 @@ import dev.deltaforge.engine.job.JobBinding;
 import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.job.Region;
 import dev.deltaforge.engine.schema.InputFormat;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.UnfitJobException;
 import dev.deltaforge.formats.ingest.FormerInput;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Failure;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
@@ -253,8 +252,7 @@ record Deployment(
 
   private void checkSame(String input, String how, String declared, String deployed) {
     if (!declared.equals(deployed)) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
+      throw new UnfitJobException(
           """
           In this process %s declares its input '%s' %s %s, but it was deployed with %s. \
           Nothing was accepted or published. Give this process the settings that define() read \

@@ -53,6 +53,23 @@ public final class DeploymentRunner {
 
   private volatile Optional<Hold> triedApproval = Optional.empty();
 
+  /**
+   * The old job has not had its chance to quarantine a record, so the new one is not judged yet.
+   */
+  private static final class OldJobFailed extends DeltaForgeException {
+    private static final long serialVersionUID = 1;
+
+    private final DeltaForgeException failure;
+
+    OldJobFailed(DeltaForgeException failure) {
+      super(
+          ErrorCode.UNAVAILABLE,
+          "The new job fails on a pending record, and waits until the old job has published or quarantined it.",
+          failure);
+      this.failure = failure;
+    }
+  }
+
   /** {@code engine} is the one that makes this process's other runs. */
   public DeploymentRunner(Store store, Engine engine, Runner runner, Runner background) {
     this(store, engine, runner, background, store::hasLivingBranch);
@@ -119,7 +136,7 @@ public final class DeploymentRunner {
     try {
       return build(build, Mode.AUTO, waitsForInput, held::awaitRelease, progress);
     } catch (DeltaForgeException e) {
-      triedInput = endsTheDeployment(e.code()) ? input : List.of();
+      triedInput = endsTheDeployment(e) ? input : List.of();
       throw e;
     }
   }
@@ -144,6 +161,9 @@ public final class DeploymentRunner {
     Optional<RunReport> cutOver;
     try {
       cutOver = buildUnlessOthersDo(mode, progress);
+    } catch (OldJobFailed e) {
+      LOG.warn(e.getMessage());
+      throw e.failure;
     } catch (RuntimeException | Error e) {
       if (!isCancellation(e)) {
         LOG.warn("The new job could not be built, so the old one stays live.");
@@ -213,12 +233,12 @@ public final class DeploymentRunner {
       if (!deployments.wants(build)) {
         return Optional.empty();
       } else if (e.code() != ErrorCode.CANCELLED
-          && (takesPending || endsTheDeployment(e.code()))
+          && (takesPending || endsTheDeployment(e))
           && deployments.isLiveJobAway()) {
         // There is no job to fall back on, and a quarantine may be all that the new one needs.
         deployments.failed(build.number(), e, true);
       } else if (e.code() != ErrorCode.CANCELLED) {
-        deployments.failed(build.number(), e, !endsTheDeployment(e.code()));
+        deployments.failed(build.number(), e, !endsTheDeployment(e));
         throw asOfDeployment(e);
       }
       throw e;
@@ -243,14 +263,14 @@ public final class DeploymentRunner {
     try {
       return cutover.to(request, progress);
     } catch (PoisonRecordException e) {
-      if (!request.takesPending() || !oldJobQuarantinesAfter(published)) {
+      if (!request.takesPending() || !oldJobQuarantinesAfter(published, request)) {
         throw e;
       }
       return cutover.to(request, progress);
     }
   }
 
-  private boolean oldJobQuarantinesAfter(long inputVersion) {
+  private boolean oldJobQuarantinesAfter(long inputVersion, Cutover.Request request) {
     try {
       RunReport report = engine.run(publisher(), Mode.AUTO, Progress.IGNORED);
       return store.batches(inputVersion, report.inputVersion()).stream()
@@ -258,6 +278,10 @@ public final class DeploymentRunner {
     } catch (DeltaForgeException e) {
       if (isCancellation(e)) {
         throw e;
+      } else if (!(e instanceof PoisonRecordException)
+          && !deployments.isLiveJobAway()
+          && !publisher().get().identity().equals(request.job().identity())) {
+        throw new OldJobFailed(e);
       }
       LOG.debug("The old job fails too.", e);
       return false;
@@ -310,9 +334,7 @@ public final class DeploymentRunner {
 
   private static DeltaForgeException asOfDeployment(DeltaForgeException failure) {
     String message = DeploymentReport.Failure.of(failure).message();
-    return message.equals(failure.getMessage())
-        ? failure
-        : new DeltaForgeException(failure.code(), message, failure);
+    return message.equals(failure.getMessage()) ? failure : failure.reworded(message);
   }
 
   private static boolean isCancellation(Throwable failure) {
@@ -321,6 +343,13 @@ public final class DeploymentRunner {
   }
 
   /** Returns whether another attempt with the same code would fail in the same way. */
+  static boolean endsTheDeployment(DeltaForgeException failure) {
+    return failure.code() == ErrorCode.BAD_USAGE
+        ? Jobs.tellsOfJob(failure)
+        : endsTheDeployment(failure.code());
+  }
+
+  /** As the other {@code endsTheDeployment}, for a failure that a deployment has recorded. */
   static boolean endsTheDeployment(ErrorCode code) {
     return (code.blame() == ErrorCode.Blame.JOB && code != ErrorCode.CHECK_FAILED)
         || code == ErrorCode.BAD_USAGE

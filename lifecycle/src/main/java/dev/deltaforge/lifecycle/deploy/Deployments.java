@@ -233,7 +233,11 @@ public record Deployments(Store store) {
    * Returns false if the deployment had ended already, or has gone live.
    */
   public boolean failed(long number, DeltaForgeException cause, boolean worthRetrying) {
-    Failure failure = Failure.of(cause);
+    // Only the code is saved, and is later taken for a verdict on the job.
+    boolean isOfSetUp = cause.code() == ErrorCode.BAD_USAGE && !Jobs.tellsOfJob(cause);
+    Failure failure =
+        Failure.of(
+            isOfSetUp ? new DeltaForgeException(ErrorCode.UNAVAILABLE, cause.getMessage()) : cause);
     AtomicBoolean recorded = new AtomicBoolean();
     update(
         newest -> {
@@ -403,7 +407,7 @@ public record Deployments(Store store) {
       AnswerHistory.refuse(AnswerHistory.unchecked(store, job), "The old job stays live.");
       return new Build(number, job);
     } catch (DeltaForgeException e) {
-      failed(number, e, !DeploymentRunner.endsTheDeployment(e.code()));
+      failed(number, e, !DeploymentRunner.endsTheDeployment(e));
       throw e;
     }
   }
@@ -447,7 +451,7 @@ public record Deployments(Store store) {
     try {
       return Optional.of(new Loaded(deployment, Jobs.load(store, deployment)));
     } catch (DeltaForgeException e) {
-      if (e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
+      if (!Jobs.tellsOfJob(e)) {
         throw e;
       }
       LOG.debug("Deployment {} cannot be loaded.", deployment.rollout().number(), e);

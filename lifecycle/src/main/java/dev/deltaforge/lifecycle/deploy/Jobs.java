@@ -7,8 +7,10 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobLoader;
 import dev.deltaforge.engine.job.LoadedJobs;
 import dev.deltaforge.engine.job.LocalCopy;
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.UnfitJobException;
 import dev.deltaforge.formats.ingest.FormerInput;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.guard.RefusedException;
@@ -80,7 +82,7 @@ public final class Jobs {
       Deployments deployments = new Deployments(store);
       return deployments.liveJob().or(deployments::publisher);
     } catch (DeltaForgeException e) {
-      if (e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
+      if (!tellsOfJob(e)) {
         throw e;
       }
       LOG.debug("The live job cannot be loaded.", e);
@@ -187,7 +189,7 @@ public final class Jobs {
     try {
       return outgoing.map(it -> load(store, it));
     } catch (DeltaForgeException e) {
-      if (e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
+      if (!tellsOfJob(e)) {
         throw e;
       } else if (!canNeverBeLoaded(e)
           && isStillLive(outgoing.orElseThrow(), newest, store.head())) {
@@ -202,6 +204,11 @@ public final class Jobs {
       LOG.warn("The outgoing job cannot be loaded, and will read no batch. {}", e.getMessage());
       return Optional.empty();
     }
+  }
+
+  /** Returns whether a failure to load a job is evidence about its code or its files. */
+  static boolean tellsOfJob(DeltaForgeException failure) {
+    return failure instanceof UnfitJobException || Damage.isShownBy(failure);
   }
 
   /** It is refused or its classes do not link, as after an upgrade. Any other failure may pass. */

@@ -8,6 +8,7 @@ import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.job.PlanFingerprint;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.UnfitJobException;
 import dev.deltaforge.guard.RefusedException;
 import dev.deltaforge.store.Store;
 import java.io.IOException;
@@ -55,6 +56,9 @@ final class StandIns {
               "Until the job is deployed again, batches are accepted without its checks, and stay pending. {}",
               refusal.getMessage());
       return job;
+    } catch (UnfitJobException e) {
+      // It was loaded where it was deployed, and the request that needs it now is not at fault.
+      throw new DeltaForgeException(ErrorCode.UNAVAILABLE, e.getMessage(), e);
     }
   }
 

@@ -11,7 +11,7 @@ import dev.deltaforge.engine.job.JobLoader;
 import dev.deltaforge.engine.job.ValueHasher;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.UnfitJobException;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
@@ -165,8 +165,7 @@ final class UnlabelledMaps {
   }
 
   private static DeltaForgeException undecided(String name, boolean isOnlyOne) {
-    return new DeltaForgeException(
-        ErrorCode.BAD_USAGE,
+    return new UnfitJobException(
         """
         The live job cannot be loaded, so it is not known whether its saved answers suit the \
         costly map '%s'. Nothing was deployed. %s To ask for every value again, give the map \

@@ -5,6 +5,7 @@ import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.FailedRecord;
@@ -188,7 +189,7 @@ public record Quarantines(Store store, JobCode job) {
       fingerprint.ifPresent(found -> records.add(new Operation.Revision(key.hex(), found)));
       // A repeat of an accepted request must be told that it is a duplicate.
       if (fingerprint.isEmpty() && store.acceptedAs(request.id()).isEmpty()) {
-        throw new DeltaForgeException(
+        throw new BatchRefusedException(
             ErrorCode.NOT_FOUND,
             "The input '%s' %s with the key %s. Nothing was accepted."
                 .formatted(input.name(), lack, key));
@@ -207,7 +208,7 @@ public record Quarantines(Store store, JobCode job) {
             })
         .orElseThrow(
             () ->
-                new DeltaForgeException(
+                new BatchRefusedException(
                     ErrorCode.NOT_FOUND,
                     "The input '%s' has no record with the key %s. Nothing was accepted."
                         .formatted(input.name(), hash)));

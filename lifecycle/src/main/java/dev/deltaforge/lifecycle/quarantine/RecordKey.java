@@ -5,7 +5,7 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.input.KeyHistory;
-import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.store.text.FieldText;
@@ -57,7 +57,7 @@ record RecordKey(byte[] routed, List<String> fields) {
       try {
         FieldText.encode(field.shape(), fields.get(i), row);
       } catch (IllegalArgumentException e) {
-        throw new DeltaForgeException(
+        throw new BatchRefusedException(
             ErrorCode.BAD_USAGE,
             "'%s' cannot be the field '%s' of input '%s'. %s"
                 .formatted(fields.get(i), field.name(), input.name(), e.getMessage()),

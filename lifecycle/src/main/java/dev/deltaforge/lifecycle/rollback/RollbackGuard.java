@@ -2,8 +2,8 @@ package dev.deltaforge.lifecycle.rollback;
 
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DamagedFileException;
-import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.DeletionGuard;
 import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
@@ -30,7 +30,7 @@ public final class RollbackGuard {
           .atHead(head -> refusal(store, keys, store.state(head.number()), then))
           .ifPresent(
               loss -> {
-                throw new DeltaForgeException(
+                throw new BatchRefusedException(
                     ErrorCode.BAD_USAGE,
                     """
                     A rollback to version %d would delete %s. Nothing was accepted. If that is \

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
@@ -102,6 +104,41 @@ class QuarantineBesideABuildTest {
         assertThat(report.records()).isEqualTo(1);
         assertThat(report.quarantinedRecords()).isEqualTo(1);
       }
+    }
+  }
+
+  @Test
+  void anOutageOfTheOldJobsRunLeavesTheDeploymentWaiting() throws IOException {
+    List<Path> jars = List.of(JobJars.build(folder, folder.resolve("a.jar"), SOURCE));
+    try (Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
+        ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {
+      Engine engine = Lifecycle.engine(store, runner, new PoisonPolicy(1));
+      var command = new DeploymentRunner(store, engine, runner, runner);
+      Jobs.deploy(store, "Mine", jars, Map.of("inputs", "old"));
+      submit(store, "old", "a");
+      command.runOnce(Mode.AUTO, Progress.IGNORED);
+      JobCode next = Jobs.deploy(store, "Mine", jars, Map.of("inputs", "old new"));
+      submit(store, "old", Files.createDirectories(folder.resolve("poison/go")).getParent());
+      var outage = new DeltaForgeException(ErrorCode.UNAVAILABLE, "The cluster is away.");
+      Engine away =
+          Lifecycle.engine(
+              store,
+              new Interrupted(
+                  runner,
+                  () -> {
+                    throw outage;
+                  }),
+              new PoisonPolicy(1));
+
+      Throwable failure =
+          catchThrowable(
+              () ->
+                  new DeploymentRunner(store, away, runner, runner)
+                      .runOnce(Mode.AUTO, Progress.IGNORED));
+      command.runOnce(Mode.AUTO, Progress.IGNORED);
+
+      assertThat(store.head().job()).isEqualTo(next.identity());
+      assertThat(failure).hasMessage(outage.getMessage());
     }
   }
 

@@ -45,6 +45,8 @@ public final class Relay implements AutoCloseable {
     LOSE_REPLY(0, ""),
     /** The connection ends within the reply's body. */
     CUT_REPLY(0, ""),
+    /** The connection ends after the reply's headers. */
+    LOSE_BODY(0, ""),
     THROTTLE(503, "SlowDown"),
     FAIL(500, "InternalError"),
     /** A gateway gives up on it, and the server gets it at {@link Relay#deliverLateRequests}. */
@@ -167,9 +169,11 @@ public final class Relay implements AutoCloseable {
       for (int size; (size = server.getInputStream().read(piece)) > 0; ) {
         if (fate.get() == Fate.LOSE_REPLY) {
           return;
-        } else if (fate.get() == Fate.CUT_REPLY) {
+        } else if (fate.get() == Fate.CUT_REPLY || fate.get() == Fate.LOSE_BODY) {
           int head = new String(piece, 0, size, ISO_8859_1).indexOf("\r\n\r\n") + 4;
-          client.getOutputStream().write(piece, 0, (head + size) / 2);
+          client
+              .getOutputStream()
+              .write(piece, 0, fate.get() == Fate.LOSE_BODY ? head : (head + size) / 2);
           return;
         }
         client.getOutputStream().write(piece, 0, size);

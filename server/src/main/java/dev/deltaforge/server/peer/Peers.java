@@ -5,6 +5,7 @@ import static dev.deltaforge.server.http.AccessRole.ANYONE;
 import static io.javalin.http.HandlerType.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.SendAgainException;
@@ -51,7 +52,7 @@ public final class Peers {
   private static final byte RESULT = 0;
   private static final byte FAILURE = 1;
 
-  private record Failure(ErrorCode code, String message, boolean sendAgain) {}
+  private record Failure(ErrorCode code, String message, boolean sendAgain, boolean refused) {}
 
   private final Signer signer;
   private final Map<String, UnaryOperator<byte[]>> handlers = new ConcurrentHashMap<>();
@@ -180,7 +181,9 @@ public final class Peers {
     Failure failure = WIRE.read(content, Failure.class);
     throw failure.sendAgain()
         ? new SendAgainException(failure.code(), failure.message())
-        : new DeltaForgeException(failure.code(), failure.message());
+        : failure.refused()
+            ? new BatchRefusedException(failure.code(), failure.message())
+            : new DeltaForgeException(failure.code(), failure.message());
   }
 
   private void answer(Context request) throws IOException {
@@ -206,7 +209,12 @@ public final class Peers {
       reply =
           marked(
               FAILURE,
-              WIRE.write(new Failure(e.code(), e.getMessage(), e instanceof SendAgainException)));
+              WIRE.write(
+                  new Failure(
+                      e.code(),
+                      e.getMessage(),
+                      e instanceof SendAgainException,
+                      e instanceof BatchRefusedException)));
     }
     DeferredBody.send(
         request, "application/octet-stream", signer.encrypt(purposeOfReplyTo(sealed), reply));

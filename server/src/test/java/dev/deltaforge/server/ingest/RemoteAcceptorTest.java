@@ -3,6 +3,7 @@ package dev.deltaforge.server.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Acceptor;
@@ -15,7 +16,7 @@ class RemoteAcceptorTest {
   @ParameterizedTest
   @CsvSource({
     "BAD_INPUT UNAVAILABLE, true",
-    "OVERLOADED, true",
+    "OVERLOADED, false",
     "UNAVAILABLE, false",
     "UNAVAILABLE BAD_INPUT, false",
     "UNAVAILABLE OVERLOADED, false",
@@ -29,7 +30,10 @@ class RemoteAcceptorTest {
                 RemoteAcceptor.firstAnswer(
                     List.of(servers.split(" ")),
                     server -> {
-                      throw new DeltaForgeException(ErrorCode.valueOf(server), server);
+                      ErrorCode code = ErrorCode.valueOf(server);
+                      throw code.blame() == ErrorCode.Blame.CALLER
+                          ? new BatchRefusedException(code, server)
+                          : new DeltaForgeException(code, server);
                     }));
 
     assertThat(Acceptor.rulesOut(failure)).isEqualTo(mayGo);

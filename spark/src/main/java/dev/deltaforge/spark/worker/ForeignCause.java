@@ -29,7 +29,7 @@ final class ForeignCause extends Exception {
       return (DeltaForgeException)
           new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
     } catch (IOException | ClassNotFoundException e) {
-      return new DeltaForgeException(failure.code(), failure.getMessage(), null);
+      return failure.reworded(failure.getMessage(), null);
     }
   }
 

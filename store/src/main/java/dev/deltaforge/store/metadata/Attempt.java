@@ -1,5 +1,6 @@
 package dev.deltaforge.store.metadata;
 
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.SendAgainException;
@@ -71,6 +72,11 @@ public final class Attempt {
       boolean isIdSpent = attempt.earlier.isPresent() || e.code() == ErrorCode.ID_REUSED;
       if (isRefusal(e) && !isIdSpent) {
         attempt.keepRefusal(refuse, e);
+      } else if (e.code().blame() == ErrorCode.Blame.CALLER
+          && !isRefusal(e)
+          && !(e instanceof SendAgainException)) {
+        // The caller at fault is whoever set this process up. The sender must not drop its batch.
+        throw new DeltaForgeException(ErrorCode.UNAVAILABLE, e.getMessage(), e);
       }
       throw e;
     }
@@ -78,8 +84,7 @@ public final class Attempt {
 
   /** Returns whether a failure is a verdict on a request, and does not say to try again. */
   public static boolean isRefusal(DeltaForgeException failure) {
-    return failure.code().blame() == ErrorCode.Blame.CALLER
-        && !(failure instanceof SendAgainException);
+    return failure instanceof BatchRefusedException;
   }
 
   /** Returns the {@linkplain BatchLog#peekReceipt receipt} that its id had when it began. */
@@ -105,7 +110,7 @@ public final class Attempt {
     Optional<Refusal> first =
         refusals.stream().filter(refusal -> !Collections.disjoint(refusal.keys(), all)).findFirst();
     if (first.isPresent() && log.receipt(id).isEmpty()) {
-      throw new DeltaForgeException(
+      throw new BatchRefusedException(
           first.get().code(),
           """
           Cannot accept batch '%s': the same request was refused at %s. The cause may be gone, but \

@@ -106,7 +106,7 @@ final class RetryingCaller<V, A> {
       }
       List<byte[]> answers =
           task.isTainted() ? List.of() : encode(values, map.function().call(values));
-      if (!task.isTainted() && task.refusal().isEmpty()) {
+      if (!task.isTainted() && task.notedFailure().isEmpty()) {
         return answers;
       }
       metTaint = true;
@@ -121,10 +121,10 @@ final class RetryingCaller<V, A> {
     } finally {
       underWay.decrementAndGet();
       // The task still returns the answers that it got before.
-      task.refusal()
+      task.notedFailure()
           .ifPresent(
-              refusal -> {
-                failure.compareAndSet(null, refusal);
+              noted -> {
+                failure.compareAndSet(null, noted);
                 stop();
               });
     }

@@ -1,0 +1,292 @@
+package dev.deltaforge.lifecycle.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.JobName;
+import dev.deltaforge.engine.watch.JobClasses;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.PoisonRecordException;
+import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.formats.source.LocalFile;
+import dev.deltaforge.guard.GuardedLoader;
+import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A machine's trouble is no verdict on a record, a request or a job. */
+@EnabledOnOs(OS.LINUX)
+class MachineFaultsTest {
+  private static final String SOURCE =
+      """
+      import java.io.*;
+      import java.nio.file.*;
+      public class Mine implements Job {
+        record Note(String id, String text) {}
+        record Word(String word, long count) {}
+        interface Io { void run() throws IOException; }
+        static Note after(Note note, Io io) {
+          try { io.run(); return note; } catch (IOException e) { throw new IllegalStateException("unreadable"); }
+        }
+        static boolean isBroken() { return Outside.exists("%s"); }
+        static Note spill(Note note) {
+          return after(note, () -> { if (isBroken()) try (var out = Outside.fullDisk()) { out.write(1); } });
+        }
+        static Note spillOrGuess(Note note) {
+          try { return spill(note); } catch (RuntimeException e) { return new Note(note.id(), "guess"); }
+        }
+        public void define(Pipeline job) {
+          Input<Note> input = Input.of("notes", Note.class, "id");
+          UnaryOperator<Rows<Note>> step = rows -> rows;
+          %s;
+          job.output("words", step.apply(job.input(input)).groupBy(String.class, Note::text)
+              .reduce("count", Reducers.count()).map(Word.class, Word::new), "word");
+        }
+      }""";
+
+  private static final String FAILS_TO_LOAD =
+      "if (isBroken()) throw new UnsupportedClassVersionError()";
+
+  @TempDir Path folder;
+  private Path broken;
+  private WordStore words;
+
+  @BeforeEach
+  void open() {
+    broken = folder.resolve("broken");
+    words = new WordStore(Store.create(new LocalStorage(folder.resolve("store")), 1));
+  }
+
+  @AfterEach
+  void close() {
+    words.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "map(Note.class, Mine::spill)",
+        "map(Note.class, Mine::spillOrGuess)",
+        "tryMap(Note.class, Mine::spill).results()",
+        "costlyMap(dev.deltaforge.api.costly.CostlyMap.of(\"ask\", Note.class, Note.class, Mine::spillOrGuess).version(\"1\"), note -> note, Note.class, (note, answer) -> answer)"
+      })
+  void aFullDiskStopsTheRunWhateverTheJobMakesOfIt(String step) throws IOException {
+    deploy("step = rows -> rows." + step);
+    words.submit("notes", "fox");
+    words.run();
+    Files.createFile(broken);
+
+    assertUnavailable(() -> words.tick("hen"), "No space left on device");
+
+    Files.delete(broken);
+    words.run();
+    assertThat(words.words()).contains("fox", "hen").doesNotContain("guess");
+  }
+
+  @Test
+  void aParsersExceptionIsTheRecordsFaultWhateverItSays() throws IOException {
+    deploy(
+        "step = rows -> rows.map(Note.class, note -> after(note, () -> { throw new IOException(note.text()); }))");
+    words.submit("notes", "No space left on device");
+
+    assertThatThrownBy(words::tick).isInstanceOf(PoisonRecordException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aJobWhoseScratchWasCleanedIsLoadedAgain(boolean wholly) throws IOException {
+    deploy(
+        "Path model = job.scratch().resolve(\"model\"); after(null, () -> Files.createFile(model)); class Kept { static Path file; } Kept.file = model;"
+            + "step = rows -> rows.tryMap(Note.class, note -> after(note, () -> %s)).results()"
+                .formatted(
+                    wholly
+                        ? "Files.delete(Files.createTempFile(null, null))"
+                        : "Files.size(Kept.file)"));
+    words.submit("notes", "fox");
+    words.run();
+    Path scratch = ((GuardedLoader) Jobs.current(words.store).graph().loader()).guard().scratch();
+    Files.delete(scratch.resolve("model"));
+    if (wholly) {
+      Files.delete(scratch);
+    }
+
+    words.tick("hen");
+
+    assertThat(words.words()).contains("fox", "hen");
+  }
+
+  @Test
+  void aJobMayRemoveWhatItsDefineHasLeft() throws IOException {
+    deploy(
+        "File model = new File(job.scratch().toFile(), \"a/b\"); model.mkdirs(); class Kept { static File file; } Kept.file = model;"
+            + "step = rows -> rows.filter(note -> { File a = Kept.file.getParentFile(); a.renameTo(new File(a + \"2\")); return !Kept.file.exists(); })");
+    words.submit("notes", "fox");
+
+    words.run();
+
+    assertThat(words.words()).contains("fox");
+  }
+
+  @Test
+  void aCheckThatMeetsAFullDiskRefusesNothing() throws IOException {
+    deploy("input = input.checkingRecords(note -> { spill(note); return Optional.empty(); })");
+    assertSameBatchIsAcceptedOnceMended("No space left on device");
+  }
+
+  @Test
+  void aJobThatCannotBeLoadedHereRefusesNothing() throws IOException {
+    unload(deploy(FAILS_TO_LOAD));
+    assertSameBatchIsAcceptedOnceMended("Cannot load the job");
+  }
+
+  @Test
+  void aWrongSettingOfTheProcessRefusesNothing() throws IOException {
+    deploy("");
+    Submission batch = Submission.fresh();
+    try (Ingest ingest =
+        Jobs.ingest(
+            words.store,
+            () -> {
+              throw wrongSetting();
+            },
+            1)) {
+      assertUnavailable(() -> ingest.submit(batch, List.of(file())), "AWS_REGION");
+    }
+
+    submit(batch);
+
+    assertThat(words.store.accepted()).isEqualTo(1);
+  }
+
+  @Test
+  void aFileThatCannotBeOpenedHasNoBadLine() throws IOException {
+    deploy("");
+    LocalFile gone = new LocalFile(folder.resolve("gone.jsonl").toString());
+    try (Ingest ingest = Jobs.ingest(words.store, 1)) {
+      assertUnavailable(
+          () ->
+              ingest.submitOnce(
+                  Submission.fresh(), List.of(gone), Optional.empty(), (batch, files) -> batch),
+          "gone.jsonl");
+    }
+  }
+
+  @Test
+  void aDefineThatMeetsAFullDiskDoesNotEndItsDeployment() throws IOException {
+    unload(deployBesideALiveJob("spill(null)"));
+    Files.createFile(broken);
+    assertUnavailable(words::build, "No space left on device");
+    Files.delete(broken);
+
+    assertThat(words.build()).isPresent();
+  }
+
+  @Test
+  void aLackOfThreadsDoesNotEndADeployment() throws IOException {
+    deployBesideALiveJob(
+        "step = rows -> rows.filter(note -> { if (isBroken()) throw new IllegalStateException(new OutOfMemoryError(\"unable to create native thread\")); return true; })");
+    Files.createFile(broken);
+    assertUnavailable(words::build, "native thread");
+    Files.delete(broken);
+
+    assertThat(words.build()).isPresent();
+  }
+
+  @Test
+  void aWrongSettingOfTheProcessDoesNotEndADeployment() throws IOException {
+    deployBesideALiveJob("");
+    assertThatThrownBy(
+            () ->
+                words.build(
+                    () -> {
+                      throw wrongSetting();
+                    }))
+        .hasMessageContaining("AWS_REGION");
+
+    assertThat(words.build()).isPresent();
+  }
+
+  @Test
+  void aWorkerThatCannotLoadTheDriversJobIsUnavailable() throws IOException {
+    JobCode job = deploy(FAILS_TO_LOAD);
+    unload(job);
+    Files.createFile(broken);
+
+    assertUnavailable(() -> JobName.of(job).load(words.store.storage()), "Cannot load the job");
+  }
+
+  @Test
+  void aWorkerWithAnotherJavaIsUnavailable() throws IOException {
+    JobCode job = deploy("");
+    String identity = job.identity().replaceFirst(" java\\d+", " java11");
+    JobName name = JobName.of(new JobCode(identity, job.graph(), job.className(), job.jars()));
+
+    assertUnavailable(() -> name.load(words.store.storage()), "same versions of Java");
+  }
+
+  private void assertSameBatchIsAcceptedOnceMended(String message) throws IOException {
+    Submission batch = Submission.fresh();
+    Files.createFile(broken);
+    assertUnavailable(() -> submit(batch), message);
+    Files.delete(broken);
+
+    submit(batch);
+
+    assertThat(words.store.accepted()).isEqualTo(1);
+  }
+
+  private static void assertUnavailable(ThrowingCallable work, String message) {
+    assertThatThrownBy(work)
+        .isInstanceOfSatisfying(
+            DeltaForgeException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE))
+        .hasMessageContaining(message);
+  }
+
+  private static DeltaForgeException wrongSetting() {
+    return new DeltaForgeException(ErrorCode.BAD_USAGE, "Set AWS_REGION.");
+  }
+
+  private static void unload(JobCode job) {
+    ((JobClasses) job.graph().loader()).taint();
+  }
+
+  private JobCode deployBesideALiveJob(String code) throws IOException {
+    words.deploy(WordStore.jar(folder, "old"));
+    words.submit("notes", "fox");
+    words.run();
+    return deploy(code);
+  }
+
+  private JobCode deploy(String code) throws IOException {
+    return Jobs.deploy(
+        words.store,
+        "Mine",
+        List.of(JobJars.build(folder, folder.resolve("mine.jar"), SOURCE.formatted(broken, code))));
+  }
+
+  private void submit(Submission batch) throws IOException {
+    try (Ingest ingest = Jobs.ingest(words.store, 1)) {
+      ingest.submit(batch, List.of(file()));
+    }
+  }
+
+  private Path file() throws IOException {
+    return Files.writeString(folder.resolve("a.jsonl"), "{\"id\": \"a\", \"text\": \"fox\"}");
+  }
+}
