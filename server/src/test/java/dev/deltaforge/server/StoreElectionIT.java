@@ -85,6 +85,20 @@ class StoreElectionIT {
   }
 
   @Test
+  void aLeaderWhosePortClosesIsReplacedThoughItCallsBeforeTheClaim() throws Exception {
+    second.storageWorks = new CompletableFuture<>();
+    second.linkWorks = new CompletableFuture<>();
+    first.port.close();
+    await(() -> second.election.members().size() == 1);
+    second.linkWorks.complete(null);
+    await(() -> second.election.members().size() == 2);
+    second.storageWorks.complete(null);
+
+    await(() -> second.election.leads() && !first.election.leads());
+    assertThat(terms).containsExactly("first", "second");
+  }
+
+  @Test
   void aFrozenLeaderIsReplacedAndFollowsWhenItWakes() throws Exception {
     var thaw = new CompletableFuture<Void>();
     first.storageWorks = thaw;

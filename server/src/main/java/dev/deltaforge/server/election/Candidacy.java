@@ -160,7 +160,7 @@ final class Candidacy {
     return term == 0
         || !hasSeenOthers
         || terms.lastLed() == term
-        || peers.winnerOf(term).filter(it -> it.isGone() || !it.status().leadsIn(term)).isPresent();
+        || peers.winnerOf(term).filter(it -> it.hasLeft(term)).isPresent();
   }
 
   private boolean needsAttention() {

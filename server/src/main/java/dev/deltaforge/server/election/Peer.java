@@ -33,6 +33,9 @@ final class Peer implements AutoCloseable {
   /** A refusal proves nothing of an address that never answered: it may be behind a firewall. */
   private boolean wasReached;
 
+  /** The last term that it led when its port began to refuse, or 0 once the port answers again. */
+  private volatile long refusedTerm;
+
   Peer(Member member, Runnable onNews) {
     this.member = member;
     this.onNews = onNews;
@@ -85,6 +88,14 @@ final class Peer implements AutoCloseable {
     return isGone;
   }
 
+  /**
+   * Returns whether this winner of a term no longer serves in it. Its own calls do not take back a
+   * refusal, since a leader is of no use without its port.
+   */
+  boolean hasLeft(long term) {
+    return isGone || refusedTerm == term || !status.leadsIn(term);
+  }
+
   boolean isSilentFor(Duration time) {
     return System.nanoTime() - heardNanos > time.toNanos();
   }
@@ -102,9 +113,11 @@ final class Peer implements AutoCloseable {
     try {
       heard(channel.call(member, TOPIC, own, PeerStatus.class));
       wasReached = true;
+      refusedTerm = 0;
     } catch (PeerChannel.GoneException e) {
       if (wasReached) {
         wasReached = false;
+        refusedTerm = status.lastLed();
         isGone = true;
         onNews.run();
       }
