@@ -14,10 +14,10 @@ import java.util.zip.ZipInputStream;
  * A store that a release wrote, unpacked with the rest of its archive. The README of {@code
  * qa/released-stores} says what each holds.
  *
- * @param name {@code crawl}, {@code notes} or {@code deploying}
+ * @param name the store's folder in the archive, such as {@code crawl}
  */
 record ReleasedStore(int format, Path folder, String name) {
-  static final List<Integer> FORMATS = List.of(1, 2, 3, 5);
+  static final List<Integer> FORMATS = List.of(1, 2, 3, 5, 6);
 
   static ReleasedStore unpack(int format, String name, Path folder) throws IOException {
     try (ZipInputStream zip = new ZipInputStream(resource("format-" + format + ".zip"))) {
@@ -49,10 +49,12 @@ record ReleasedStore(int format, Path folder, String name) {
 
   /** Returns the commands that made the store, as arguments of {@link Cli} for any store. */
   List<Object[]> commandsFor(Object store) throws IOException {
+    // These releases looked into the class to see that the costly map itself was not edited.
+    boolean keptAnswers = format > 1 && format < 6;
     return Files.readAllLines(folder.resolve(name + ".commands")).stream()
-        // The releases looked into the class to see that the costly map itself was not edited.
         .map(
-            line -> format > 1 && line.startsWith("deploy") ? line + " --keep-answers=stamp" : line)
+            line ->
+                keptAnswers && line.startsWith("deploy") ? line + " --keep-answers=stamp" : line)
         .map(line -> Stream.of(line.replaceFirst(" ", " STORE ").split(" ")))
         .map(words -> words.map(word -> argument(word, store)).toArray())
         .toList();

@@ -52,13 +52,13 @@ class EarlierFormatsTest {
     Store old = Store.create(new LocalStorage(folder), 1);
     advance(old, "b", 2);
     Fixtures.submit(old, "pending");
-    giveFormat(5, "logs");
+    giveFormat(6, "logs");
 
     write.accept(open());
 
     for (String log : List.of("batches", "upkeep", "deployment")) {
       CommitLog entries = LogStore.of(new LocalStorage(folder)).log("logs/" + log, 0);
-      assertThat(entries.read(entries.head(), EntryFile::format)).as(log).contains(6);
+      assertThat(entries.read(entries.head(), EntryFile::format)).as(log).contains(7);
     }
   }
 

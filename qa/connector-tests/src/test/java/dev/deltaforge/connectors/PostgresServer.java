@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.faults.product.Shell;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,8 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Debian's PostgreSQL, which asks for a password. */
 final class PostgresServer extends TargetServer {
@@ -123,6 +126,14 @@ final class PostgresServer extends TargetServer {
       }
       return values;
     }
+  }
+
+  /** Runs a client program, such as {@code pg_dump}, on the database. */
+  void client(String name, Object... arguments) {
+    String url = "postgresql://test@127.0.0.1:%d/postgres".formatted(port);
+    Stream<Object> start = Stream.of(programs.resolve(name), "-d", url);
+    Object[] command = Stream.concat(start, Stream.of(arguments)).toArray();
+    var unused = Shell.attempt(Map.of("PGPASSWORD", PASSWORD), command).output();
   }
 
   private int finish(String name, String... arguments) throws Exception {

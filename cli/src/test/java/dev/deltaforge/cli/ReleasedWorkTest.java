@@ -1,0 +1,72 @@
+package dev.deltaforge.cli;
+
+import static dev.deltaforge.cli.Cli.json;
+import static dev.deltaforge.cli.Cli.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Finishes the work that a release left undone in a store. */
+class ReleasedWorkTest extends UpgradeChecks {
+  @Test
+  void aHoldIsApprovedByItsIdAndPublishesItsMarkers() throws IOException {
+    ReleasedStore released = ReleasedStore.unpack(6, "held", folder);
+    Path store = released.path();
+    String hold = json("status", store).at("/holds/0/id").asText();
+
+    assertThat(run("run", store).err()).contains(hold);
+    json("approve", store, "--hold", hold);
+    json("run", store);
+
+    List<JsonNode> first = tablesIn(released.exports().resolve("1")).get("latest");
+    assertThat(latest(store)).containsExactly(first.get(0), first.get(1), first.get(8));
+    run("verify", store).succeeded();
+  }
+
+  @Test
+  void orderValuesOfRecordsAndOfDeletesStillBeatOlderLines() throws IOException {
+    ReleasedStore released = ReleasedStore.unpack(6, "held", folder);
+    Path store = released.path();
+    String late =
+        """
+        {"item": 8, "text": "late", "seen": 9}
+        {"item": 9, "text": "late", "seen": 19}
+        """;
+
+    json("rollback", store, "--to", 2, "--confirm");
+    json("submit", store, Files.writeString(folder.resolve("late.jsonl"), late));
+    json("run", store);
+
+    assertThat(latest(store)).isEqualTo(tablesIn(released.exports().resolve("2")).get("latest"));
+  }
+
+  @Test
+  void aConsumerKeepsItsVersion() throws IOException {
+    ReleasedStore released = ReleasedStore.unpack(6, "held", folder);
+
+    json("clean", released.path(), "--keep", 1);
+    assertKeptVersionsReadTheSame(released, released.path());
+
+    run("consumers", released.path(), "--remove", "mirror").succeeded();
+    assertThat(json("clean", released.path(), "--keep", 1).get("oldest_kept").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void aSlicedBuildThatWasKilledIsFinished() throws IOException {
+    Path store = ReleasedStore.unpack(6, "sliced", folder).path();
+
+    json("run", store);
+
+    assertThat(latest(store)).extracting(it -> it.get("item")).hasSize(120).doesNotHaveDuplicates();
+    run("verify", store).succeeded();
+  }
+
+  private List<JsonNode> latest(Path store) throws IOException {
+    return export(store, "--table=latest").get("latest");
+  }
+}
