@@ -2,7 +2,7 @@ package dev.deltaforge.cli;
 
 import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
-import static dev.deltaforge.cli.SourcesTest.lines;
+import static dev.deltaforge.cli.SourceCase.lines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.s3server.S3Server;
@@ -36,10 +36,10 @@ class BucketSourceIT {
       run("source", "sync", store, "in").failed(2, "done/1.jsonl has the same content");
       json("source", "sync", store, "in", "--skip-changed");
 
-      bucket.putIfAbsent("first.jsonl.gz", SourcesTest.gzip(lines(start + "a=1")));
+      bucket.putIfAbsent("first.jsonl.gz", SourceCase.gzip(lines(start + "a=1")));
       run("source", "sync", store, "in").failed(2, "first.jsonl.gz has the same", "0.jsonl");
       json("source", "sync", store, "in", "--skip-changed");
-      assertThat(SourcesTest.published(store)).isEqualTo("a=3 b=1");
+      assertThat(SourceCase.published(store)).isEqualTo("a=3 b=1");
     }
   }
 }

@@ -57,7 +57,7 @@ class SourceFailoverIT {
     signal("STOP", first);
     assertThat(accepted()).as("batches before the freeze").isZero();
     awaitAccepted(1);
-    bucket.putIfAbsent("day/0.jsonl", SourcesTest.lines("a=2"));
+    bucket.putIfAbsent("day/0.jsonl", SourceCase.lines("a=2"));
     awaitAccepted(2);
     signal("CONT", first);
     json("source", "sync", first, "in");
@@ -69,7 +69,7 @@ class SourceFailoverIT {
 
     assertThat(json("source", "sync", first, "in").at("/source/position/files").asInt())
         .isEqualTo(3);
-    assertThat(SourcesTest.published(first)).isEqualTo("a=2 b=3");
+    assertThat(SourceCase.published(first)).isEqualTo("a=2 b=3");
     assertThat(accepted()).isEqualTo(3);
     try (var metrics = URI.create(first + "/metrics").toURL().openStream()) {
       assertThat(metrics)
@@ -79,14 +79,14 @@ class SourceFailoverIT {
 
     json("source", "add", next, "up", "--from", "deltaforge:%s,%s#large".formatted(second, first));
     json("source", "sync", next, "up");
-    assertThat(SourcesTest.published(next)).isEqualTo("a=2 b=3");
+    assertThat(SourceCase.published(next)).isEqualTo("a=2 b=3");
   }
 
   /** Returns once the leader has begun an upload for the file. */
   private void beginBatch(String name, String item) throws InterruptedException {
     try (Storage files = Storage.at(store.toString())) {
       List<String> before = files.list("uploads");
-      bucket.putIfAbsent(name, SourcesTest.lines(item.repeat(REPEATS)));
+      bucket.putIfAbsent(name, SourceCase.lines(item.repeat(REPEATS)));
       while (before.containsAll(files.list("uploads"))) {
         Thread.sleep(1);
       }

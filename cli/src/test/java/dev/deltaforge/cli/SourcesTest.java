@@ -7,38 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.lifecycle.restore.Restore;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sources through the command, without a server. */
-class SourcesTest {
-  @TempDir Path folder;
-  private Path store;
-  private Path drop;
-
-  @BeforeEach
-  void watchAFolder() throws IOException {
-    store = init("store");
-    drop = Files.createDirectories(folder.resolve("drop"));
-    json("source", "add", store, "in", "--from", drop);
-  }
-
+class SourcesTest extends SourceCase {
   @Test
   void eachFinishedFileIsTakenOnceInWhateverOrderItArrives() throws IOException {
     write("m.jsonl", "a=1");
@@ -328,71 +310,5 @@ class SourcesTest {
     String table = json("history", words).at("/versions/0/tables/0/name").asText();
     json("source", "add", store, "words", "--from", "deltaforge:" + words + "#" + table);
     run("source", "sync", store, "words").failed(2, "the table's key");
-  }
-
-  /** Returns the lines of items such as {@code a=1 b=2}. */
-  static byte[] lines(String items) {
-    return items
-        .replaceAll("(\\w+)=(\\S+) ?", "{\"id\": \"$1\", \"size\": $2}\n")
-        .getBytes(StandardCharsets.UTF_8);
-  }
-
-  static byte[] gzip(byte[] plain) throws IOException {
-    var bytes = new ByteArrayOutputStream();
-    try (var out = new GZIPOutputStream(bytes)) {
-      out.write(plain);
-    }
-    return bytes.toByteArray();
-  }
-
-  /** Publishes, and returns the table as such items. */
-  static String published(Object target) {
-    long version = json("run", target).get("version").asLong();
-    return run("changes", target, "large", "--from", 0, "--to", version).lines().stream()
-        .map(it -> it.at("/row/id").asText() + "=" + it.at("/row/size"))
-        .sorted()
-        .collect(Collectors.joining(" "));
-  }
-
-  private Path init(String name) throws IOException {
-    Path jar = folder.resolve(name + ".jar");
-    Jars.sizes(jar, Shop.PLAIN);
-    json(
-        "init",
-        folder.resolve(name),
-        "--pipeline",
-        "com.example.Sizes",
-        "--jar",
-        jar,
-        "--partitions",
-        2);
-    return folder.resolve(name);
-  }
-
-  private void setRepeats(String choice) {
-    json("source", "remove", store, "in");
-    json("source", "add", store, "in", "--from", drop, "--option", "repeats=" + choice);
-  }
-
-  private void write(String name, String items) throws IOException {
-    Files.createDirectories(drop.resolve(name).getParent());
-    Files.write(drop.resolve(name), lines(items));
-  }
-
-  private static Cli.Result sync(Path target, String... options) {
-    return run(
-        Stream.concat(Stream.of("source", "sync", target, "in", "--json"), Stream.of(options))
-            .toArray());
-  }
-
-  private static String synced(Path target, String... options) {
-    sync(target, options).succeeded();
-    return published(target);
-  }
-
-  private static List<Path> marksOf(Path target) throws IOException {
-    return Folders.files(target.resolve("ids")).stream()
-        .filter(it -> it.getFileName().toString().startsWith("marks."))
-        .toList();
   }
 }

@@ -2,12 +2,16 @@ package dev.deltaforge.kafka;
 
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.Source;
+import dev.deltaforge.connect.source.SourceBatch;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,11 +35,15 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  * Takes a topic's committed messages. It fetches each batch while the one before it is accepted.
  */
 final class KafkaSource implements Source {
+  /** No broker is stopped, restored and started within a gap between two reads that is so short. */
+  private static final Duration LONGEST_GAP = Duration.ofSeconds(3);
+
   private final ClientSettings settings;
   private final MessageFormat format;
   private final Admin admin;
   private final TopicReader reader;
   private List<OffsetAndMetadata> lastEnds = List.of();
+  private long lastReadNanos;
 
   KafkaSource(ClientSettings settings, MessageFormat format) {
     this.settings = settings;
@@ -52,6 +60,7 @@ final class KafkaSource implements Source {
   public void read(Intake intake) throws IOException, InterruptedException {
     try {
       catchUp(intake);
+      lastReadNanos = System.nanoTime();
     } catch (ExecutionException | KafkaException e) {
       Throwable cause = e instanceof ExecutionException ? e.getCause() : e;
       if (cause instanceof LogTruncationException cut) {
@@ -83,6 +92,14 @@ final class KafkaSource implements Source {
                 .formatted(i, ends.get(i).offset(), offset));
       }
     }
+    if (!reader.isAt(from) || System.nanoTime() - lastReadNanos > LONGEST_GAP.toNanos()) {
+      OptionalInt replaced = Witnesses.firstReplaced(settings, intake.position());
+      if (replaced.isPresent()) {
+        throw intake.lost(
+            "the brokers have lost messages of partition %d that were taken, and others have their offsets"
+                .formatted(replaced.getAsInt()));
+      }
+    }
     // A new leader epoch is a reason to read too, since the offsets may have been used again.
     if (intake.position().isEmpty() || !reader.isAt(from) || !ends.equals(lastEnds)) {
       take(intake, from, ends);
@@ -91,22 +108,75 @@ final class KafkaSource implements Source {
   }
 
   private Offsets startOf(Intake intake, TopicDescription topic)
-      throws InterruptedException, ExecutionException {
+      throws IOException, InterruptedException, ExecutionException {
     String id = topic.topicId().toString();
     if (intake.position().isEmpty()) {
-      return new Offsets(
-          id,
-          offsets(topic, OffsetSpec.earliest()).stream()
-              .map(it -> new OffsetAndMetadata(it.offset()))
-              .toList());
+      Offsets earliest = earliest(topic);
+      Optional<Intake.Rewind> rewind = intake.rewind().filter(it -> !it.left().isEmpty());
+      if (rewind.isPresent()) {
+        startOver(intake, rewind.get(), earliest);
+      }
+      return earliest;
     }
     Offsets saved = Offsets.of(intake.position());
-    if (!saved.topicId().equals(id) || saved.next().size() > topic.partitions().size()) {
-      throw intake.lost(
+    if (!saved.topicId().equals(id)) {
+      throw intake.mismatch(
           "'%s' is another topic than the one that it read, or was made anew"
               .formatted(topic.name()));
+    } else if (saved.next().size() > topic.partitions().size()) {
+      // A broker may not have heard of new partitions yet.
+      throw intake.mismatch("'%s' has fewer partitions than it had".formatted(topic.name()));
     }
-    return saved.withPartitions(topic.partitions().size());
+    Offsets from = saved.withPartitions(topic.partitions().size());
+    if (intake.rewind().isEmpty()) {
+      return from;
+    }
+    Offsets earliest = earliest(topic);
+    reportExpired(intake, from, earliest);
+    return from.notBefore(earliest);
+  }
+
+  private void startOver(Intake intake, Intake.Rewind rewind, Offsets earliest) throws IOException {
+    boolean isSameTopic = earliest.isInTopicOf(rewind.left());
+    // A lost position has told the operator what is missing, but not what a rollback undid.
+    if (isSameTopic && !(rewind.wasLost() && rewind.reflected().equals(rewind.left()))) {
+      List<OffsetAndMetadata> reflected =
+          earliest.isInTopicOf(rewind.reflected())
+              ? Offsets.of(rewind.reflected()).next()
+              : List.of();
+      int count = earliest.next().size();
+      reportExpired(
+          intake,
+          new Offsets(earliest.topicId(), reflected.stream().limit(count).toList())
+              .withPartitions(count),
+          earliest);
+    } else if (!isSameTopic && !rewind.reflected().equals(rewind.left())) {
+      intake.missing("The input lacks messages of an earlier topic");
+    }
+    if (!isSameTopic || rewind.wasLost()) {
+      if (!format.skipped().isEmpty()) {
+        intake.missing(
+            "The option 'skip' leaves out the offsets %s, which may now be those of other messages. To take them, remove the source, and add it without that option"
+                .formatted(format.skipped()));
+      }
+      // The old position is of no use, and from here on `skip` means this topic's offsets.
+      intake.accept(SourceBatch.ofFiles(earliest.position(), List.of(), checksums -> Map.of()));
+    }
+  }
+
+  private static void reportExpired(Intake intake, Offsets from, Offsets earliest) {
+    List<String> ranges = from.rangesUpTo(earliest);
+    if (!ranges.isEmpty()) {
+      intake.missing("Kafka has deleted the messages at the offsets " + String.join(",", ranges));
+    }
+  }
+
+  private Offsets earliest(TopicDescription topic) throws InterruptedException, ExecutionException {
+    return new Offsets(
+        topic.topicId().toString(),
+        offsets(topic, OffsetSpec.earliest()).stream()
+            .map(it -> new OffsetAndMetadata(it.offset()))
+            .toList());
   }
 
   private void take(Intake intake, Offsets from, List<OffsetAndMetadata> ends)
@@ -116,10 +186,10 @@ final class KafkaSource implements Source {
       TopicReader.Fetched batch = reader.next();
       // A consumer follows a topic's name, and would go on in a new topic at the old offsets.
       if (!describe().topicId().toString().equals(from.topicId())) {
-        throw intake.lost("the topic was made anew while it was read");
+        throw intake.mismatch("the topic was made anew while it was read");
       }
       // Even an empty topic gets a position, so that the expiry of its first messages would show.
-      if (!batch.to().position().equals(intake.position())) {
+      if (!intake.position().entrySet().containsAll(batch.to().position().entrySet())) {
         MessageLines.accept(intake, format, batch);
       }
       isLast = batch.isLast();

@@ -21,6 +21,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * The options that say how messages become records.
  *
  * @param takesNulls whether the operator vouches for {@link DoubtfulNulls}
+ * @param skipsPartialUpdates whether every read does what {@code --skip-changed} does. A replay or
+ *     reload can pass such an update in no other way
  * @param placeholders the JSON that Debezium sends in place of an unchanged column, for each type
  * @param skipped the messages that the operator has chosen to go on without
  */
@@ -28,16 +30,19 @@ record MessageFormat(
     boolean isDebezium,
     Tombstones tombstones,
     boolean takesNulls,
+    boolean skipsPartialUpdates,
     List<byte[]> placeholders,
     List<Range> skipped) {
   private static final String FORMAT = "format";
   private static final String NULLS = "nulls";
+  private static final String PARTIAL_UPDATES = "partial_updates";
   private static final String PLACEHOLDER = "placeholder";
   private static final String SKIP = "skip";
   private static final String TOMBSTONES = "tombstones";
   private static final Pattern RANGE = Pattern.compile("(\\d{1,9}):(\\d{1,18})(?:-(\\d{1,18}))?");
 
-  static final Set<String> OPTIONS = Set.of(FORMAT, NULLS, PLACEHOLDER, SKIP, TOMBSTONES);
+  static final Set<String> OPTIONS =
+      Set.of(FORMAT, NULLS, PARTIAL_UPDATES, PLACEHOLDER, SKIP, TOMBSTONES);
 
   /** What a tombstone does. */
   enum Tombstones {
@@ -63,10 +68,13 @@ record MessageFormat(
         "The option 'tombstones' is check, delete or skip.");
     String nulls = options.getOrDefault(NULLS, "check");
     require(nulls.matches("check|take"), "The option 'nulls' is check or take.");
+    String partial = options.getOrDefault(PARTIAL_UPDATES, "stop");
+    require(partial.matches("stop|skip"), "The option 'partial_updates' is stop or skip.");
     return new MessageFormat(
         format.equals("debezium"),
         Tombstones.valueOf(tombstones.toUpperCase(Locale.ROOT)),
         nulls.equals("take"),
+        partial.equals("skip"),
         formsOf(options.getOrDefault(PLACEHOLDER, "__debezium_unavailable_value")),
         Stream.ofNullable(options.get(SKIP))
             .flatMap(ranges -> Stream.of(ranges.split(",", -1)))

@@ -6,6 +6,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.stream.BulkStream;
+import dev.deltaforge.protocol.Resume;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -57,14 +58,18 @@ final class MessageLines implements FileSource {
       while (to < all.size() && bytes < BYTES_IN_A_FILE) {
         bytes += PartitionQueue.sizeOf(all.get(to++));
       }
-      var converter = new MessageConverter(intake.input(), format, intake.choice());
+      var converter =
+          new MessageConverter(
+              intake.input(),
+              format,
+              format.skipsPartialUpdates() ? Resume.SKIP_CHANGED : intake.choice());
       files.add(new MessageLines(files.size(), bytes, all.subList(from, to), converter));
     }
     List<KeyEvidence> evidence = files.stream().map(it -> it.converter.evidence()).toList();
     try {
       intake.accept(
           SourceBatch.ofFiles(
-              batch.to().position(),
+              Witnesses.positionAfter(intake.position(), batch),
               List.copyOf(files),
               checksums -> KeyEvidence.marksFor(intake, format, evidence)));
     } catch (DeltaForgeException e) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /**
@@ -32,6 +33,31 @@ record Offsets(String topicId, List<OffsetAndMetadata> next) {
     return new Offsets(position.get(TOPIC_ID), next);
   }
 
+  /** Returns whether a position, which may be empty, is one in this topic. */
+  boolean isInTopicOf(Map<String, String> position) {
+    return topicId.equals(position.get(TOPIC_ID));
+  }
+
+  /** Returns the first offsets from here on that the topic still has. */
+  Offsets notBefore(Offsets earliest) {
+    return new Offsets(
+        topicId,
+        IntStream.range(0, next.size())
+            .mapToObj(i -> (isBefore(earliest, i) ? earliest.next : next).get(i))
+            .toList());
+  }
+
+  /** Names the ranges of offsets from here up to later ones. */
+  List<String> rangesUpTo(Offsets later) {
+    return IntStream.range(0, next.size())
+        .filter(i -> isBefore(later, i))
+        .mapToObj(
+            i ->
+                new MessageFormat.Range(i, next.get(i).offset(), later.next.get(i).offset() - 1)
+                    .toString())
+        .toList();
+  }
+
   /** A new partition is read from offset 0, so that the loss of its first messages shows. */
   Offsets withPartitions(int count) {
     List<OffsetAndMetadata> all = new ArrayList<>(next);
@@ -47,6 +73,10 @@ record Offsets(String topicId, List<OffsetAndMetadata> next) {
         join(OffsetAndMetadata::offset),
         EPOCHS,
         join(it -> it.leaderEpoch().orElse(-1)));
+  }
+
+  private boolean isBefore(Offsets other, int partition) {
+    return next.get(partition).offset() < other.next.get(partition).offset();
   }
 
   private String join(Function<OffsetAndMetadata, Number> part) {

@@ -3,10 +3,12 @@ package dev.deltaforge.store;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.metadata.BatchEntry;
 import dev.deltaforge.store.metadata.BatchLog;
+import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.SourcePosition;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -28,6 +30,11 @@ public final class SourcePositions {
   /** As {@link #of}, but cheap enough to poll, and so during a failover it may lag. */
   public Optional<SourcePosition> peek(String source) {
     return Optional.ofNullable(batches.peek().positions().get(source));
+  }
+
+  /** Returns the other sources that have put records in an input, even if they were removed. */
+  public List<String> sharing(String source, String input) {
+    return SourceMove.sharing(source, input, batches.head().positions());
   }
 
   /**
@@ -52,7 +59,8 @@ public final class SourcePositions {
    * Takes over the original's positions as of the last batch that has been replayed here.
    *
    * @param replayed that batch's number in the original, which may have accepted more since
-   * @param skipped the ids of the batches that were left out. Their sources stay paused
+   * @param skipped the ids of the batches that were left out. Their sources stay paused, and so do
+   *     those whose input they would have replaced
    */
   public void endReplayOf(Store original, long replayed, Collection<String> skipped) {
     for (BatchEntry entry : original.sources().batches.entries().descendingMap().values()) {
@@ -62,12 +70,28 @@ public final class SourcePositions {
             .forEach(
                 (name, theirs) -> {
                   boolean isWhole =
-                      skipped.stream().noneMatch(id -> id.startsWith(SourceMove.idPrefixOf(name)));
+                      skipped.stream()
+                          .noneMatch(
+                              id ->
+                                  id.startsWith(SourceMove.idPrefixOf(name))
+                                      || replaces(original, id, theirs.input()));
                   adopt(original, name, isWhole ? theirs : theirs.pausedAt(SourcePoint.UNKNOWN));
                 });
         return;
       }
     }
+  }
+
+  private static boolean replaces(Store original, String id, String input) {
+    return original.receiptOf(id).stream()
+        .flatMap(it -> it.byInput().stream())
+        .anyMatch(
+            it ->
+                switch (Batch.Kind.ofContent(it.content())) {
+                  case ROLLBACK -> true;
+                  case SNAPSHOT -> it.input().equals(input);
+                  case CHANGES, QUARANTINE, RELEASE -> false;
+                });
   }
 
   private void adopt(Store original, String name, SourcePosition position) {

@@ -84,6 +84,7 @@ final class SourceConnector implements Connector {
     try {
       long start = System.nanoTime();
       source.read(intake);
+      intake.finish();
       long end = System.nanoTime();
       nextLookNanos = end + (intake.hasMoved() ? 0 : REST_TO_WORK * (end - start));
       isSound = true;

@@ -4,6 +4,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.connect.SyncOrder;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.SourceBatch;
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -35,6 +36,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -43,15 +45,19 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts one read's batches, each from the position at which the one before it ended. */
+/**
+ * Accepts one read's batches, each from the position at which the one before it ended. A replay or
+ * reload gives up the old position only in the commit of its first batch.
+ */
 final class StoreIntake implements Intake, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StoreIntake.class);
-  private static final int LONGEST_POSITION = 16_000;
+  private static final int LONGEST_POSITION = 24_000;
+  private static final int LONGEST_REASON = 500;
 
   private final Sources sources;
   private final Store store;
   private final ConnectorSpec spec;
-  private final String prefix;
+  private final SourcePoint.Subject subject;
   private final Runnable checkWanted;
   private final Input<?> input;
   private final SyncOrder order;
@@ -61,6 +67,10 @@ final class StoreIntake implements Intake, AutoCloseable {
   /** Is null before the source's first batch. */
   private SourcePosition at;
 
+  /** Where the next batch starts. It differs from that of {@link #at} while {@link #rewinds}. */
+  private SourcePoint start;
+
+  private boolean rewinds;
   private SourceMarks marks;
 
   StoreIntake(
@@ -68,32 +78,54 @@ final class StoreIntake implements Intake, AutoCloseable {
     this.sources = sources;
     this.store = sources.store();
     this.spec = spec;
-    this.prefix = prefix;
     this.order = order;
     this.checkWanted = checkWanted;
     at = store.sources().of(spec.name()).orElse(null);
     input = sources.job().get().input(inputOf(spec));
-    marks = new SourceMarks(store.storage(), at == null ? List.of() : at.marks());
+    subject = new SourcePoint.Subject(prefix, input.name());
+    start = point();
+    marks = new SourceMarks(store.storage(), segments());
   }
 
-  /** Carries out the operator's choice, or throws if the source cannot go on without one. */
+  /** Prepares what the operator has chosen, or throws if the source cannot go on without that. */
   void resume() {
     choice = order.choice();
     if (choice != Resume.NONE && store.acceptedAs(idOfOrder()).isPresent()) {
       choice = Resume.NONE;
     }
-    if (choice == Resume.RELOAD) {
-      moveAlone(new SourcePoint(nextStep(), Map.of(), true), marksOfNothing());
-    } else if (at != null && !(at.prefix().equals(prefix) && at.input().equals(input.name()))) {
-      throw lost("an earlier source of that name had another input, or another kind of URL");
-    } else if (at != null && at.paused() != null) {
-      Resume answer = choice;
-      choice = Resume.NONE;
-      endPause(answer, at.paused());
-    } else if (choice == Resume.REPLAY || choice == Resume.SKIP) {
+    boolean replays = choice == Resume.REPLAY || choice == Resume.REPLAY_REMAINING;
+    if (choice == Resume.RELOAD || choice == Resume.RELOAD_REMAINING) {
+      startOver();
+      return;
+    } else if ((replays || choice == Resume.SKIP) && (at == null || at.paused() == null)) {
       // A late copy must not end the next pause.
       order.spend();
       choice = Resume.NONE;
+    }
+    if (at == null) {
+      return;
+    } else if (at.lost() != null) {
+      throw mismatch(at.lost());
+    } else if (choice != Resume.SKIP && SourcePoint.UNKNOWN.equals(at.paused())) {
+      throw mismatch(
+          "a restore left out batches that it rests on, and only --skip goes on without them");
+    } else if (replays && at.paused() != null) {
+      replay();
+    } else if (!isOwn(at.point())) {
+      throw mismatch("an earlier source of that name had another input, or another kind of URL");
+    } else if (at.paused() != null) {
+      Sources.require(
+          choice == Resume.SKIP,
+          "A rollback, or another source's reload, has paused the source '%s'. `source sync --replay` takes again what was undone, and `source sync --skip` goes on without it."
+              .formatted(spec.name()));
+      moveAlone(Skip.marksOf(at), null);
+    }
+  }
+
+  /** Ends a read that has succeeded. A replay or reload that found nothing to take counts now. */
+  void finish() {
+    if (rewinds) {
+      moveAlone(Map.of(), null);
     }
   }
 
@@ -112,7 +144,7 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   @Override
   public Map<String, String> position() {
-    return Map.copyOf(point().position());
+    return Map.copyOf(start.position());
   }
 
   @Override
@@ -122,12 +154,38 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   @Override
   public Resume choice() {
-    return choice;
+    return choice == Resume.REPLAY_CHANGED || choice == Resume.SKIP_CHANGED ? choice : Resume.NONE;
   }
 
   @Override
   public boolean reloads() {
-    return point().reloads();
+    return start.reloads();
+  }
+
+  @Override
+  public Optional<Rewind> rewind() {
+    if (!rewinds || at == null || !at.prefix().equals(subject.prefix())) {
+      return Optional.of(new Rewind(Map.of(), Map.of(), false)).filter(it -> rewinds);
+    }
+    return Optional.of(
+        new Rewind(
+            point().position(),
+            isOwn(reflected()) ? reflected().position() : Map.of(),
+            at.lost() != null));
+  }
+
+  @Override
+  public void missing(String what) {
+    String verb = choice == Resume.RELOAD ? "reload" : "replay";
+    Sources.require(
+        choice == Resume.REPLAY_REMAINING || choice == Resume.RELOAD_REMAINING,
+        "The source '%s' cannot %s everything, so nothing has changed. `source sync --%s-remaining` goes on with the rest, which may leave older values in the input. %s."
+            .formatted(spec.name(), verb, verb, what));
+  }
+
+  @Override
+  public boolean hasSkipped() {
+    return mark(Skip.MARK).isPresent();
   }
 
   @Override
@@ -136,8 +194,9 @@ final class StoreIntake implements Intake, AutoCloseable {
     Sources.require(
         batch.position().toString().length() <= LONGEST_POSITION,
         "A source's position is too long. Use marks.");
+    Submission.Kind kind = kindOf(batch);
     if (batch.lines() == null) {
-      accept(batch, batch.files());
+      accept(batch, kind, batch.files());
       return;
     }
     Path spool = Files.createTempFile("deltaforge-source-", ".jsonl");
@@ -145,7 +204,7 @@ final class StoreIntake implements Intake, AutoCloseable {
       try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(spool), 1 << 16)) {
         batch.lines().writeTo(out);
       }
-      accept(batch, List.of(new LocalFile(spool.toString())));
+      accept(batch, kind, List.of(new LocalFile(spool.toString())));
     } catch (DeltaForgeException e) {
       String records =
           "the records from %s to %s"
@@ -158,6 +217,14 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   @Override
   public DeltaForgeException lost(String reason) {
+    if (at != null && !rewinds) {
+      moveAlone(Map.of(), reason.substring(0, Math.min(reason.length(), LONGEST_REASON)));
+    }
+    return mismatch(reason);
+  }
+
+  @Override
+  public DeltaForgeException mismatch(String reason) {
     return new DeltaForgeException(
         ErrorCode.EXPIRED,
         "The source '%s' has lost its position: %s. Nothing was skipped. `source sync --reload` takes everything again."
@@ -169,16 +236,15 @@ final class StoreIntake implements Intake, AutoCloseable {
     marks.close();
   }
 
-  private void accept(SourceBatch batch, List<FileSource> files) {
+  private void accept(SourceBatch batch, Submission.Kind kind, List<FileSource> files) {
     String id = newId();
     store.backlog().admit(id);
     var submission =
         new Submission(
             id,
             Optional.of(input.name()),
-            kindOf(batch),
+            kind,
             batch.lines() != null || isSet(Sources.IGNORE_TABLE_LOG));
-    var point = new SourcePoint(nextStep(), new TreeMap<>(batch.position()), false);
     var move = new AtomicReference<SourceMove>();
     BiFunction<Batch, List<ParsedFile>, Batch> whenRead =
         (read, parsed) -> {
@@ -186,8 +252,13 @@ final class StoreIntake implements Intake, AutoCloseable {
           newMarks.putAll(batch.whenRead().marksFor(checksumsOf(files, parsed)));
           checkWanted.run();
           move.set(
-              moveTo(
-                  id, point, readingMarks(() -> marks.plus(spec.name(), point.step(), newMarks))));
+              new SourceMove(
+                  spec.name(),
+                  at,
+                  next(id, batch.position(), false, newMarks, null),
+                  read.snapshot()
+                      ? store.sources().sharing(spec.name(), input.name())
+                      : List.of()));
           return read.moving(move.get());
         };
     boolean isShared = files.stream().allMatch(StoredFile.class::isInstance);
@@ -227,69 +298,90 @@ final class StoreIntake implements Intake, AutoCloseable {
     }
     for (Registry.Entry entry : store.consumers().registry().connectors().values()) {
       ConnectorSpec other = entry.spec();
-      Sources.require(
-          other.kind() != spec.kind()
-              || other.name().equals(spec.name())
-              || !inputOf(other).orElse(input.name()).equals(input.name()),
-          "To reload '%s' would delete what the source '%s' has put in the input '%s'. Remove that source first, then add it again and reload it."
-              .formatted(spec.name(), other.name(), input.name()));
+      if (other.kind() == spec.kind()
+          && !other.name().equals(spec.name())
+          && inputOf(other).orElse(input.name()).equals(input.name())) {
+        Sources.require(
+            reloads() && reflected().step() == 0,
+            "To reload '%s' would delete what the source '%s' has put in the input '%s'. Remove that source first, then add it again and reload it."
+                .formatted(spec.name(), other.name(), input.name()));
+        // The input has nothing of this source, so there is nothing to delete.
+        return Submission.Kind.CHANGES;
+      }
     }
-    return point().reloads() ? Submission.Kind.CONFIRMED_SNAPSHOT : Submission.Kind.SNAPSHOT;
+    return reloads() ? Submission.Kind.CONFIRMED_SNAPSHOT : Submission.Kind.SNAPSHOT;
   }
 
-  private void endPause(Resume answer, SourcePoint reflected) {
-    boolean isKnown = !reflected.equals(SourcePoint.UNKNOWN);
-    if (answer == Resume.SKIP) {
-      moveAlone(new SourcePoint(nextStep(), point().position(), point().reloads()), at.marks());
-    } else if (!isKnown) {
-      throw lost("a restore left some of its batches out, and only --skip goes on without them");
+  private void replay() {
+    SourcePoint from = readingMarks(() -> Skip.past(at.paused(), marks));
+    if (from.step() == 0 || isOwn(from)) {
+      rewindTo(from, segments());
     } else {
-      Sources.require(
-          answer == Resume.REPLAY,
-          "A rollback has paused the source '%s'. `source sync --replay` takes again what was undone, and `source sync --skip` goes on without it."
-              .formatted(spec.name()));
-      moveAlone(
-          new SourcePoint(nextStep(), reflected.position(), reflected.reloads()),
-          readingMarks(() -> marks.rewound(spec.name(), nextStep(), reflected.step())));
+      // What the rollback undid began with the reload that brought the source to this input.
+      startOver();
     }
   }
 
   /** Keeps the marks' history for a later rollback, unless their loss is the reason to reload. */
-  private List<Segment> marksOfNothing() {
-    try {
-      return marks.rewound(spec.name(), nextStep(), 0);
-    } catch (DamagedFileException lost) {
-      return List.of();
-    }
+  private void startOver() {
+    rewindTo(
+        new SourcePoint(0, Map.of(), true, subject, List.of()),
+        Damage.foundBy(marks::readAll).isPresent() ? List.of() : segments());
+  }
+
+  private void rewindTo(SourcePoint point, List<Segment> segments) {
+    marks.close();
+    marks = new SourceMarks(store.storage(), segments, point.step());
+    start = point;
+    rewinds = true;
+  }
+
+  private boolean isOwn(SourcePoint point) {
+    return subject.equals(
+        Objects.requireNonNullElse(point.of(), new SourcePoint.Subject(at.prefix(), at.input())));
   }
 
   private <T> T readingMarks(Supplier<T> read) {
     try {
       return read.get();
     } catch (DamagedFileException e) {
-      throw lost("the store's file %s is missing or damaged".formatted(e.path()));
+      throw mismatch("the store's file %s is missing or damaged".formatted(e.path()));
     }
   }
 
-  private void moveAlone(SourcePoint point, List<Segment> segments) {
-    SourceMove move = moveTo(idOfOrder(), point, segments);
+  private void moveAlone(Map<String, String> newMarks, String lost) {
+    checkWanted.run();
+    SourcePosition to = next(newId(), start.position(), start.reloads(), newMarks, lost);
     try (Upload upload = store.upload()) {
-      upload.accept(move.alone(move.to().batch()));
+      upload.accept(new SourceMove(spec.name(), at, to).alone(to.batch()));
     }
-    choice = Resume.NONE;
-    reach(move.to());
+    reach(to);
   }
 
-  private SourceMove moveTo(String id, SourcePoint point, List<Segment> segments) {
-    Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-    return new SourceMove(
-        spec.name(), at, new SourcePosition(id, now, prefix, input.name(), point, segments, null));
+  private SourcePosition next(
+      String id,
+      Map<String, String> position,
+      boolean reloads,
+      Map<String, String> newMarks,
+      String lost) {
+    return new SourcePosition(
+        id,
+        Instant.now().truncatedTo(ChronoUnit.MILLIS),
+        subject.prefix(),
+        subject.input(),
+        new SourcePoint(nextStep(), new TreeMap<>(position), reloads, subject, List.of()),
+        readingMarks(() -> marks.plus(spec.name(), nextStep(), newMarks)),
+        null,
+        lost);
   }
 
   private void reach(SourcePosition position) {
     marks.close();
     marks = new SourceMarks(store.storage(), position.marks());
     at = position;
+    start = position.point();
+    rewinds = false;
+    choice = choice();
     hasMoved = true;
   }
 
@@ -304,17 +396,29 @@ final class StoreIntake implements Intake, AutoCloseable {
     return Boolean.parseBoolean(spec.options().get(option));
   }
 
-  /** The batch that carries out a choice has this id, so the store takes only one. */
+  /**
+   * The batch that carries out a replay, skip or reload has this id, so the store takes only one.
+   */
   private String idOfOrder() {
     return SourceMove.idPrefixOf(spec.name()) + order.id();
   }
 
   private String newId() {
-    return SourceMove.idPrefixOf(spec.name()) + Folders.uniqueName(nextStep());
+    return rewinds || choice == Resume.SKIP
+        ? idOfOrder()
+        : SourceMove.idPrefixOf(spec.name()) + Folders.uniqueName(nextStep());
   }
 
   private SourcePoint point() {
     return at == null ? SourcePoint.START : at.point();
+  }
+
+  private SourcePoint reflected() {
+    return at == null || at.paused() == null ? point() : at.paused();
+  }
+
+  private List<Segment> segments() {
+    return at == null ? List.of() : at.marks();
   }
 
   private long nextStep() {

@@ -9,6 +9,8 @@ import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.Source;
 import dev.deltaforge.connect.source.SourceBatch;
 import dev.deltaforge.connect.source.SourceProvider;
+import dev.deltaforge.engine.schema.InputSchema;
+import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
@@ -20,6 +22,7 @@ import java.io.OutputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -30,6 +33,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Follows a table of another store. Each batch is the table's change by key from the position's
@@ -42,6 +46,9 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
   private static final String TABLE = "table";
   private static final String VERSION = "version";
   private static final String VERSION_ID = "version_id";
+
+  /** The schema version of the input, whose fields all rows have. Without it, the first. */
+  private static final String SCHEMA = "schema";
 
   /**
    * Serves {@code deltaforge:TARGET#TABLE}. The source's password is the token for a target's
@@ -101,7 +108,17 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
     long from = Long.parseLong(intake.position().getOrDefault(VERSION, "0"));
     String fromId = intake.position().get(VERSION_ID);
     if (!table.equals(intake.position().getOrDefault(TABLE, table))) {
-      throw intake.lost("it has followed the table '%s'".formatted(intake.position().get(TABLE)));
+      throw intake.mismatch(
+          "it has followed the table '%s'".formatted(intake.position().get(TABLE)));
+    }
+    InputSchema schema = Schemas.in(own).of(intake.input());
+    boolean lacksFields =
+        from != 0
+            && hasGainedFields(
+                schema, Integer.parseInt(intake.position().getOrDefault(SCHEMA, "0")));
+    if (lacksFields && intake.hasSkipped()) {
+      throw intake.mismatch(
+          "its input has a new field, and to fill that in would bring back the rows that were skipped");
     }
     Optional<ConsumerStatus> kept =
         head.consumers().stream()
@@ -111,29 +128,42 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
       if (from != 0 && kept.filter(it -> fromId.equals(it.versionId())).isEmpty()) {
         upstream.saveConsumer(consumer, from, fromId, null);
       }
-      if (head.version() > from) {
+      if (head.version() > from || (lacksFields && head.version() == from)) {
         checkFits(head, intake.input());
         if (from == 0 && kept.isEmpty()) {
           // So that the version stays while it is loaded.
           upstream.saveConsumer(consumer, head.version(), head.versionId(), null);
         }
-        SourceBatch batch =
-            SourceBatch.ofLines(
+        Map<String, String> position =
+            new HashMap<>(
                 Map.of(
                     TABLE,
                     table,
                     VERSION,
                     Long.toString(head.version()),
                     VERSION_ID,
-                    head.versionId()),
-                out ->
-                    copy(from, fromId, head, new UpsertLines(out, intake.input().deleteMarker())));
+                    head.versionId()));
+        if (schema.number() > 0) {
+          position.put(SCHEMA, Integer.toString(schema.number()));
+        }
+        SourceBatch batch =
+            SourceBatch.ofLines(
+                position,
+                out -> {
+                  var lines = new UpsertLines(out, intake.input().deleteMarker());
+                  if (head.version() > from) {
+                    copy(from, fromId, head, lines);
+                  }
+                  if (lacksFields) {
+                    copy(0, null, head, lines);
+                  }
+                });
         intake.accept(intake.reloads() ? batch.asSnapshot() : batch);
         upstream.saveConsumer(consumer, head.version(), head.versionId(), null);
       }
     } catch (DeltaForgeException e) {
       throw e.code() == ErrorCode.EXPIRED && from != 0
-          ? intake.lost(
+          ? intake.mismatch(
               "the upstream store has cleaned up version %d, or has another history"
                   .formatted(from))
           : e;
@@ -143,6 +173,14 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
   @Override
   public void close() {
     upstream.close();
+  }
+
+  /** A batch may have been parsed in any version after the one that its read began in. */
+  private static boolean hasGainedFields(InputSchema schema, int since) {
+    return !schema.has(since)
+        || !IntStream.range(since, schema.number())
+            .filter(schema::has)
+            .allMatch(schema::losesNothingIn);
   }
 
   private void copy(long from, String fromId, Status head, OutputStream out) throws IOException {

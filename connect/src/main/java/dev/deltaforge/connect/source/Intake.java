@@ -22,20 +22,51 @@ public interface Intake {
 
   /**
    * Returns the operator's choice for what has changed since it was taken: {@code REPLAY_CHANGED},
-   * {@code SKIP_CHANGED} or {@code NONE}. A source never hears of a rollback: it only finds an
-   * earlier position.
+   * {@code SKIP_CHANGED} or {@code NONE}.
    */
   Resume choice();
 
   /** Returns whether the position is empty because the operator has asked for a reload. */
   boolean reloads();
 
+  /**
+   * Returns the replay or reload that the next accepted batch begins, if any. Until then {@link
+   * #position} and the marks are only proposed, and a failure leaves the source where it was.
+   */
+  Optional<Rewind> rewind();
+
+  /**
+   * Says what a replay or reload cannot bring back, such as "a.csv is gone". It throws unless the
+   * operator has accepted that.
+   */
+  void missing(String what);
+
+  /**
+   * Returns whether the input lacks records before the position, since an operator skipped them.
+   */
+  boolean hasSkipped();
+
   /** Returns once the batch and its position are durable. Let any failure of this pass. */
   void accept(SourceBatch batch) throws IOException;
 
   /**
-   * Returns the failure to throw if the position leads nowhere, for a reason such as "the topic is
-   * gone".
+   * Saves that the position leads nowhere, for a reason such as "the queue was cut short", and
+   * returns the failure to throw. Only a reload ends that, whatever the other system says later.
    */
   RuntimeException lost(String reason);
+
+  /**
+   * As {@link #lost}, but saves nothing. It is for a position that names something else, such as
+   * another topic's id, which every read sees again until the right URL is back.
+   */
+  RuntimeException mismatch(String reason);
+
+  /**
+   * Where a source stood before a replay or reload. A position is empty if there was none.
+   *
+   * @param left how far it had read
+   * @param reflected how much of that the input has
+   * @param wasLost whether the position had been {@linkplain #lost lost}
+   */
+  record Rewind(Map<String, String> left, Map<String, String> reflected, boolean wasLost) {}
 }

@@ -9,7 +9,7 @@ import java.util.Map;
 /**
  * Some records, and the position that follows them.
  *
- * @param position is repeated in every entry of the batch log, so it may have 16,000 characters at
+ * @param position is repeated in every entry of the batch log, so it may have 24,000 characters at
  *     most
  * @param lines writes the records, or is null if they are in {@code files}
  * @param marks see {@link #marking}

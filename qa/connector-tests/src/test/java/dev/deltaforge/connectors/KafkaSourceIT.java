@@ -31,6 +31,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source on a real broker. */
 @Tag("ordered")
@@ -228,6 +230,75 @@ class KafkaSourceIT {
     stops("lost its position", "have lost messages");
     put(0, "d", "1");
     stops("lost its position", "have lost messages");
+    assertThat(synced(Resume.RELOAD)).isEqualTo("a=1 b=1 c=1 d=1");
+  }
+
+  @Test
+  void aReplayNamesExpiredMessagesAndLeavesEveryChoiceOpen() throws Exception {
+    put(0, "a", "1");
+    synced(Resume.NONE);
+    put(0, "b", "1");
+    put(0, "c", "1");
+    synced(Resume.NONE);
+    expire(0, 2);
+    library.store.rollBack("undo", 1, true);
+    for (Resume choice : List.of(Resume.REPLAY, Resume.RELOAD)) {
+      assertThatThrownBy(() -> synced(choice))
+          .hasMessageContainingAll("offsets 0:1.", "-remaining");
+    }
+    assertThat(synced(Resume.SKIP)).isEqualTo("a=1");
+
+    library.store.rollBack("again", 1, true);
+    assertThat(synced(Resume.REPLAY_REMAINING)).isEqualTo("a=1 c=1");
+  }
+
+  @Test
+  void theSkippedOffsetsOfOneTopicDropNothingOfTheNext() throws Exception {
+    add(Map.of("skip", "0:0"));
+    put(0, "bad", "1");
+    synced(Resume.NONE);
+    String first = url;
+    url = kafka.create(topic + "-next", 1);
+    try (var producer = kafka.producer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic + "-next", "a", book("a", "1"))).get();
+    }
+    add(Map.of("skip", "0:0"));
+    stops("another topic");
+    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContainingAll("'skip'", "0:0");
+
+    String next = url;
+    url = first;
+    add(Map.of());
+    assertThat(synced(Resume.NONE)).isEmpty();
+    url = next;
+    add(Map.of());
+    assertThat(synced(Resume.RELOAD)).isEqualTo("a=1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBrokerFromABackupStopsTheSourceHoweverFarItHasGrown(
+      boolean looksInBetween, @TempDir Path backup) throws Exception {
+    put(0, "a", "1");
+    Path data = kafka.folder.resolve("data");
+    kafka.kill();
+    assertThat(new ProcessBuilder("cp", "-a", "" + data, "" + backup).start().waitFor()).isZero();
+    kafka.start();
+    put(0, "b", "1");
+    synced(Resume.NONE);
+    kafka.kill();
+    Files.move(data, backup.resolve("lost"));
+    Files.move(backup.resolve("data"), data);
+    kafka.start();
+    kafka.awaitEnd(topic, 0, 1);
+    if (looksInBetween) {
+      stops("lost its position", "ends at offset 1");
+    }
+    put(0, "c", "1");
+    put(0, "d", "1");
+    // Another definition gets new consumers, as another process would have.
+    add(Map.of("format", "json"));
+    stops("lost its position", looksInBetween ? "ends at offset 1" : "have lost messages");
     assertThat(synced(Resume.RELOAD)).isEqualTo("a=1 b=1 c=1 d=1");
   }
 

@@ -94,6 +94,9 @@ public record BatchEntry(
             (name, it) -> it.pausedAt(rollback.sources().getOrDefault(name, SourcePoint.START)));
       } else if (batch.source() != null) {
         after.put(batch.source().name(), batch.source().to());
+        for (String other : batch.source().replaces()) {
+          after.computeIfPresent(other, (name, it) -> it.pausedAt(SourcePoint.START));
+        }
       }
     }
     return after;
@@ -105,7 +108,13 @@ public record BatchEntry(
    */
   boolean isContinuedBy(List<Batch> between, Batch batch) {
     SourceMove move = batch.source();
-    return move == null || Objects.equals(move.from(), positionsAfter(between).get(move.name()));
+    if (move == null) {
+      return true;
+    }
+    Map<String, SourcePosition> now = positionsAfter(between);
+    return Objects.equals(move.from(), now.get(move.name()))
+        && (!batch.snapshot()
+            || move.replaces().equals(SourceMove.sharing(move.name(), batch.input(), now)));
   }
 
   /** Returns the files that the sources' positions name. */

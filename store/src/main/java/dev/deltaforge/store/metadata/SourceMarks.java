@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The part of a source's position that is too large for a log entry, such as the files taken: a map
@@ -27,16 +28,28 @@ import java.util.Optional;
  */
 public final class SourceMarks implements AutoCloseable {
   private static final String PREFIX = "marks.";
+  private static final long NEWEST = Long.MAX_VALUE;
 
   private final Storage storage;
   private final List<Segment> segments;
+  private final long asOf;
   private final SegmentReader reader;
   private final ZSetCursor lookups;
   private final RowReader in = new RowReader();
 
+  /** A key's value from a step on. It is empty for none. */
+  public record Mark(long step, String value) {}
+
+  /** Opens the newest marks. */
   public SourceMarks(Storage storage, List<Segment> segments) {
+    this(storage, segments, NEWEST);
+  }
+
+  /** Opens the marks as they were after a step. */
+  public SourceMarks(Storage storage, List<Segment> segments, long asOf) {
     this.storage = storage;
     this.segments = segments;
+    this.asOf = asOf;
     reader = new SegmentReader(storage);
     lookups = reader.set(segments);
   }
@@ -57,38 +70,60 @@ public final class SourceMarks implements AutoCloseable {
     return dead;
   }
 
-  /** Returns a key's newest value. Keys cost least in their order. */
+  /** Returns a key's value. Keys cost least in their order. */
   public Optional<String> get(String key) {
-    RowWriter prefix = prefixOf(key);
-    String value = "";
-    for (Cursor rows = lookups.select(prefix.bytes(), prefix.length()); rows.next(); ) {
-      value = in.reset(rows.row(), prefix.length() + Long.BYTES).readString();
-    }
-    return Optional.of(value).filter(it -> !it.isEmpty());
+    return valueIn(history(key), asOf);
   }
 
-  /** Writes the marks of a new step, which sets these values. */
+  /** Returns all values that a key has had, oldest first, also after this view's step. */
+  public List<Mark> history(String key) {
+    RowWriter prefix = prefixOf(key);
+    List<Mark> history = new ArrayList<>();
+    for (Cursor rows = lookups.select(prefix.bytes(), prefix.length()); rows.next(); ) {
+      in.reset(rows.row(), prefix.length());
+      history.add(new Mark(in.readFixed(Long.BYTES), in.readString()));
+    }
+    return history;
+  }
+
+  /** Throws if any of the marks is damaged. */
+  public void readAll() {
+    for (Cursor rows = allRows(); rows.next(); ) {
+      var unused = keyOf(rows);
+    }
+  }
+
+  /** Writes the marks of a new step, which are these marks with some more values. */
   public List<Segment> plus(String source, long step, Map<String, String> values) {
+    List<Segment> base = asOf == NEWEST ? segments : rewound(source, step, values.keySet());
     if (values.isEmpty()) {
-      return segments;
+      return base;
     }
     List<byte[]> rows =
         values.entrySet().stream().map(it -> rowOf(it.getKey(), step, it.getValue())).toList();
     try (SegmentFile file = newFile(source, step)) {
-      List<Segment> next = ArchivedIds.plus(segments, rows, file, storage);
+      List<Segment> next = ArchivedIds.plus(base, rows, file, storage);
       file.finish();
       return next;
     }
   }
 
-  /** Writes the marks of a new step, which are those of an {@code earlier} one. */
-  public List<Segment> rewound(String source, long step, long earlier) {
+  private static Optional<String> valueIn(List<Mark> history, long step) {
+    String value = "";
+    for (Mark mark : history) {
+      value = mark.step <= step ? mark.value : value;
+    }
+    return Optional.of(value).filter(it -> !it.isEmpty());
+  }
+
+  /** Adds the rows that undo all later steps, but for the keys that the new step sets itself. */
+  private List<Segment> rewound(String source, long step, Set<String> except) {
     if (segments.isEmpty()) {
       return segments;
     }
     try (SegmentFile file = newFile(source, step)) {
       SegmentWriter writer = file.segment(SegmentWriter.Layout.PROBED);
-      Cursor rows = MergingCursor.of(segments.stream().map(reader::cursor).toList());
+      Cursor rows = allRows();
       for (boolean hasRow = rows.next(); hasRow; ) {
         String key = keyOf(rows);
         String then = "";
@@ -96,10 +131,10 @@ public final class SourceMarks implements AutoCloseable {
         for (; hasRow && keyOf(rows).equals(key); hasRow = rows.next()) {
           long since = in.readFixed(Long.BYTES);
           now = in.readString();
-          then = since <= earlier ? now : then;
+          then = since <= asOf ? now : then;
           writer.add(rows.row(), rows.length(), 1);
         }
-        if (!then.equals(now)) {
+        if (!then.equals(now) && !except.contains(key)) {
           byte[] row = rowOf(key, step, then);
           writer.add(row, row.length, 1);
         }
@@ -113,6 +148,10 @@ public final class SourceMarks implements AutoCloseable {
   @Override
   public void close() {
     reader.close();
+  }
+
+  private Cursor allRows() {
+    return MergingCursor.of(segments.stream().map(reader::cursor).toList());
   }
 
   private String keyOf(Cursor rows) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * How much of a source the inputs reflect. Each version records one for each source.
@@ -16,18 +17,31 @@ import java.util.TreeMap;
  * @param step how many batches had moved the source. It selects the source's marks of that time
  * @param position in the source's own terms; empty at the start
  * @param reloads whether the operator has asked to start over, and nothing has been taken since
+ * @param of the kind of URL and the input that it is a position of; null at the start and in format
+ *     6
+ * @param pausedAfter the steps at which the source stood when the inputs were returned to this
+ *     point. The step after each is the operator's answer
  */
 public record SourcePoint(
     long step,
     Map<String, String> position,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean reloads)
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean reloads,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Subject of,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> pausedAfter)
     implements Serializable {
-  public static final SourcePoint START = new SourcePoint(0, Map.of(), false);
+  public static final SourcePoint START = new SourcePoint(0, Map.of(), false, null, List.of());
 
-  /** A restore has left some of the source's batches out. */
-  public static final SourcePoint UNKNOWN = new SourcePoint(-1, Map.of(), false);
+  /** A restore has left out some of the batches that the source's position rests on. */
+  public static final SourcePoint UNKNOWN = new SourcePoint(-1, Map.of(), false, null, List.of());
 
   private static final String FIELD = "sources";
+
+  /** What a position is a position of. {@code prefix} is how the source's URL begins. */
+  public record Subject(String prefix, String input) implements Serializable {}
+
+  public SourcePoint {
+    pausedAfter = Objects.requireNonNullElse(pausedAfter, List.of());
+  }
 
   /** Returns the points that a version records, by source. */
   public static Map<String, SourcePoint> savedIn(Version version) {
@@ -45,15 +59,36 @@ public record SourcePoint(
     Map<String, SourcePoint> points = savedIn(base);
     for (Batch batch : batches) {
       if (batch.operation() instanceof Operation.Rollback rollback) {
+        Map<String, SourcePoint> undone = points;
         points = new TreeMap<>(rollback.sources());
+        for (var it : undone.entrySet()) {
+          points.put(it.getKey(), points.getOrDefault(it.getKey(), START).undoing(it.getValue()));
+        }
       } else if (batch.source() != null) {
         SourcePosition to = batch.source().to();
-        points.put(batch.source().name(), Objects.requireNonNullElse(to.paused(), to.point()));
+        for (String other : batch.source().replaces()) {
+          points.computeIfPresent(other, (name, it) -> START.undoing(it));
+        }
+        points.put(
+            batch.source().name(),
+            to.paused() == null ? to.point() : to.paused().undoing(to.point()));
       }
     }
     if (!points.isEmpty()) {
       // A saved report is parsed text, whose small numbers are not equal to longs.
       report.set(FIELD, Json.WIRE.read(Json.WIRE.write(points), JsonNode.class));
     }
+  }
+
+  private SourcePoint undoing(SourcePoint later) {
+    long last = later.pausedAfter.stream().reduce(later.step, Math::max);
+    return equals(UNKNOWN) || last <= step || pausedAfter.contains(last)
+        ? this
+        : new SourcePoint(
+            step,
+            position,
+            reloads,
+            of,
+            Stream.concat(pausedAfter.stream(), Stream.of(last)).toList());
   }
 }

@@ -12,7 +12,9 @@ import java.util.List;
  * @param batch the id of the batch that led here, so that no position ever comes back
  * @param prefix how the source's URL begins, which says who can understand the point
  * @param marks the source's {@link dev.deltaforge.store.metadata.SourceMarks}
- * @param paused null, or the point to which a rollback has returned the inputs
+ * @param paused null, or the point to which a rollback, or another source's snapshot, has returned
+ *     the input
+ * @param lost null, or why the other system is known not to lead on from the point
  */
 public record SourcePosition(
     String batch,
@@ -21,11 +23,12 @@ public record SourcePosition(
     String input,
     SourcePoint point,
     List<Segment> marks,
-    @JsonInclude(JsonInclude.Include.NON_NULL) SourcePoint paused)
+    @JsonInclude(JsonInclude.Include.NON_NULL) SourcePoint paused,
+    @JsonInclude(JsonInclude.Include.NON_NULL) String lost)
     implements Serializable {
 
   /** Returns this position, waiting for the operator because the inputs reflect another point. */
   public SourcePosition pausedAt(SourcePoint reflected) {
-    return new SourcePosition(batch, at, prefix, input, point, marks, reflected);
+    return new SourcePosition(batch, at, prefix, input, point, marks, reflected, lost);
   }
 }

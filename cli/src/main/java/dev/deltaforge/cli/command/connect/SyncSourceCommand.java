@@ -40,6 +40,16 @@ final class SyncSourceCommand extends WorkCommand {
           "Forget the position, and take everything again. A table then replaces the whole input.")
   boolean reload;
 
+  @Option(
+      names = "--replay-remaining",
+      description = "Replay, without what --replay named as missing.")
+  boolean replayRemaining;
+
+  @Option(
+      names = "--reload-remaining",
+      description = "Reload, without what --reload named as missing.")
+  boolean reloadRemaining;
+
   @Override
   protected int call(Service service) {
     ConnectorStatus status =
@@ -55,6 +65,8 @@ final class SyncSourceCommand extends WorkCommand {
       case REPLAY_CHANGED -> replayChanged;
       case SKIP_CHANGED -> skipChanged;
       case RELOAD -> reload;
+      case REPLAY_REMAINING -> replayRemaining;
+      case RELOAD_REMAINING -> reloadRemaining;
     };
   }
 }

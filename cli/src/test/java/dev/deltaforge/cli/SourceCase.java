@@ -1,0 +1,96 @@
+package dev.deltaforge.cli;
+
+import static dev.deltaforge.cli.Cli.json;
+import static dev.deltaforge.cli.Cli.run;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A store whose source {@code in} watches a folder, through the command and without a server. */
+abstract class SourceCase {
+  @TempDir Path folder;
+  Path store;
+  Path drop;
+
+  @BeforeEach
+  void watchAFolder() throws IOException {
+    store = init("store");
+    drop = Files.createDirectories(folder.resolve("drop"));
+    json("source", "add", store, "in", "--from", drop);
+  }
+
+  /** Returns the lines of items such as {@code a=1 b=2}. */
+  static byte[] lines(String items) {
+    return items
+        .replaceAll("(\\w+)=(\\S+) ?", "{\"id\": \"$1\", \"size\": $2}\n")
+        .getBytes(StandardCharsets.UTF_8);
+  }
+
+  static byte[] gzip(byte[] plain) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(bytes)) {
+      out.write(plain);
+    }
+    return bytes.toByteArray();
+  }
+
+  /** Publishes, and returns the table as such items. */
+  static String published(Object target) {
+    long version = json("run", target).get("version").asLong();
+    return run("changes", target, "large", "--from", 0, "--to", version).lines().stream()
+        .map(it -> it.at("/row/id").asText() + "=" + it.at("/row/size"))
+        .sorted()
+        .collect(Collectors.joining(" "));
+  }
+
+  Path init(String name) throws IOException {
+    Path jar = folder.resolve(name + ".jar");
+    Jars.sizes(jar, Shop.PLAIN);
+    json(
+        "init",
+        folder.resolve(name),
+        "--pipeline",
+        "com.example.Sizes",
+        "--jar",
+        jar,
+        "--partitions",
+        2);
+    return folder.resolve(name);
+  }
+
+  void setRepeats(String choice) {
+    json("source", "remove", store, "in");
+    json("source", "add", store, "in", "--from", drop, "--option", "repeats=" + choice);
+  }
+
+  void write(String name, String items) throws IOException {
+    Files.createDirectories(drop.resolve(name).getParent());
+    Files.write(drop.resolve(name), lines(items));
+  }
+
+  static Cli.Result sync(Path target, String... options) {
+    return run(
+        Stream.concat(Stream.of("source", "sync", target, "in", "--json"), Stream.of(options))
+            .toArray());
+  }
+
+  static String synced(Path target, String... options) {
+    sync(target, options).succeeded();
+    return published(target);
+  }
+
+  static List<Path> marksOf(Path target) throws IOException {
+    return Folders.files(target.resolve("ids")).stream()
+        .filter(it -> it.getFileName().toString().startsWith("marks."))
+        .toList();
+  }
+}

@@ -1,0 +1,46 @@
+package dev.deltaforge.connect.intake;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.deltaforge.protocol.json.Json;
+import dev.deltaforge.store.metadata.SourceMarks;
+import dev.deltaforge.store.model.SourcePoint;
+import dev.deltaforge.store.model.SourcePosition;
+import java.util.Map;
+
+/**
+ * An operator's choice to go on without what a rollback undid. The version that published the
+ * rollback is older than the choice, so the choice is kept in a mark.
+ *
+ * @param from the step to which the rollback returned
+ * @param to how far the source had read
+ */
+record Skip(long from, SourcePoint to) {
+  /** No file's path begins so. */
+  static final String MARK = "/skip";
+
+  /** Returns the marks of the step that ends a pause by skipping. */
+  static Map<String, String> marksOf(SourcePosition paused) {
+    var skip = new Skip(paused.paused().step(), paused.point());
+    return skip.from == skip.to.step()
+        ? Map.of()
+        : Map.of(MARK, new String(Json.WIRE.write(skip), UTF_8));
+  }
+
+  /** Returns where a replay starts: at a version's point, or past what was skipped from there. */
+  static SourcePoint past(SourcePoint reflected, SourceMarks marks) {
+    SourcePoint start = reflected;
+    for (SourceMarks.Mark mark : marks.history(MARK)) {
+      if (!mark.value().isEmpty() && reflected.pausedAfter().contains(mark.step() - 1)) {
+        Skip skip = Json.WIRE.read(mark.value().getBytes(UTF_8), Skip.class);
+        // A replay at that step may have brought back the mark of an earlier skip.
+        if (skip.to.step() == mark.step() - 1 && skip.from <= start.step()) {
+          start =
+              new SourcePoint(
+                  mark.step(), skip.to.position(), skip.to.reloads(), skip.to.of(), null);
+        }
+      }
+    }
+    return start;
+  }
+}
