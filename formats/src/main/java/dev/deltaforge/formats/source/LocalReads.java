@@ -7,7 +7,6 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.NonWritableChannelException;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +36,7 @@ record LocalReads(String name) {
 
   SeekableByteChannel channel() {
     SeekableByteChannel file = read(() -> Files.newByteChannel(Path.of(name)));
-    return new SeekableByteChannel() {
+    return new ReadOnlyChannel() {
       @Override
       public int read(ByteBuffer into) {
         return LocalReads.this.read(() -> file.read(into));
@@ -57,16 +56,6 @@ record LocalReads(String name) {
       public SeekableByteChannel position(long to) throws IOException {
         file.position(to);
         return this;
-      }
-
-      @Override
-      public int write(ByteBuffer bytes) {
-        throw new NonWritableChannelException();
-      }
-
-      @Override
-      public SeekableByteChannel truncate(long size) {
-        throw new NonWritableChannelException();
       }
 
       @Override

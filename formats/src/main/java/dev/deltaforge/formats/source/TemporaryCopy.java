@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
-import java.nio.channels.NonWritableChannelException;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +21,7 @@ import java.util.zip.CRC32C;
  * A stream's bytes in the temporary folder, whose faults are not the fault of the stream's data.
  * Each page has a checksum in memory, since the data need have none. For one thread.
  */
-final class TemporaryCopy implements SeekableByteChannel {
+final class TemporaryCopy implements ReadOnlyChannel {
   private static final int PAGE_BYTES = 64 << 10;
 
   private final SeekableByteChannel file;
@@ -86,16 +85,6 @@ final class TemporaryCopy implements SeekableByteChannel {
   @Override
   public long size() {
     return size;
-  }
-
-  @Override
-  public int write(ByteBuffer bytes) {
-    throw new NonWritableChannelException();
-  }
-
-  @Override
-  public SeekableByteChannel truncate(long newSize) {
-    throw new NonWritableChannelException();
   }
 
   @Override
