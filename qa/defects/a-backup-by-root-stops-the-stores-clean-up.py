@@ -24,7 +24,7 @@ def after_backups(store, who):
 
     def ask(method, path, body=None):
         connection = http.client.HTTPConnection("127.0.0.1", port, timeout=60)
-        connection.request(method, path, body)
+        connection.request(method, path, body, {"DeltaForge-Up-To": "1000000"})
         answer = connection.getresponse()
         return answer.status, answer.read().decode()
 

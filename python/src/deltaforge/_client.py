@@ -96,12 +96,15 @@ class Client:
 
     def submit_all(self, contents: Mapping[str, Content], *, id: str | None = None) -> Row:
         """Sends changes of several inputs as one batch, so that no version has only some of them."""
+        id = uuid.uuid4().hex if id is None else id
+        # So the files of a repeat are read under the rules that first accepted them.
+        batch = {"DeltaForge-Batch": urllib.parse.quote(id, safe="")}
         receipts = []
         for input, content in contents.items():
             with _opened(content) as (body, name):
-                staged = self._upload(Request("POST", _target("inputs", input, "files", name=name), body))
+                staged = self._upload(Request("POST", _target("inputs", input, "files", name=name), body, batch))
                 receipts.append(staged["receipt"])
-        target = _target("batches", uuid.uuid4().hex if id is None else id)
+        target = _target("batches", id)
         return self._ask(Request("POST", target, io.BytesIO(line_of({"receipts": receipts}))))
 
     def run(self, mode: str = "auto") -> Row:
@@ -160,7 +163,7 @@ class Client:
                 yield Step(head, changes)
             at = head
             if consumer:
-                self._ask(Request("PUT", _target("consumers", consumer, **at._asdict())))
+                self._save(consumer, at)
 
     def arrow(self, table: str, version: int | None = None) -> Any:
         """Returns one version of a table as a `pyarrow.Table`, with the types of a Parquet export."""
@@ -179,6 +182,17 @@ class Client:
 
         with ThreadPoolExecutor(4) as threads:
             return pyarrow.concat_tables(threads.map(load, range(splits)))
+
+    def _save(self, consumer: str, at: Position) -> None:
+        request = Request("PUT", _target("consumers", consumer, **at._asdict()))
+        try:
+            self._ask(request)
+        except DeltaForgeError as refusal:
+            if refusal.code != "OUTDATED":
+                raise
+            # Only a step forward needs no revision.
+            revision = self._ask(Request("GET", _target("consumers")))["revision"]
+            self._ask(dataclasses.replace(request, headers={"DeltaForge-Up-To": str(revision)}))
 
     def _ask(self, request: Request, was_sent: bool = False) -> Row:
         body = io.BytesIO()
@@ -211,7 +225,8 @@ class Client:
         body = io.BytesIO()
         try:
             with contextlib.closing(Server(url, self._token, self._tls)) as worker:
-                worker.send(dataclasses.replace(request, headers={"DeltaForge-Store": listed["store"]}), body)
+                headers = {**request.headers, "DeltaForge-Store": listed["store"]}
+                worker.send(dataclasses.replace(request, headers=headers), body)
             return _checked(request, parse(body.read()))
         except NoVerdict:
             pass

@@ -168,6 +168,14 @@ public final class Store implements AutoCloseable {
     logs.deployment().update(before -> before.withJob(job));
   }
 
+  /** As {@link #deploy}, but only if the store has no job yet. Returns whether it has this one. */
+  public boolean deployFirst(byte[] job) {
+    StoreLogs.Deployment after =
+        logs.deployment()
+            .update(before -> before.jobBytes().isEmpty() ? before.withJob(job) : before);
+    return after.equals(after.withJob(job));
+  }
+
   /** As {@link #deployment}, but free: it is the newest that this process has read. */
   public Optional<byte[]> knownDeployment() {
     return logs.deployment().known().jobBytes();

@@ -30,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -39,6 +40,9 @@ import java.util.TreeMap;
  */
 public final class Deployer {
   private final CandidateJob candidate;
+
+  /** So a command that has slept cannot undo the deployments that were made meanwhile. */
+  private OptionalLong follows = OptionalLong.empty();
 
   /** As {@link #Deployer(String, JobSpec)}, for a job that has only jars and parameters. */
   public Deployer(String pipeline, List<Path> jars, Map<String, String> parameters) {
@@ -50,14 +54,27 @@ public final class Deployer {
     this(pipeline, spec, Optional.of(Region.first(spec.zone(), spec.locale())));
   }
 
-  /** Loads a job that is to follow a store's, whose time zone and locale it inherits. */
+  /**
+   * Loads a job that is to follow a store's, whose time zone and locale it inherits. {@link
+   * #deployTo} refuses if another deployment has come between.
+   */
   public static Deployer following(Store store, String pipeline, JobSpec spec) {
-    Optional<Deployment> live = Deployment.of(store).map(Deployments::liveOrNewest);
+    Optional<Deployment> last = Deployment.of(store);
+    Optional<Deployment> live = last.map(Deployments::liveOrNewest);
     if (live.isEmpty()) {
-      return new Deployer(pipeline, spec);
+      return new Deployer(pipeline, spec).asFirst();
     }
-    return new Deployer(
-        pipeline, spec, Region.after(live.map(Deployment::region), spec.zone(), spec.locale()));
+    var deployer =
+        new Deployer(
+            pipeline, spec, Region.after(live.map(Deployment::region), spec.zone(), spec.locale()));
+    deployer.follows = OptionalLong.of(last.get().rollout().number());
+    return deployer;
+  }
+
+  /** Makes {@link #deployTo} refuse a store that has a job by then. */
+  public Deployer asFirst() {
+    follows = OptionalLong.of(0);
+    return this;
   }
 
   private Deployer(String pipeline, JobSpec spec, Optional<Region> region) {
@@ -182,7 +199,7 @@ public final class Deployer {
       var unused = preview(store);
     }
     // A job with the same label may have published its first answers since.
-    return Jobs.deploy(store, candidate, head -> checkAnswers(store, head));
+    return Jobs.deploy(store, candidate, follows, head -> checkAnswers(store, head));
   }
 
   /** Returns the candidate as a job. If it is the live job, it keeps that job's revision. */

@@ -9,6 +9,7 @@ import dev.deltaforge.engine.schema.InputFormat;
 import dev.deltaforge.engine.schema.SchemaChange;
 import dev.deltaforge.engine.schema.SchemaRetirement;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.deploy.Deployment.Rollout;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
 import dev.deltaforge.store.Store;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -31,16 +33,22 @@ import java.util.stream.Stream;
 record DeploymentWriter(Store store, CandidateJob job) {
   private static final int REMEMBERED_CODES = 100;
 
-  /** Makes {@code job} the store's job, unless it could not read the records that are kept. */
-  Deployment make(Consumer<Version> check) {
+  /**
+   * Makes {@code job} the store's job, unless it could not read the records that are kept.
+   *
+   * @param follows the number of the deployment that it is meant to follow, 0 for none; or empty
+   *     for any
+   */
+  Deployment make(OptionalLong follows, Consumer<Version> check) {
     while (true) {
       Optional<Deployment> last = Deployment.of(store);
-      if (last.isEmpty()) {
-        Deployment first = after(last, false, store.head());
-        store.deploy(first.json());
-        return first;
+      if (last.isPresent() && last.get().rollout().number() > follows.orElse(Long.MAX_VALUE)) {
+        throw new DeltaForgeException(
+            ErrorCode.OUTDATED,
+            "Deployment %d was made while this command ran, and stays. Nothing was deployed. To replace it, use deploy."
+                .formatted(last.get().rollout().number()));
       }
-      Optional<Deployment> next = tryToReplace(last.get(), check);
+      Optional<Deployment> next = last.isEmpty() ? tryToBeFirst() : tryToReplace(last.get(), check);
       if (next.isPresent()) {
         return next.get();
       }
@@ -57,6 +65,11 @@ record DeploymentWriter(Store store, CandidateJob job) {
       }
     }
     return true;
+  }
+
+  private Optional<Deployment> tryToBeFirst() {
+    return Optional.of(after(Optional.empty(), false, store.head()))
+        .filter(first -> store.deployFirst(first.json()));
   }
 
   /** Commits the job and its schemas together, unless either has been changed meanwhile. */

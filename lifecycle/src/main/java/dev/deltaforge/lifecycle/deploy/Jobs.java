@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -55,13 +56,14 @@ public final class Jobs {
 
   /** Deploys a job as it was last {@linkplain #preview previewed}, if it was. */
   public static JobCode deploy(Store store, CandidateJob candidate) {
-    return deploy(store, candidate, head -> {});
+    return deploy(store, candidate, OptionalLong.empty(), head -> {});
   }
 
   /** {@code check} may refuse the job, given the version that it is about to follow. */
-  static JobCode deploy(Store store, CandidateJob candidate, Consumer<Version> check) {
+  static JobCode deploy(
+      Store store, CandidateJob candidate, OptionalLong follows, Consumer<Version> check) {
     new Deployments(store).settleIfFailed();
-    JobCode job = load(store, new DeploymentWriter(store, candidate).make(check));
+    JobCode job = load(store, new DeploymentWriter(store, candidate).make(follows, check));
     new Deployments(store).settle();
     return job;
   }

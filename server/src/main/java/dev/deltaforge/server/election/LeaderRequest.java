@@ -17,8 +17,9 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 
 /**
- * Work that needs the cluster, and so the leader. It is safe to execute one twice. The simple names
- * and the components of these records travel between servers.
+ * Work that needs the cluster, and so the leader. A second leader may execute it again, so each is
+ * harmless to repeat, or has an id that the store keeps, or names the state that it applies to. The
+ * simple names and the components of these records travel between servers.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -85,7 +84,7 @@ public final class StoreElection implements Election {
 
   @Override
   public JsonNode ask(LeaderRequest request) {
-    var call = new Call(UUID.randomUUID(), request);
+    Call call = forwarder.open(request);
     var withoutLeader = new Timer();
     try {
       while (!closed) {
@@ -110,6 +109,8 @@ public final class StoreElection implements Election {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } finally {
+      forwarder.close(call);
     }
     throw LeaderRequest.serverStopping();
   }
@@ -129,7 +130,11 @@ public final class StoreElection implements Election {
 
   private Reply execute(String sender, Call call) {
     requireListed(sender);
-    return terms.own().leader().map(leader -> forwarder.answer(call, leader)).orElse(Reply.NOT_YET);
+    return terms
+        .own()
+        .leader()
+        .map(leader -> forwarder.answer(sender, call, leader))
+        .orElse(Reply.NOT_YET);
   }
 
   /** A server of a copy of the store has the same key, but this store does not list it. */

@@ -3,6 +3,7 @@ package dev.deltaforge.server.http;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Names;
+import dev.deltaforge.protocol.Headers;
 import io.javalin.http.Context;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import org.eclipse.jetty.util.UrlEncoded;
 
 /** Reads a request's path and query, and refuses a bad value by name. */
@@ -72,10 +74,23 @@ public final class RequestParameters {
     return text(name).stream().mapToLong(value -> parse(name, value, 0, Long.MAX_VALUE)).findAny();
   }
 
-  /** Returns a limit that a header gives, or else the highest number. */
-  public static long limitInHeader(Context request, String name) {
-    String value = request.header(name);
-    return value == null ? Long.MAX_VALUE : parse(name, value, 0, Long.MAX_VALUE);
+  /** Returns the newest version, deployment or revision that the sender has seen, if it says. */
+  public OptionalLong upTo() {
+    String value = request.header(Headers.UP_TO);
+    return value == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(parse(Headers.UP_TO, value, 0, Long.MAX_VALUE - 1));
+  }
+
+  /** As {@link #upTo}, for a request whose late copy would act on a later one of {@code what}. */
+  public long requiredUpTo(String what, LongSupplier newest) {
+    return upTo()
+        .orElseThrow(
+            () ->
+                new DeltaForgeException(
+                    ErrorCode.OUTDATED,
+                    "Name the newest %s that you mean, so that a late copy of this request cannot act on a later one. Nothing was changed. Send the header '%s: %d'."
+                        .formatted(what, Headers.UP_TO, newest.getAsLong())));
   }
 
   public long requiredNumber(String name) {

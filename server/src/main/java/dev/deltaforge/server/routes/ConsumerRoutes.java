@@ -9,7 +9,6 @@ import static io.javalin.http.HandlerType.PUT;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConsumerLimit;
-import dev.deltaforge.protocol.Headers;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.store.Consumers;
@@ -45,9 +44,7 @@ public record ConsumerRoutes(Consumers consumers) {
 
   /** Returns the revision of the consumers and connectors that a request has seen. */
   static long revisionIn(Context request) {
-    return request.header(Headers.UP_TO) == null
-        ? Revisions.NONE_SEEN
-        : Math.min(RequestParameters.limitInHeader(request, Headers.UP_TO), Revisions.ALL_SEEN - 1);
+    return new RequestParameters(request).upTo().orElse(Revisions.NONE_SEEN);
   }
 
   private void list(Context request) throws IOException {

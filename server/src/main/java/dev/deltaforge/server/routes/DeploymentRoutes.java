@@ -5,7 +5,6 @@ import static dev.deltaforge.server.http.AccessRole.READ;
 import static io.javalin.http.HandlerType.GET;
 import static io.javalin.http.HandlerType.POST;
 
-import dev.deltaforge.protocol.Headers;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.server.service.LocalService;
@@ -27,7 +26,10 @@ public record DeploymentRoutes(LocalService service) {
   }
 
   private void cancel(Context request) throws IOException {
-    long upTo = RequestParameters.limitInHeader(request, Headers.UP_TO);
+    long upTo =
+        new RequestParameters(request)
+            .requiredUpTo(
+                "deployment", () -> service.deployments().at("/deployments/0/number").asLong());
     Responses.json(request, Map.of("cancelled", service.cancelDeployment(upTo)));
   }
 }

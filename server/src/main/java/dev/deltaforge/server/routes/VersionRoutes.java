@@ -8,7 +8,6 @@ import static io.javalin.http.HandlerType.POST;
 import dev.deltaforge.client.Service;
 import dev.deltaforge.engine.report.VersionReport;
 import dev.deltaforge.lifecycle.deploy.BundleSweep;
-import dev.deltaforge.protocol.Headers;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.store.Pin;
@@ -88,11 +87,14 @@ public final class VersionRoutes {
             .or(retention::age);
     Responses.json(
         request,
-        BundleSweep.after(
-            store.clean(
-                new RetentionOptions(keep, age),
-                RequestParameters.limitInHeader(request, Headers.UP_TO)),
-            store));
+        BundleSweep.after(store.clean(new RetentionOptions(keep, age), lastToClean(given)), store));
+  }
+
+  /** A clean-up without options does only what the server does by itself. */
+  private long lastToClean(RequestParameters given) {
+    return given.text("keep").or(() -> given.text("keep_seconds")).isEmpty()
+        ? given.upTo().orElse(Long.MAX_VALUE)
+        : given.requiredUpTo("version", store::peekHead);
   }
 
   private synchronized Instant extend(long version, Duration length) {

@@ -6,10 +6,12 @@ import { count } from "./format.js";
 const NOTICE_MS = 10_000;
 
 let noticeTimer;
+let shownDeployment;
 
 export const mayAdminister = (role) => role === "admin";
 
 export function drawActions({ status, activity: { role, running, verifying } }) {
+  shownDeployment = status.deployment?.number;
   byId("run").hidden = role !== "write" && !mayAdminister(role);
   byId("cancel").hidden = !mayAdminister(role) || !(running || verifying.length);
   byId("cancel").textContent = running ? "Cancel run" : "Cancel verification";
@@ -24,9 +26,9 @@ function notify(tone, text) {
 }
 
 /** Sends a request and tells what came of it. Returns whether it succeeded. */
-async function act(method, path, query, describe) {
+async function act(method, path, query, describe, headers) {
   try {
-    notify("good", describe(await send(method, path, query)));
+    notify("good", describe(await send(method, path, query, headers)));
     return true;
   } catch (error) {
     // The banner is about to say why a run failed.
@@ -48,12 +50,12 @@ export function release(input, key, fingerprint) {
 export const approve = (hold) => act("PUT", `approvals/${hold}`, [], () => "Approved. It will now be published.");
 
 /** A button that is truly disabled would lose the keyboard's focus. */
-function bind(id, path, describe) {
+function bind(id, path, describe, headers) {
   const button = byId(id);
   button.onclick = async () => {
     if (button.ariaDisabled) return;
     button.ariaDisabled = "true";
-    await act("POST", path, [], describe);
+    await act("POST", path, [], describe, headers?.());
     button.ariaDisabled = null;
   };
 }
@@ -65,6 +67,9 @@ bind("cancel", "cancellations", ({ cancelled }) => {
   if (cancelled.includes("run")) return "Cancelled. The batches stay pending.";
   return cancelled.length ? "Cancelled the verification." : "Nothing was under way.";
 });
-bind("cancel-deployment", "deployments/cancellations", ({ cancelled }) =>
-  cancelled ? "The deployment is cancelled. The old job stays live." : "No deployment was being built.",
+bind(
+  "cancel-deployment",
+  "deployments/cancellations",
+  ({ cancelled }) => (cancelled ? "The deployment is cancelled. The old job stays live." : "No deployment was being built."),
+  () => ({ "DeltaForge-Up-To": shownDeployment }),
 );

@@ -31,9 +31,9 @@ function keepDigits(key, value, context) {
   return new Digits(context?.source ?? `${Math.abs(value) > Number.MAX_SAFE_INTEGER ? "≈" : ""}${value}`);
 }
 
-async function request(path, query = [], method = "GET") {
+async function request(path, query = [], method = "GET", more = {}) {
   const token = sessionStorage.getItem(TOKEN);
-  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  const headers = token ? { ...more, Authorization: `Bearer ${token}` } : more;
   const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, { method, headers });
   if (!response.ok) {
     const problem = await response.json().catch(() => ({ detail: response.statusText }));
@@ -45,7 +45,7 @@ async function request(path, query = [], method = "GET") {
 export const get = async (path, query) => (await request(path, query)).json();
 
 /** The token travels in a header and never in a cookie, so another site's page cannot use it. */
-export const send = async (method, path, query) => (await request(path, query, method)).json();
+export const send = async (method, path, query, headers) => (await request(path, query, method, headers)).json();
 
 export async function getRows(table, query) {
   const response = await request(`tables/${encodeURIComponent(table)}/rows`, query);

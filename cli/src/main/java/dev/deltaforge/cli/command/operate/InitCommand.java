@@ -41,7 +41,7 @@ public final class InitCommand extends Subcommand {
   public Integer call() {
     Deployer deployer = new Deployer(pipeline, job.bundle.spec());
     try (Store store = withoutJob(job.storage())) {
-      JobCode code = deployer.deployTo(store);
+      JobCode code = deployer.asFirst().deployTo(store);
       store.reserveSpace();
       Created created =
           new Created(

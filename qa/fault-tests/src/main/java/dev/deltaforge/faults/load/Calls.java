@@ -114,8 +114,8 @@ final class Calls {
     return record(new Status(answer.call(), headOf(status), status.required("accepted").asLong()));
   }
 
-  Answer post(String server, String path, String body) {
-    return succeeded(path, http.send(server, "POST", path, body.getBytes(UTF_8), TIMEOUT));
+  Answer post(String server, String path, String body, String... headers) {
+    return succeeded(path, http.send(server, "POST", path, body.getBytes(UTF_8), TIMEOUT, headers));
   }
 
   Head run(String server, String mode) {

@@ -62,10 +62,15 @@ final class RollbackClient {
     return accepted.get();
   }
 
-  /** Returns the oldest version that is still kept. */
+  /** Returns the oldest version that is still kept. It counts from whichever is the newest. */
   private long cleanUp(int keep) {
     return calls
-        .post(calls.anyServer(), "/v1/cleanups?keep=" + keep, "")
+        .post(
+            calls.anyServer(),
+            "/v1/cleanups?keep=" + keep,
+            "",
+            "DeltaForge-Up-To",
+            Integer.toString(Integer.MAX_VALUE))
         .json()
         .required("oldest_kept")
         .asLong();

@@ -48,11 +48,16 @@ public final class Http {
     return send(server, "GET", path, new byte[0], timeout);
   }
 
-  public Answer send(String server, String method, String path, byte[] body, Duration timeout) {
+  /** {@code headers} has names and values in turn. */
+  public Answer send(
+      String server, String method, String path, byte[] body, Duration timeout, String... headers) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(server + path))
             .method(method, BodyPublishers.ofByteArray(body))
             .timeout(timeout);
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }
