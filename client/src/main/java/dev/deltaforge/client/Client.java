@@ -45,6 +45,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -126,6 +127,7 @@ public final class Client implements Service {
       return servers.ask(
           Uploads.request(batch, "/takeover")
               .withEach("from", from)
+              .with("call", UUID.randomUUID())
               .with("ignore_table_log", batch.ignoresTableLog() ? true : null),
           Submitted.class);
     }
@@ -148,7 +150,9 @@ public final class Client implements Service {
   }
 
   private static Request takeoverOf(NewBatch batch, List<String> locations) {
-    return Uploads.request("POST", batch, "/takeover").withEach("from", locations);
+    return Uploads.request("POST", batch, "/takeover")
+        .withEach("from", locations)
+        .with("call", UUID.randomUUID());
   }
 
   /** Uploads one file of a future batch. Returns a receipt that any machine can {@link #accept}. */

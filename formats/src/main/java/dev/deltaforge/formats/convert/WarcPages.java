@@ -40,6 +40,7 @@ public final class WarcPages implements FieldChunker.Records {
   private final String deleteMarker;
   private final Consumer<SkippedRecords> onSkipped;
   private final HeapLimits limits;
+  private boolean deletesOnlyMissingPages;
   private InputStream in;
   private WarcRecord.Reader archive;
   private final DistantRequests requests = new DistantRequests();
@@ -104,6 +105,12 @@ public final class WarcPages implements FieldChunker.Records {
     this.gather = gather;
     this.deleteMarker = deleteMarker;
     this.onSkipped = onSkipped;
+  }
+
+  /** If asked, a redirect or an image gives no line, so that only a 404 or a 410 deletes. */
+  public WarcPages deletingOnlyMissingPages(boolean isAsked) {
+    deletesOnlyMissingPages = isAsked;
+    return this;
   }
 
   @Override
@@ -246,6 +253,11 @@ public final class WarcPages implements FieldChunker.Records {
           method.equals("HEAD")
               ? capture.discarded("it answers a HEAD request")
               : WarcCapture.SILENT;
+    }
+    if (deletesOnlyMissingPages
+        && capture.kind() == WarcCapture.Kind.GONE
+        && !List.of(404, 410).contains(capture.head().status())) {
+      capture = WarcCapture.SILENT;
     }
     return lineOf(record, url, key, capture);
   }

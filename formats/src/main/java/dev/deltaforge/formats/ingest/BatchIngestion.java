@@ -16,6 +16,7 @@ import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.parse.Parser.ParseConfig;
 import dev.deltaforge.formats.source.FileSource;
+import dev.deltaforge.formats.source.Reading;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Kind;
@@ -131,6 +132,12 @@ record BatchIngestion(
     return earlier.filter(first -> first.input().equals(input.name())).isPresent();
   }
 
+  /** Returns false if the input is as an earlier job had it, so that no task can find it. */
+  boolean hasDeclaredInput() {
+    return job.hasInput(input.name())
+        && job.input(Optional.of(input.name())).orderField().equals(input.orderField());
+  }
+
   /** Returns whether all but its lines is as in this accepted batch. */
   boolean mayRepeat(Receipt first) {
     return first.input().equals(input.name()) && new Repeat(first).isOfKind(isSnapshot());
@@ -152,7 +159,7 @@ record BatchIngestion(
         destination,
         compress ? Layout.BULKY : Layout.PASSING,
         knownBytes,
-        isRepeat());
+        isRepeat() ? new Repeat(earlier.orElseThrow()).reading() : Reading.NEW);
   }
 
   StagedBatch staged(ParsedFile lines, String partialExport, FileKey fileKey) {
@@ -233,12 +240,17 @@ record BatchIngestion(
     boolean isSame =
         files.stream().allMatch(file -> file.input().equals(input.name()))
             && repeat.hasSame(lines, input, isSnapshot());
-    if (!isSame && files.stream().anyMatch(file -> file.schemaVersion() != schema.number())) {
+    if (!isSame
+        && files.stream()
+            .anyMatch(
+                file ->
+                    file.schemaVersion() != schema.number()
+                        || !Optional.ofNullable(file.orderField()).equals(input.orderField()))) {
       throw new BatchRefusedException(
           ErrorCode.ID_REUSED,
           """
           Batch '%s' was accepted before, as input version %d. These files were staged in another \
-          schema, and so cannot be compared with it. Nothing changed. To have them compared, stage \
+          schema or order, and so cannot be compared with it. Nothing changed. To have them compared, stage \
           them again with the batch's id in the header DeltaForge-Batch."""
               .formatted(submission.id(), repeat.first().number()));
     }

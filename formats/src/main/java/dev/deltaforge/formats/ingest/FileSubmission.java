@@ -13,17 +13,28 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.metadata.RequestKeys;
 import dev.deltaforge.store.model.Batch;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
-/** Accepts the files at some locations as one batch, and tries again if something overtakes it. */
+/**
+ * Accepts the files at some locations as one batch, and tries again if something overtakes it.
+ *
+ * @param call as in {@link TakeoverCall}, if a client asks
+ */
 record FileSubmission(
-    Ingest ingest, Store store, JointBatch batch, Optional<Runner> runner, Asker asker) {
+    Ingest ingest,
+    Store store,
+    JointBatch batch,
+    Optional<Runner> runner,
+    Asker asker,
+    String call) {
   private static final int MOST_TRIES = 5;
 
   Submitted submit() {
@@ -32,8 +43,12 @@ record FileSubmission(
       List<String> locations = batch.shares().get(i).locations();
       keys.get(i).noteFiles(() -> keysOfUnlisted(locations));
     }
+    RequestKeys files = BatchKeys.joining(keys);
     try {
-      return store.attempt(batch.id(), BatchKeys.joining(keys), attempt -> submit(attempt, keys));
+      return store.attempt(
+          batch.id(),
+          asker == Asker.CLIENT ? new TakeoverCall(batch, call, files) : files,
+          attempt -> submit(attempt, keys));
     } finally {
       keys.forEach(BatchKeys::close);
       ingest.markings().end(batch.id());
@@ -87,7 +102,7 @@ record FileSubmission(
     boolean isRepeat = shares.stream().allMatch(BatchIngestion::isRepeat);
     InboxClaim inbox = new InboxClaim(store, ingestion.upload(), id, batch.locations(), asker);
     if (!inbox.paths().isEmpty()) {
-      ingestion.savingRefetch(inbox.paths());
+      ingestion.savingRefetch();
     }
     boolean isRead = false;
     try {
@@ -114,8 +129,9 @@ record FileSubmission(
       }
       StagedAcceptance.noteLines(keys, staged);
       Batch read = ingestion.batch(staged, ingest.orderKinds(), any -> {});
+      Batch noted = isRepeat || inbox.paths().isEmpty() ? read : noted(read, inbox);
       isRead = true;
-      return ingestion.submitted(ingestion.accept(read, inbox::takeOver), staged);
+      return ingestion.submitted(ingestion.accept(noted, inbox::takeOver), staged);
     } catch (DeltaForgeException e) {
       // A file that has just been moved away may also look like a failure of the storage.
       boolean mayBeMoot =
@@ -126,8 +142,65 @@ record FileSubmission(
       } else if (isRead) {
         throw e;
       }
-      Receipt first = inbox.settled().filter(ingestion::mayRepeat).orElseThrow(() -> e);
-      return ingestion.settled(first, asker);
+      Receipt first =
+          inbox
+              .settled()
+              .filter(ingestion::mayRepeat)
+              .filter(it -> cameAs(it, inbox))
+              .orElseThrow(() -> e);
+      return ingestion.settled(first);
     }
+  }
+
+  /** Keeps with the batch what a repeat is compared with, once files have left the inbox. */
+  private Batch noted(Batch read, InboxClaim inbox) {
+    String content = ContentNotes.with(read.content(), ContentNotes.PATHS, keyOfPaths(inbox));
+    return new Batch(
+        read.id(),
+        read.input(),
+        ContentNotes.with(content, ContentNotes.LEFT, inbox.keyOfStaying()),
+        read.snapshot(),
+        read.received(),
+        read.parts());
+  }
+
+  /** Returns whether an accepted batch named these paths, with the files that are still there. */
+  private boolean cameAs(Receipt first, InboxClaim inbox) {
+    Optional<String> paths = ContentNotes.in(first.content(), ContentNotes.PATHS);
+    if (paths.isEmpty()) {
+      return batch.locations().stream().allMatch(inbox::has) && inbox.isHeldBy(first);
+    }
+    Optional<String> left = inbox.keyOfLeft();
+    // A shell passes a wildcard on as it is, once the first try has taken all that it stood for.
+    if (left.isEmpty()
+        && batch.locations().stream().allMatch(inbox::has)
+        && inbox.paths().stream().anyMatch(it -> it.matches(".*[*?\\[].*"))) {
+      return true;
+    }
+    return paths.get().equals(keyOfPaths(inbox))
+        && (left.isEmpty() || left.equals(ContentNotes.in(first.content(), ContentNotes.LEFT)));
+  }
+
+  /** Identifies each input's inbox paths, and the bytes of its other files. */
+  private String keyOfPaths(InboxClaim inbox) {
+    return RequestKeys.keyOf(
+        batch.shares().stream().map(it -> keyOfPaths(it.locations(), inbox)).toList());
+  }
+
+  private String keyOfPaths(List<String> locations, InboxClaim inbox) {
+    List<String> others = locations.stream().filter(it -> !inbox.has(it)).toList();
+    // A pipe cannot be read twice, so it matches nothing.
+    Optional<List<FileKey>> files =
+        others.isEmpty()
+            ? Optional.of(List.of())
+            : others.stream().anyMatch(FileSources::isPipe)
+                ? Optional.empty()
+                : keysOfUnlisted(others);
+    return files
+        .map(
+            all ->
+                RequestKeys.keyOf(
+                    inbox.pathsOf(locations), all.stream().map(FileKey::plain).toList()))
+        .orElseGet(() -> UUID.randomUUID().toString());
   }
 }

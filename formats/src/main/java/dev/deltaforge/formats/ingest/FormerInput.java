@@ -30,10 +30,6 @@ public record FormerInput(
   @ReplacesSurrogates
   private record UnknownAndBoth() {}
 
-  static boolean isStandIn(Input<?> input) {
-    return input.type().getName().startsWith(FormerInput.class.getName());
-  }
-
   /** Returns an input that is good for parsing, and has neither the job's class nor its checks. */
   public Input<?> standIn(String name) {
     InputLayout layout = Schemas.UNCHANGED.layoutOf(name, format);

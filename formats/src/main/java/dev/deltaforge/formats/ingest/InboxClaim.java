@@ -19,6 +19,7 @@ import dev.deltaforge.store.io.Inbox;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.metadata.RequestKeys;
 import dev.deltaforge.store.model.Batch;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,8 +83,7 @@ final class InboxClaim {
               ? inbox.plainPathOf(location)
               : inbox.pathOf(location).orElse(null));
     }
-    this.paths =
-        locations.stream().map(pathsByLocation::get).filter(Objects::nonNull).sorted().toList();
+    this.paths = pathsOf(locations);
     this.names = new TakenNames(id, paths);
     for (String path : paths) {
       if (paths.stream().filter(other -> (other + "/").startsWith(path + "/")).count() > 1) {
@@ -95,6 +96,44 @@ final class InboxClaim {
   /** Returns what the batch names in the inbox, sorted. */
   List<String> paths() {
     return paths;
+  }
+
+  /** Returns those of the batch's paths that these locations name, sorted. */
+  List<String> pathsOf(List<String> locations) {
+    return locations.stream().map(pathsByLocation::get).filter(Objects::nonNull).sorted().toList();
+  }
+
+  /** Returns whether one of the batch's locations is in the inbox. */
+  boolean has(String location) {
+    return pathsByLocation.get(location) != null;
+  }
+
+  /** Identifies the claimed paths that will stay in the inbox, as they were read. */
+  String keyOfStaying() {
+    Map<String, Map<String, FileStatus>> staying = new TreeMap<>();
+    claims.stream()
+        .filter(it -> paths.contains(it.place()))
+        .forEach(it -> staying.put(it.place(), new TreeMap<>(it.entries())));
+    return RequestKeys.keyOf(staying);
+  }
+
+  /** As {@link #keyOfStaying}, for the paths that are in the inbox now, if any are. */
+  Optional<String> keyOfLeft() {
+    Map<String, Map<String, FileStatus>> left = new TreeMap<>();
+    paths.stream()
+        .filter(it -> storage.stamp(it).isPresent())
+        .forEach(it -> left.put(it, new TreeMap<>(ClaimedPath.entriesOf(storage, it))));
+    return left.isEmpty() ? Optional.empty() : Optional.of(RequestKeys.keyOf(left));
+  }
+
+  /**
+   * Returns whether a batch's upload still has all these paths. Before format 7 that is the only
+   * proof.
+   */
+  boolean isHeldBy(Receipt first) {
+    List<String> held = storage.list(first.upload());
+    return paths.stream()
+        .allMatch(path -> held.contains(Folders.nameOf(upload.placeOf(names.of(path)))));
   }
 
   /** Returns the receipt of this id, if the files are gone that a try with it would have taken. */
@@ -243,7 +282,7 @@ final class InboxClaim {
     if (store.acceptedAs(id).isPresent()) {
       return upload.accept(batch);
     }
-    String content = batch.input() + " " + batch.content();
+    String content = batch.input() + " " + ContentNotes.without(batch.content());
     refuseIfEarlierTryHoldsMore(content);
     if (taken.isEmpty()) {
       return upload.accept(batch);

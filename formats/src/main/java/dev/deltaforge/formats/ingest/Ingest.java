@@ -136,12 +136,16 @@ public final class Ingest implements AutoCloseable {
 
   /** As the previous {@code submit}, for any number of inputs. */
   public Submitted submit(JointBatch batch, Optional<Runner> runner) {
-    return new FileSubmission(this, store, batch, runner, Asker.USER).submit();
+    return new FileSubmission(this, store, batch, runner, Asker.USER, "").submit();
   }
 
-  /** As the previous {@code submit}, for a client: only from the inbox, and through no link. */
-  public Submitted takeOver(JointBatch batch, Optional<Runner> runner) {
-    return new FileSubmission(this, store, batch, runner, Asker.CLIENT).submit();
+  /**
+   * As the previous {@code submit}, for a client: only from the inbox, and through no link.
+   *
+   * @param call the same in all tries of one call, which share any refusal
+   */
+  public Submitted takeOver(JointBatch batch, String call, Optional<Runner> runner) {
+    return new FileSubmission(this, store, batch, runner, Asker.CLIENT, call).submit();
   }
 
   /**
@@ -312,7 +316,7 @@ public final class Ingest implements AutoCloseable {
       files.forEach(file -> BatchFiles.checkNoPartialExport(file.name()));
     }
     ParseConfig config = ingestion.config(files);
-    if (runner.isEmpty() || files.isEmpty() || FormerInput.isStandIn(ingestion.input())) {
+    if (runner.isEmpty() || files.isEmpty() || !ingestion.hasDeclaredInput()) {
       return parse(ingestion, config, files);
     }
     List<ParseCall.Target> processes = ingestProcesses.get();

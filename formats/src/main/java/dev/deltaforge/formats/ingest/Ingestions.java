@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Begins each batch with the right job and schema, as a new batch or as a repeat. Thread-safe. */
@@ -142,7 +141,7 @@ final class Ingestions {
             .flatMap(name -> outgoingJob.get().filter(live -> live.hasInput(name)))
             .orElse(newest);
     return earlier
-        .flatMap(first -> beginRepeat(now, submission, first, input -> input))
+        .flatMap(first -> beginRepeat(now, submission, first))
         .orElseGet(
             () ->
                 BatchIngestion.begin(
@@ -173,13 +172,11 @@ final class Ingestions {
 
   /** Begins to read one input's lines as the batch with this receipt did. */
   BatchIngestion beginReplay(Submission submission, Receipt original) {
-    return beginRepeat(job.get(), submission, original, new Repeat(original)::orderedAsThen)
-        .orElseThrow();
+    return beginRepeat(job.get(), submission, original).orElseThrow();
   }
 
   /** Returns nothing if the id was spent on another input. */
-  private Optional<BatchIngestion> beginRepeat(
-      JobCode now, Submission submission, Receipt first, UnaryOperator<Input<?>> reading) {
+  private Optional<BatchIngestion> beginRepeat(JobCode now, Submission submission, Receipt first) {
     String name = submission.input().orElseGet(() -> now.input(Optional.empty()).name());
     if (!name.equals(first.input())) {
       return Optional.empty();
@@ -189,7 +186,13 @@ final class Ingestions {
       Input<?> input = now.input(Optional.of(name));
       return Optional.of(
           BatchIngestion.repeat(
-              store, now, submission, reading.apply(input), schemas.of(input), first, owners));
+              store,
+              now,
+              submission,
+              new Repeat(first).orderedAsThen(input),
+              schemas.of(input),
+              first,
+              owners));
     }
     return formerInputs
         .apply(name)
@@ -199,7 +202,7 @@ final class Ingestions {
                     store,
                     now,
                     submission,
-                    reading.apply(former.standIn(name)),
+                    new Repeat(first).orderedAsThen(former.standIn(name)),
                     schemas.of(name, former.format()),
                     first,
                     owners));

@@ -36,10 +36,9 @@ final class JointIngestion implements AutoCloseable {
   }
 
   /** Saves the URLs to fetch again, for a request whose repeat may find its files gone. */
-  JointIngestion savingRefetch(List<String> inboxPaths) {
+  JointIngestion savingRefetch() {
     BatchIngestion any = shares.get(0);
-    refetchLists =
-        Optional.of(new RefetchLists(any.store().storage(), any.submission().id(), inboxPaths));
+    refetchLists = Optional.of(new RefetchLists(any.store().storage(), any.submission().id()));
     return this;
   }
 
@@ -98,14 +97,13 @@ final class JointIngestion implements AutoCloseable {
 
   /** Returns the answer to the batch's producer. */
   Submitted submitted(Accepted accepted, List<List<StagedBatch>> files) {
-    return answer(accepted, files, refetchOnceAccepted(accepted, true));
+    return answer(accepted, files, refetchOnceAccepted(accepted));
   }
 
-  /** Answers a repeat whose files are gone. Any client can list the ids, so one proves nothing. */
-  Submitted settled(Receipt first, InboxClaim.Asker asker) {
+  /** Answers a repeat whose files are gone, and which has named the first try's paths. */
+  Submitted settled(Receipt first) {
     Accepted accepted = new Accepted(first.number(), true);
-    return answer(
-        accepted, List.of(), refetchOnceAccepted(accepted, asker == InboxClaim.Asker.USER));
+    return answer(accepted, List.of(), refetchOnceAccepted(accepted));
   }
 
   private Submitted answer(Accepted accepted, List<List<StagedBatch>> files, Refetch refetch) {
@@ -122,11 +120,11 @@ final class JointIngestion implements AutoCloseable {
         all.warnings());
   }
 
-  private Refetch refetchOnceAccepted(Accepted accepted, boolean mayReadAll) {
+  private Refetch refetchOnceAccepted(Accepted accepted) {
     skippedRevisits().forEach(it -> it.judgeIfOvertaken(accepted.inputVersion()));
     Refetch now = refetch();
     return accepted.duplicate() && now.count() == 0
-        ? refetchLists.map(lists -> lists.all(mayReadAll)).orElse(now)
+        ? refetchLists.map(RefetchLists::all).orElse(now)
         : now;
   }
 

@@ -3,6 +3,7 @@ package dev.deltaforge.formats.ingest;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Submitted.Refetch;
@@ -19,13 +20,13 @@ import java.util.UUID;
  * Keeps the URLs that a batch leaves to be fetched again, for at least a day. If the answer is
  * lost, a repeat cannot find them anew once its files have left the inbox, or were staged and have
  * been published. Each try saves its own list, and a repeat gets all of them.
- *
- * @param paths what this try names in the inbox, sorted
  */
-record RefetchLists(Storage storage, String batchId, List<String> paths) {
+record RefetchLists(Storage storage, String batchId) {
   private static final String FOLDER = "refetch";
 
-  private record Saved(String pathsHash, Refetch refetch) {}
+  // Release 0.3.0 also saved a hash of the paths.
+  @JsonIgnoreProperties("paths_hash")
+  private record Saved(Refetch refetch) {}
 
   /** Also deletes the lists from before yesterday. */
   void add(Refetch refetch) {
@@ -39,7 +40,7 @@ record RefetchLists(Storage storage, String batchId, List<String> paths) {
             .filter(day -> day.matches("\\d{5}") && Long.parseLong(day) < today - 1)
             .map(day -> FOLDER + "/" + day)
             .toList());
-    byte[] list = WIRE.write(new Saved(pathsHash(), refetch));
+    byte[] list = WIRE.write(new Saved(refetch));
     storage.prepare(FOLDER + "/" + today);
     for (int number = 0; !storage.putIfAbsent(pathOf(today, number), list); number++) {
       if (storage.size(pathOf(today, number)).isEmpty()) {
@@ -49,12 +50,8 @@ record RefetchLists(Storage storage, String batchId, List<String> paths) {
     }
   }
 
-  /**
-   * Returns the URLs of all tries, some of which may have been fetched again since.
-   *
-   * @param mayReadAll if false, the URLs of a try that named other paths are only counted
-   */
-  Refetch all(boolean mayReadAll) {
+  /** Returns the URLs of all tries, some of which may have been fetched again since. */
+  Refetch all() {
     Set<String> urls = new LinkedHashSet<>();
     long count = 0;
     long today = today();
@@ -62,9 +59,7 @@ record RefetchLists(Storage storage, String batchId, List<String> paths) {
       OptionalLong size;
       for (int number = 0; (size = storage.size(pathOf(day, number))).isPresent(); number++) {
         Saved saved = read(pathOf(day, number), (int) size.getAsLong());
-        if (mayReadAll || saved.pathsHash.equals(pathsHash())) {
-          urls.addAll(saved.refetch.urls());
-        }
+        urls.addAll(saved.refetch.urls());
         count = Math.max(count, saved.refetch.count());
       }
     }
@@ -81,10 +76,6 @@ record RefetchLists(Storage storage, String batchId, List<String> paths) {
 
   private String pathOf(long day, int number) {
     return "%s/%s/%s.%s".formatted(FOLDER, day, hash(batchId), number);
-  }
-
-  private String pathsHash() {
-    return hash(String.join("\0", paths));
   }
 
   private static String hash(String text) {

@@ -4,7 +4,9 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.OrderMark;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.schema.BatchSchema.BatchContent;
+import dev.deltaforge.formats.json.LineReader;
 import dev.deltaforge.formats.parse.ParsedFile;
+import dev.deltaforge.formats.source.Reading;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import java.util.stream.Collectors;
 
@@ -30,8 +32,14 @@ record Repeat(Receipt first) {
    * archive, that includes a hash with those pages, which is the same under any other job.
    */
   static String contentOf(ParsedFile lines, Input<?> input, boolean snapshot, int schemaVersion) {
-    return BatchContent.inVersion(
-        recordsOf(lines, snapshot) + stampsOf(lines, input) + READ_NOW, schemaVersion);
+    String text = recordsOf(lines, snapshot) + stampsOf(lines, input) + READ_NOW;
+    text =
+        ContentNotes.with(
+            text, ContentNotes.CASE, LineReader.matchesAnyCase(input) ? "any" : "exact");
+    if (lines.offeredStamps().lines() > 0) {
+      text = ContentNotes.with(text, ContentNotes.STAMPS, lines.offeredStamps().text());
+    }
+    return BatchContent.inVersion(text, schemaVersion);
   }
 
   private static String recordsOf(ParsedFile lines, boolean snapshot) {
@@ -72,6 +80,14 @@ record Repeat(Receipt first) {
         now.recordCheck());
   }
 
+  Reading reading() {
+    return isOfEarlierRelease()
+        ? Reading.REPEAT_OF_RELEASE_0_2
+        : ContentNotes.in(first.content(), ContentNotes.CASE)
+            .map(it -> it.equals("any") ? Reading.REPEAT_IN_ANY_CASE : Reading.REPEAT_IN_EXACT_CASE)
+            .orElse(Reading.REPEAT);
+  }
+
   int schemaVersion() {
     return BatchContent.versionOf(first.content());
   }
@@ -93,14 +109,25 @@ record Repeat(Receipt first) {
     return !first.content().contains(READ_NOW);
   }
 
-  /**
-   * Returns whether these are the lines that were accepted. Their order values count too, unless a
-   * deployment has since changed the field that has them.
-   */
+  /** Returns whether these are the lines that were accepted. Their order values count too. */
   boolean hasSame(ParsedFile lines, Input<?> input, boolean snapshot) {
-    // Another job's checks may skip other pages of a web archive, and their stamps with them.
+    if (ContentNotes.in(first.content(), ContentNotes.CASE).isPresent()) {
+      return hasSameRecords(lines, snapshot)
+          && ContentNotes.in(first.content(), ContentNotes.STAMPS)
+              .map(lines.offeredStamps().text()::equals)
+              .orElse(lines.offeredStamps().lines() == 0);
+    }
+    // Before format 7, a receipt had only the stamps of the lines that the job's checks let pass.
+    boolean maySkipOthers =
+        lines.offeredStamps().lines() > lines.stamps().lines()
+            && !first
+                .content()
+                .contains(OrderMark.of(input.orderField()) + lines.stamps().lines() + "-");
     boolean comparesStamps =
-        first.content().startsWith(recordsOf(lines, snapshot) + OrderMark.of(input.orderField()));
+        !maySkipOthers
+            && first
+                .content()
+                .startsWith(recordsOf(lines, snapshot) + OrderMark.of(input.orderField()));
     return hasSameRecords(lines, snapshot)
         && (!comparesStamps || first.content().contains(stampsOf(lines, input)));
   }
@@ -108,7 +135,7 @@ record Repeat(Receipt first) {
   private boolean hasSameRecords(ParsedFile lines, boolean snapshot) {
     String kind = snapshot ? SNAPSHOT : "";
     String text =
-        BatchContent.textOf(first.content())
+        BatchContent.textOf(ContentNotes.without(first.content()))
             .replaceFirst(STAMPS + ".*" + STAMPS, "")
             .replace("!", "");
     int mark = text.indexOf(OFFERED);

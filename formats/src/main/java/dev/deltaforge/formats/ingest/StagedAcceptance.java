@@ -84,7 +84,7 @@ record StagedAcceptance(Store store, Ingestions ingestions, OrderKinds orderKind
                     keys,
                     ingestion ->
                         accept(
-                            ingestion.savingRefetch(List.of()),
+                            ingestion.savingRefetch(),
                             keys,
                             files,
                             ingestions.checks(),

@@ -51,8 +51,13 @@ public final class LineReader extends RecordReader {
   }
 
   @Override
-  public void readAsWritten(Input<?> input) {
-    in.matchesAnyCase = !Strictness.isMarked(input, CaseSensitive.class);
+  public void readAsWritten(boolean matchesAnyCase) {
+    in.matchesAnyCase = matchesAnyCase;
+  }
+
+  /** Returns whether an input's JSON Lines may spell names in any letter case. */
+  public static boolean matchesAnyCase(Input<?> input) {
+    return !Strictness.isMarked(input, CaseSensitive.class);
   }
 
   /** Has it skip the long strings that the recognizer knows, and returns that of each line. */

@@ -3,7 +3,6 @@ package dev.deltaforge.formats.json;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.schema.BodyFormat.BodyEncoder;
 import dev.deltaforge.engine.schema.KeyScales;
@@ -53,7 +52,7 @@ public abstract sealed class RecordReader permits LineReader, FieldReader {
   }
 
   /** Tells it that the lines are their producer's own, and were converted from no other format. */
-  public void readAsWritten(Input<?> input) {}
+  public void readAsWritten(boolean matchesAnyCase) {}
 
   /** Has it pass the lines that any release has accepted, because it reads them again. */
   public void readAsAccepted() {}

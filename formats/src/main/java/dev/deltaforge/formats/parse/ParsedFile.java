@@ -8,6 +8,7 @@ import dev.deltaforge.store.model.Part;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -19,6 +20,7 @@ import java.util.stream.Collectors;
  * @param skipped how many records of a web archive made no line
  * @param gaps those of them whose pages may exist. Receipts store it under this name.
  * @param offered as {@code content}, but with the pages that the job's checks made it skip
+ * @param offeredStamps a hash of the keys and stamps of all lines, also the skipped ones
  * @param checksum of the bytes and folder values of a file that asked for one and has records, or
  *     else null
  * @param warnings what its sender should know
@@ -31,14 +33,29 @@ public record ParsedFile(
     long skipped,
     SkippedRecords gaps,
     ContentHash offered,
+    ContentHash offeredStamps,
     @JsonInclude(JsonInclude.Include.NON_NULL) String checksum,
     List<Warning> warnings)
     implements Serializable {
 
+  public ParsedFile {
+    // A file that release 0.3.0 staged has none.
+    offeredStamps = Objects.requireNonNullElse(offeredStamps, stamps);
+  }
+
   /** Returns the same lines, whose parts have moved. */
   public ParsedFile movedTo(List<Part> moved) {
     return new ParsedFile(
-        moved, content, stamps, orderKinds, skipped, gaps, offered, checksum, warnings);
+        moved,
+        content,
+        stamps,
+        orderKinds,
+        skipped,
+        gaps,
+        offered,
+        offeredStamps,
+        checksum,
+        warnings);
   }
 
   public static ParsedFile join(List<ParsedFile> pieces) {
@@ -50,6 +67,7 @@ public record ParsedFile(
         pieces.stream().mapToLong(ParsedFile::skipped).sum(),
         pieces.stream().map(ParsedFile::gaps).reduce(SkippedRecords.NONE, SkippedRecords::plus),
         pieces.stream().map(ParsedFile::offered).reduce(ContentHash.EMPTY, ContentHash::then),
+        pieces.stream().map(ParsedFile::offeredStamps).reduce(ContentHash.EMPTY, ContentHash::then),
         null,
         Warning.join(pieces.stream().flatMap(piece -> piece.warnings().stream()).toList()));
   }

@@ -13,11 +13,13 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.formats.json.BadLineException;
 import dev.deltaforge.formats.json.InputChecks;
+import dev.deltaforge.formats.json.LineReader;
 import dev.deltaforge.formats.json.RecordMemory;
 import dev.deltaforge.formats.json.RecordReader;
 import dev.deltaforge.formats.marker.Marking;
 import dev.deltaforge.formats.source.ChecksummedFile;
 import dev.deltaforge.formats.source.FileSource;
+import dev.deltaforge.formats.source.Reading;
 import dev.deltaforge.formats.source.Source;
 import dev.deltaforge.formats.source.Source.SourceFormat;
 import dev.deltaforge.formats.source.SourceReader;
@@ -166,7 +168,7 @@ public final class Parser {
    * @param folder where the parts go: a folder, or the pack of the only source
    * @param bodies how they keep their bodies
    * @param knownBytes how large the batch is already known to be
-   * @param isRepeat whether the batch is in the log, so that its lines are only to be compared
+   * @param reading the rules for its lines
    */
   public record ParseConfig(
       JobName outgoing,
@@ -175,7 +177,7 @@ public final class Parser {
       String folder,
       Layout bodies,
       long knownBytes,
-      boolean isRepeat)
+      Reading reading)
       implements Serializable {
     public ParseConfig(
         JobName outgoing,
@@ -184,7 +186,12 @@ public final class Parser {
         String folder,
         Layout bodies,
         long knownBytes) {
-      this(outgoing, schema, secret, folder, bodies, knownBytes, false);
+      this(outgoing, schema, secret, folder, bodies, knownBytes, Reading.NEW);
+    }
+
+    /** Returns whether the batch is in the log, so that its lines are only to be compared. */
+    boolean isRepeat() {
+      return reading != Reading.NEW;
     }
 
     /** Returns a path that no other attempt will choose. */
@@ -242,7 +249,7 @@ public final class Parser {
               .filter(kept -> source.compression() != StreamCompression.UNSTATED)
               .map(kept -> new PartWriter(file, config, kept, marking, threads));
       return reader.chunks(
-          config.schema(), input, this::add, warnings::add, buffers, config.isRepeat());
+          config.schema(), input, this::add, warnings::add, buffers, config.reading());
     }
 
     ParsedFile parse() {
@@ -295,7 +302,7 @@ public final class Parser {
       boolean good = false;
       RecordReader lines = chunk.reader(input, config.schema());
       if (format == SourceFormat.JSON_LINES) {
-        lines.readAsWritten(input);
+        lines.readAsWritten(config.reading().matchesAnyCase(LineReader.matchesAnyCase(input)));
       }
       if (config.isRepeat()) {
         lines.readAsAccepted();
@@ -410,6 +417,7 @@ public final class Parser {
           skipped,
           skippedRecords,
           parsed.offered(),
+          parsed.offeredStamps(),
           parsed.content().lines() + parsed.stamps().lines() == 0 ? null : checksum,
           warnings.stream()
               .map(it -> new Warning(it, 1, SkippedRecords.printable(source.name())))

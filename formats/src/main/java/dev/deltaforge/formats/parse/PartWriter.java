@@ -93,6 +93,7 @@ final class PartWriter {
   private long markedBytes;
   private ContentHash content = ContentHash.EMPTY;
   private ContentHash offered = ContentHash.EMPTY;
+  private ContentHash offeredStamps = ContentHash.EMPTY;
   private ContentHash stamps = ContentHash.EMPTY;
   private int lines;
   private long rawBytes;
@@ -193,6 +194,8 @@ final class PartWriter {
   void skip(RecordReader reader, Chunk chunk) {
     flush(chunk);
     Line line = read(reader);
+    line.stamp = reader.stamp();
+    offerStamp(line);
     if (line.kind != Kind.TOUCH) {
       offered = offered.then(line.row.bytes(), line.keyEnd);
     }
@@ -249,7 +252,16 @@ final class PartWriter {
                     new Part(keys, bodies.finish().orElseThrow(), rawBytes, original, null, marked))
             .toList();
     return new ParsedFile(
-        parts, content, stamps, orderKinds, 0, SkippedRecords.NONE, offered, null, List.of());
+        parts,
+        content,
+        stamps,
+        orderKinds,
+        0,
+        SkippedRecords.NONE,
+        offered,
+        offeredStamps,
+        null,
+        List.of());
   }
 
   private boolean areWaitingLinesLarge() {
@@ -315,6 +327,7 @@ final class PartWriter {
       recognizer.writeRestAgain(line.start, row);
       computeFingerprint(line);
     }
+    offerStamp(line);
     if (line.kind != Kind.TOUCH) {
       boolean hasSkipped = offered.lines() > content.lines();
       content = content.then(row.bytes(), line.keyEnd);
@@ -338,6 +351,15 @@ final class PartWriter {
       }
     }
     bodies.add(row.bytes(), row.length(), 1);
+  }
+
+  private void offerStamp(Line line) {
+    if (!line.stamp.isEmpty() || line.kind == Kind.TOUCH) {
+      stamped.truncate(0).writeBytes(line.row.bytes(), HEADER, line.keyEnd);
+      PartLayout.endWith(line.stamp, line.kind, stamped);
+      long hash = HASH.hashBytesToLong(stamped.bytes(), 0, stamped.length());
+      offeredStamps = offeredStamps.then(hash, hash);
+    }
   }
 
   /** Adds the start of the line's row, up to {@code end}, and then any stamp. */

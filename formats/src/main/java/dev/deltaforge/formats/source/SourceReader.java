@@ -56,7 +56,7 @@ public final class SourceReader implements Closeable {
       Consumer<SkippedRecords> onSkipped,
       Consumer<String> warnings,
       BufferPool buffers,
-      boolean isRepeat)
+      Reading reading)
       throws IOException {
     boolean isUpload = source instanceof UploadSource;
     Borrower borrower = isUpload ? Borrower.UPLOAD : Borrower.FILE;
@@ -66,7 +66,9 @@ public final class SourceReader implements Closeable {
       case JSON_LINES -> {
         bytes.checkMayBeJsonLines();
         yield new LineChunker(
-            () -> isRepeat ? bytes : columns.folders().checkFirstLine(bytes), buffers, borrower);
+            () -> reading != Reading.NEW ? bytes : columns.folders().checkFirstLine(bytes),
+            buffers,
+            borrower);
       }
       case CSV, TSV -> {
         bytes.checkIsText();
@@ -78,7 +80,9 @@ public final class SourceReader implements Closeable {
       }
       case WARC ->
           new FieldChunker(
-              () -> new WarcPages(bytes, source::gather, input.deleteMarker(), onSkipped, limits),
+              () ->
+                  new WarcPages(bytes, source::gather, input.deleteMarker(), onSkipped, limits)
+                      .deletingOnlyMissingPages(reading == Reading.REPEAT_OF_RELEASE_0_2),
               buffers,
               borrower);
       case PARQUET ->
@@ -89,7 +93,7 @@ public final class SourceReader implements Closeable {
                           columns,
                           size -> buffers.reserveForReader(size, isUpload),
                           limits)
-                      .asRepeat(isRepeat),
+                      .asRepeat(reading != Reading.NEW),
               buffers,
               Borrower.READER);
     };

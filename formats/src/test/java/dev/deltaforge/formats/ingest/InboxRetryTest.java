@@ -332,7 +332,8 @@ class InboxRetryTest extends SiteTest {
         Ingest ingest = new Ingest(store, site.job, 1)) {
       assertThatThrownBy(
               () ->
-                  ingest.takeOver(JointBatch.of(MONDAY, List.of(day.toString())), Optional.empty()))
+                  ingest.takeOver(
+                      JointBatch.of(MONDAY, List.of(day.toString())), "", Optional.empty()))
           .hasMessageContaining("Cannot read inbox/day/a");
     }
   }

@@ -468,14 +468,14 @@ class RevisitTest {
     site.file("store/inbox/tuesday.warc", revisit(URL, "a", 1));
     takeOver(tuesday, "inbox/tuesday.warc");
 
-    assertThat(takeOver(tuesday, "inbox/other")).isEqualTo(new Refetch(1, List.of()));
+    assertThatThrownBy(() -> takeOver(tuesday, "inbox/other")).hasMessageNotContaining(URL);
     assertThat(takeOver(tuesday, "inbox/tuesday.warc").urls()).containsExactly(URL);
     assertThat(site.submit(tuesday, "store/inbox/*.warc").refetch().urls()).containsExactly(URL);
   }
 
   private Refetch takeOver(Submission batch, String path) {
     List<String> locations = List.of(folder.resolve("store").resolve(path).toString());
-    return site.ingest.takeOver(JointBatch.of(batch, locations), Optional.empty()).refetch();
+    return site.ingest.takeOver(JointBatch.of(batch, locations), "", Optional.empty()).refetch();
   }
 
   @Test

@@ -21,6 +21,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.convert.WarcPages;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.json.NamedValue;
+import dev.deltaforge.formats.source.Reading;
 import dev.deltaforge.formats.source.Source;
 import dev.deltaforge.formats.source.SourceReader;
 import dev.deltaforge.formats.source.UploadSource;
@@ -823,7 +824,12 @@ class WarcTest extends SiteTest {
     try {
       return new SourceReader(archive)
           .chunks(
-              InputSchema.of(Site.PAGES), Site.PAGES, skipped -> {}, warning -> {}, buffers, false)
+              InputSchema.of(Site.PAGES),
+              Site.PAGES,
+              skipped -> {},
+              warning -> {},
+              buffers,
+              Reading.NEW)
           .next(16);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,5 +1,6 @@
 package dev.deltaforge.lifecycle.restore;
 
+import dev.deltaforge.formats.ingest.ContentNotes;
 import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
 import dev.deltaforge.store.RollbackTarget;
 import dev.deltaforge.store.Store;
@@ -67,7 +68,7 @@ public record Divergence(List<Receipt> ofOld, List<Receipt> ofRestored, boolean 
   private static String effectOf(Receipt receipt) {
     return RollbackTarget.of(receipt)
         .map(target -> "rollback to " + target.inputVersion())
-        .orElse(receipt.input() + " " + receipt.content());
+        .orElse(receipt.input() + " " + ContentNotes.without(receipt.content()));
   }
 
   static boolean isAutomatic(Receipt receipt) {

@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -266,6 +267,7 @@ class CostlyVersionsTest {
     Jobs.deploy(
         store,
         next,
+        OptionalLong.empty(),
         head -> {
           assertThat(head.number()).isZero();
           words.tick();

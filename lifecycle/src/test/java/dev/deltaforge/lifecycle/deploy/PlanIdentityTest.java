@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -221,7 +222,7 @@ class PlanIdentityTest {
     try (Store other = Store.create(new LocalStorage(folder.resolve("other")), 2)) {
       // Unlike Jobs.deploy, this leaves the job unloaded, as it is in another process.
       new DeploymentWriter(other, new CandidateJob(JobOrigin.of("Mine", List.of(jar), Map.of())))
-          .make(head -> {});
+          .make(OptionalLong.empty(), head -> {});
       set(change);
 
       assertThatThrownBy(() -> Jobs.current(other)).hasMessageContaining("it was deployed with");

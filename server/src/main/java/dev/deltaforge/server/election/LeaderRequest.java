@@ -40,7 +40,7 @@ public sealed interface LeaderRequest {
   /** A full run, unless the latest version no longer names the damaged file. */
   record Repair(String file) implements LeaderRequest {}
 
-  record TakeOver(JointBatch batch) implements LeaderRequest {}
+  record TakeOver(JointBatch batch, String call) implements LeaderRequest {}
 
   record Explain() implements LeaderRequest {}
 

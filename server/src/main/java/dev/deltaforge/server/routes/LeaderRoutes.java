@@ -85,22 +85,23 @@ public final class LeaderRoutes {
 
   private LeaderRequest takeOver(Context request) {
     List<String> locations = new RequestParameters(request).all("from");
-    return takeOverOf(JointBatch.of(BatchRoutes.submission(request), locations));
+    return takeOverOf(request, JointBatch.of(BatchRoutes.submission(request), locations));
   }
 
   private LeaderRequest takeOverJoint(Context request) {
     List<String> from = new RequestParameters(request).all("from");
-    return takeOverOf(BatchRoutes.jointBatch(request, JointBatch.locationsByInput(from)));
+    return takeOverOf(request, BatchRoutes.jointBatch(request, JointBatch.locationsByInput(from)));
   }
 
-  private LeaderRequest takeOverOf(JointBatch batch) {
+  private LeaderRequest takeOverOf(Context request, JointBatch batch) {
     List<String> locations = batch.locations();
     if (locations.isEmpty() || !locations.stream().allMatch(this::isInInbox)) {
       throw new ForbiddenResponse(
           "A server takes only plainly named files and folders under %s. Move them there, or submit them to the store itself."
               .formatted(inbox));
     }
-    return new LeaderRequest.TakeOver(batch);
+    return new LeaderRequest.TakeOver(
+        batch, new RequestParameters(request).text("call").orElse(""));
   }
 
   private boolean isInInbox(String location) {

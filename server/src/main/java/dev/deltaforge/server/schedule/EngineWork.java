@@ -136,7 +136,7 @@ public final class EngineWork implements LeaderWork {
     } else if (request instanceof LeaderRequest.Repair repair) {
       return recorded(progress, each -> service.repair(repair.file(), each));
     } else if (request instanceof LeaderRequest.TakeOver takeOver) {
-      return service.takeOver(takeOver.batch());
+      return service.takeOver(takeOver.batch(), takeOver.call());
     } else if (request instanceof LeaderRequest.ListWorkers) {
       Runner runner = service.runner();
       return Map.of("workers", runner.workers(), "preferred_workers", runner.preferredWorkers());

@@ -140,9 +140,9 @@ public class LocalService implements Service {
   }
 
   /** As {@link #submit}, for a client, who may name only what really lies in the inbox. */
-  public Submitted takeOver(JointBatch batch) {
+  public Submitted takeOver(JointBatch batch, String call) {
     try (Ingest ingest = ingest(1)) {
-      return ingest.takeOver(batch, Optional.of(runner()));
+      return ingest.takeOver(batch, call, Optional.of(runner()));
     }
   }
 

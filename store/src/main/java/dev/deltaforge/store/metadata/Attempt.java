@@ -35,6 +35,9 @@ public final class Attempt {
   /** So many of the id's refusals are known to be those of other requests. */
   private volatile int refusalsOfOthers;
 
+  /** Whether this copies a refused call. The files that it found have not been judged then. */
+  private volatile boolean isOfRefusedCall;
+
   private Attempt(
       String id,
       RequestKeys keys,
@@ -70,7 +73,11 @@ public final class Attempt {
       return work.apply(attempt);
     } catch (DeltaForgeException e) {
       boolean isIdSpent = attempt.earlier.isPresent() || e.code() == ErrorCode.ID_REUSED;
-      if (isRefusal(e) && !isIdSpent) {
+      boolean endsTheCall =
+          e instanceof SendAgainException
+              && e.code().blame() == ErrorCode.Blame.CALLER
+              && !attempt.keys.ofCall().isEmpty();
+      if ((isRefusal(e) || endsTheCall) && !isIdSpent) {
         attempt.keepRefusal(refuse, e);
       } else if (e.code().blame() == ErrorCode.Blame.CALLER
           && !isRefusal(e)
@@ -107,16 +114,23 @@ public final class Attempt {
     }
     Set<String> all = new HashSet<>(keys.own());
     all.addAll(keys.included());
+    all.addAll(keys.ofCall());
     Optional<Refusal> first =
         refusals.stream().filter(refusal -> !Collections.disjoint(refusal.keys(), all)).findFirst();
     if (first.isPresent() && log.receipt(id).isEmpty()) {
+      isOfRefusedCall = !Collections.disjoint(first.get().keys(), keys.ofCall());
       throw new BatchRefusedException(
           first.get().code(),
           """
           Cannot accept batch '%s': the same request was refused at %s. The cause may be gone, but \
           a refusal is final, so that a delayed copy of the request cannot undo later batches. \
-          Nothing was accepted. If the batch is still wanted, send it under a new id."""
-              .formatted(id, first.get().time()));
+          Nothing was accepted. If the batch is still wanted, send it under a new id.%s"""
+              .formatted(
+                  id,
+                  first.get().time(),
+                  keys.ofCall().isEmpty()
+                      ? ""
+                      : " If its files have changed, a new value of the parameter 'call' will do."));
     }
     refusalsOfOthers = refusals.size();
   }
@@ -128,7 +142,10 @@ public final class Attempt {
 
   private void keepRefusal(
       Function<Refusal, Optional<Receipt>> refuse, DeltaForgeException refusal) {
-    Set<String> own = keys.own();
+    Set<String> own = new HashSet<>(keys.ofCall());
+    if (isRefusal(refusal) && !isOfRefusedCall) {
+      own.addAll(keys.own());
+    }
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     if (refuse.apply(new Refusal(id, own, refusal.code(), now)).isPresent()) {
       throw new DeltaForgeException(

@@ -17,6 +17,14 @@ public interface RequestKeys {
     return Set.of();
   }
 
+  /**
+   * Returns the keys that only the copies of this call share. Any answer that blames the caller is
+   * final for them, also one that asks for a new call.
+   */
+  default Set<String> ofCall() {
+    return Set.of();
+  }
+
   /** Returns the key of a request that these strings, numbers and lists describe. */
   static String keyOf(Object... description) {
     return UUID.nameUUIDFromBytes(SavedJson.write(description)).toString();
