@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -70,6 +71,12 @@ abstract class SourceCase {
   void setRepeats(String choice) {
     json("source", "remove", store, "in");
     json("source", "add", store, "in", "--from", drop, "--option", "repeats=" + choice);
+  }
+
+  /** Also gives the file a time of modification. */
+  void write(String name, String items, long seconds) throws IOException {
+    write(name, items);
+    Files.setLastModifiedTime(drop.resolve(name), FileTime.fromMillis(1000 * seconds));
   }
 
   void write(String name, String items) throws IOException {

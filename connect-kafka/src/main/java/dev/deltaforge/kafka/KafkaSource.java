@@ -138,6 +138,10 @@ final class KafkaSource implements Source {
 
   private void startOver(Intake intake, Intake.Rewind rewind, Offsets earliest) throws IOException {
     boolean isSameTopic = earliest.isInTopicOf(rewind.left());
+    if (isSameTopic && !rewind.skipped().isEmpty()) {
+      intake.missing(
+          "It cannot leave out again the messages that were skipped after a rollback, unless the option 'skip' names them");
+    }
     // A lost position has told the operator what is missing, but not what a rollback undid.
     if (isSameTopic && !(rewind.wasLost() && rewind.reflected().equals(rewind.left()))) {
       List<OffsetAndMetadata> reflected =

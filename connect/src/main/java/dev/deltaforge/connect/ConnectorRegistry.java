@@ -5,6 +5,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Names;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConnectorStatus;
+import dev.deltaforge.protocol.ConnectorStatus.Notices;
 import dev.deltaforge.protocol.ConsumerLimit;
 import dev.deltaforge.protocol.ConsumerStatus;
 import dev.deltaforge.store.Consumers;
@@ -73,7 +74,7 @@ public record ConnectorRegistry(Store store) {
                         .formatted(spec.kind(), spec.name()));
               }
               Registry.Entry entry =
-                  known != null ? known : new Registry.Entry(spec, Set.of(), null);
+                  known != null ? known : new Registry.Entry(spec, Set.of(), null, null);
               return (spec.kind() == ConnectorSpec.Kind.SINK
                       ? withConsumer(registry, spec.name(), limit, known == null)
                       : registry)
@@ -148,7 +149,19 @@ public record ConnectorRegistry(Store store) {
               entry.homes(),
               failure == null
                   ? null
-                  : new ConnectorStatus.Failure(since, failure.code(), failure.getMessage()));
+                  : new ConnectorStatus.Failure(since, failure.code(), failure.getMessage()),
+              entry.notices());
+        });
+  }
+
+  /** Changes what a source's status shows besides its position and failure. */
+  public void notice(ConnectorSpec spec, UnaryOperator<Notices> change) {
+    change(
+        spec,
+        entry -> {
+          Notices next = change.apply(entry.notices() == null ? Notices.NONE : entry.notices());
+          return new Registry.Entry(
+              spec, entry.homes(), entry.failure(), next.equals(Notices.NONE) ? null : next);
         });
   }
 
@@ -197,7 +210,8 @@ public record ConnectorRegistry(Store store) {
                 .orElse(null)
             : null;
     boolean paused = isPaused(entry) || (source != null && source.rolledBack());
-    return new ConnectorStatus(entry.spec(), paused, entry.failure(), position, source);
+    return new ConnectorStatus(
+        entry.spec(), paused, entry.failure(), position, source, entry.notices());
   }
 
   private boolean isPaused(Registry.Entry entry) {
@@ -207,7 +221,7 @@ public record ConnectorRegistry(Store store) {
   private Registry.Entry atHome(Registry.Entry entry) {
     Set<String> homes = new TreeSet<>(entry.homes());
     homes.add(store.storage().location());
-    return new Registry.Entry(entry.spec(), homes, entry.failure());
+    return new Registry.Entry(entry.spec(), homes, entry.failure(), entry.notices());
   }
 
   private static DeltaForgeException refusal(String message) {

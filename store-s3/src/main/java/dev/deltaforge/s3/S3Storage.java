@@ -107,16 +107,12 @@ final class S3Storage implements Storage {
     forEachPage(
         prefix,
         page -> {
-          // Some servers list milliseconds, which the header of an object never has.
           page.contents()
               .forEach(
                   it ->
                       ifWanted.accept(
                           it.key().substring(start),
-                          statusOfObject(
-                              it.eTag(),
-                              it.size(),
-                              it.lastModified().truncatedTo(ChronoUnit.SECONDS))));
+                          statusOfObject(it.eTag(), it.size(), it.lastModified())));
           page.commonPrefixes()
               .forEach(
                   it ->
@@ -191,7 +187,9 @@ final class S3Storage implements Storage {
 
   private static FileStatus statusOfObject(String tag, long bytes, Instant time) {
     long modified = nanos(time);
-    UUID id = UUID.nameUUIDFromBytes((tag + modified).getBytes(UTF_8));
+    // Some servers list milliseconds, which the header of an object never has.
+    UUID id =
+        UUID.nameUUIDFromBytes((tag + nanos(time.truncatedTo(ChronoUnit.SECONDS))).getBytes(UTF_8));
     return new FileStatus(FileStatus.Kind.FILE, bytes, id.getLeastSignificantBits(), modified);
   }
 

@@ -45,6 +45,16 @@ public final class ConnectorText {
       } else if (connector.failure() != null) {
         text.append(Words.indented("Its last try failed: " + connector.failure().message()));
       }
+      if (connector.notices() != null) {
+        connector
+            .notices()
+            .waiting()
+            .forEach(it -> text.append("  Waiting: " + Words.sanitize(it) + "\n"));
+        connector
+            .notices()
+            .warnings()
+            .forEach(it -> text.append("  Warning: " + Words.sanitize(it) + "\n"));
+      }
     }
     others.forEach(it -> text.append("The consumer '%s' %s.\n".formatted(it.name(), position(it))));
     return text.toString();

@@ -2,11 +2,16 @@ package dev.deltaforge.connect.intake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.protocol.json.Json;
 import dev.deltaforge.store.metadata.SourceMarks;
 import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.SourcePosition;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * An operator's choice to go on without what a rollback undid. The version that published the
@@ -32,7 +37,7 @@ record Skip(long from, SourcePoint to) {
     SourcePoint start = reflected;
     for (SourceMarks.Mark mark : marks.history(MARK)) {
       if (!mark.value().isEmpty() && reflected.pausedAfter().contains(mark.step() - 1)) {
-        Skip skip = Json.WIRE.read(mark.value().getBytes(UTF_8), Skip.class);
+        Skip skip = parse(mark.value());
         // A replay at that step may have brought back the mark of an earlier skip.
         if (skip.to.step() == mark.step() - 1 && skip.from <= start.step()) {
           start =
@@ -42,5 +47,23 @@ record Skip(long from, SourcePoint to) {
       }
     }
     return start;
+  }
+
+  /** Returns the steps that the skips up to a step have left out. That of a restore names none. */
+  static List<Intake.Steps> upTo(long step, SourceMarks marks) {
+    List<SourceMarks.Mark> history = marks.history(MARK);
+    LongFunction<Skip> lastAt =
+        it -> SourceMarks.valueIn(history, it).map(Skip::parse).orElse(null);
+    return Stream.iterate(
+            lastAt.apply(step),
+            Objects::nonNull,
+            it -> lastAt.apply(it.from < 0 ? it.to.step() : it.from))
+        .filter(it -> it.from >= 0)
+        .map(it -> new Intake.Steps(it.from, it.to.step()))
+        .toList();
+  }
+
+  private static Skip parse(String text) {
+    return Json.WIRE.read(text.getBytes(UTF_8), Skip.class);
   }
 }

@@ -59,11 +59,16 @@ final class SourceConnector implements Connector {
         try {
           intake.resume();
           read(provider, intake);
+          intake.showWaiting();
           return;
         } catch (Exception e) {
           // Whatever failed, it says nothing about a position that the source has left.
           if (stopped || races == MOST_RACES || !intake.isOvertaken()) {
-            throw config.withoutPassword(e);
+            DeltaForgeException failure = config.withoutPassword(e);
+            if (!stopped && failure.code().blame() != ErrorCode.Blame.CIRCUMSTANCE) {
+              intake.showWaiting();
+            }
+            throw failure;
           }
         }
       }

@@ -1,6 +1,7 @@
 package dev.deltaforge.connect.intake;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.connect.ConnectorRegistry;
 import dev.deltaforge.connect.SyncOrder;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.SourceBatch;
@@ -33,6 +34,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +43,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,6 +66,7 @@ final class StoreIntake implements Intake, AutoCloseable {
   private final SyncOrder order;
   private Resume choice;
   private boolean hasMoved;
+  private List<String> waiting = List.of();
 
   /** Is null before the source's first batch. */
   private SourcePosition at;
@@ -129,6 +133,11 @@ final class StoreIntake implements Intake, AutoCloseable {
     }
   }
 
+  /** Has the source's status show what this read left waiting. */
+  void showWaiting() {
+    new ConnectorRegistry(store).notice(spec, it -> it.withWaiting(waiting));
+  }
+
   boolean hasMoved() {
     return hasMoved;
   }
@@ -153,6 +162,26 @@ final class StoreIntake implements Intake, AutoCloseable {
   }
 
   @Override
+  public List<SourceMarks.Mark> markHistory(String key) {
+    return readingMarks(() -> marks.history(key));
+  }
+
+  @Override
+  public void forEachMarkKey(String prefix, Consumer<String> visitor) {
+    var unused =
+        readingMarks(
+            () -> {
+              marks.forEachKey(prefix, visitor);
+              return prefix;
+            });
+  }
+
+  @Override
+  public void waiting(List<String> sentences) {
+    waiting = List.copyOf(sentences);
+  }
+
+  @Override
   public Resume choice() {
     return choice == Resume.REPLAY_CHANGED || choice == Resume.SKIP_CHANGED ? choice : Resume.NONE;
   }
@@ -165,13 +194,14 @@ final class StoreIntake implements Intake, AutoCloseable {
   @Override
   public Optional<Rewind> rewind() {
     if (!rewinds || at == null || !at.prefix().equals(subject.prefix())) {
-      return Optional.of(new Rewind(Map.of(), Map.of(), false)).filter(it -> rewinds);
+      return Optional.of(new Rewind(Map.of(), Map.of(), false, List.of())).filter(it -> rewinds);
     }
     return Optional.of(
         new Rewind(
             point().position(),
             isOwn(reflected()) ? reflected().position() : Map.of(),
-            at.lost() != null));
+            at.lost() != null,
+            reloads() ? readingMarks(() -> Skip.upTo(point().step(), marks)) : List.of()));
   }
 
   @Override
@@ -209,7 +239,7 @@ final class StoreIntake implements Intake, AutoCloseable {
       String records =
           "the records from %s to %s"
               .formatted(new TreeMap<>(position()), new TreeMap<>(batch.position()));
-      throw new DeltaForgeException(e.code(), e.getMessage().replace(spool.toString(), records), e);
+      throw e.reworded(e.getMessage().replace(spool.toString(), records));
     } finally {
       Files.deleteIfExists(spool);
     }
@@ -239,6 +269,16 @@ final class StoreIntake implements Intake, AutoCloseable {
   private void accept(SourceBatch batch, Submission.Kind kind, List<FileSource> files) {
     String id = newId();
     store.backlog().admit(id);
+    if (files.isEmpty() && !batch.snapshot()) {
+      moveAlone(
+          next(
+              id,
+              batch.position(),
+              reloads() && batch.position().isEmpty(),
+              marksOf(batch, Map.of()),
+              null));
+      return;
+    }
     var submission =
         new Submission(
             id,
@@ -248,8 +288,7 @@ final class StoreIntake implements Intake, AutoCloseable {
     var move = new AtomicReference<SourceMove>();
     BiFunction<Batch, List<ParsedFile>, Batch> whenRead =
         (read, parsed) -> {
-          Map<String, String> newMarks = new HashMap<>(batch.marks());
-          newMarks.putAll(batch.whenRead().marksFor(checksumsOf(files, parsed)));
+          Map<String, String> newMarks = marksOf(batch, checksumsOf(files, parsed));
           checkWanted.run();
           move.set(
               new SourceMove(
@@ -268,16 +307,32 @@ final class StoreIntake implements Intake, AutoCloseable {
             .get()
             .submitOnce(
                 submission, files, isShared ? sources.workers().get() : Optional.empty(), whenRead);
-    done.warnings().forEach(warning -> LOG.warn("Batch '{}': {}", id, warning.text()));
-    if (!done.lost().isEmpty() || done.refetch().count() > 0) {
-      LOG.warn(
-          "Batch '{}' has fetches that gave no page: {}. {} URLs should be fetched again: {}",
-          id,
-          done.lost(),
-          done.refetch().count(),
-          done.refetch().urls().stream().limit(100).toList());
-    }
     reach(move.get().to());
+    warn(id, done);
+  }
+
+  private void warn(String id, Submitted done) {
+    List<String> warnings =
+        new ArrayList<>(done.warnings().stream().map(Submitted.Warning::text).toList());
+    if (!done.lost().isEmpty() || done.refetch().count() > 0) {
+      warnings.add(
+          "Batch '%s' has fetches that gave no page: %s. %d URLs should be fetched again: %s"
+              .formatted(
+                  id,
+                  done.lost(),
+                  done.refetch().count(),
+                  done.refetch().urls().stream().limit(100).toList()));
+    }
+    warnings.forEach(warning -> LOG.warn("Batch '{}': {}", id, warning));
+    if (!warnings.isEmpty()) {
+      new ConnectorRegistry(store).notice(spec, it -> it.plus(warnings));
+    }
+  }
+
+  private static Map<String, String> marksOf(SourceBatch batch, Map<String, String> checksums) {
+    Map<String, String> all = new HashMap<>(batch.marks());
+    all.putAll(batch.whenRead().marksFor(checksums));
+    return all;
   }
 
   private static Map<String, String> checksumsOf(List<FileSource> files, List<ParsedFile> parsed) {
@@ -350,8 +405,11 @@ final class StoreIntake implements Intake, AutoCloseable {
   }
 
   private void moveAlone(Map<String, String> newMarks, String lost) {
+    moveAlone(next(newId(), start.position(), start.reloads(), newMarks, lost));
+  }
+
+  private void moveAlone(SourcePosition to) {
     checkWanted.run();
-    SourcePosition to = next(newId(), start.position(), start.reloads(), newMarks, lost);
     try (Upload upload = store.upload()) {
       upload.accept(new SourceMove(spec.name(), at, to).alone(to.batch()));
     }

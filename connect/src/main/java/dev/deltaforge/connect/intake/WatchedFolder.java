@@ -2,6 +2,7 @@ package dev.deltaforge.connect.intake;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.source.ChecksummedFile;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.LocalFile;
 import dev.deltaforge.formats.source.StoredFile;
@@ -9,13 +10,18 @@ import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -24,8 +30,19 @@ import java.util.regex.Pattern;
 
 /**
  * The data files under a folder or a bucket's prefix. Links are followed, as {@code submit} does.
+ *
+ * @param isRenamed whether the operator vouches that a file gets its name only once it is finished
  */
-record WatchedFolder(Storage storage) {
+record WatchedFolder(Storage storage, boolean isRenamed) {
+  static final String RENAMED = "renamed";
+
+  /** Of the endings of unfinished files, these alone are no likely end of a partition's value. */
+  private static final Pattern UNFINISHED_PARTITION =
+      Pattern.compile("(?i)\\.(tmp|inprogress|_COPYING_)$");
+
+  /** In any other file, a record that is cut short cannot be parsed. */
+  private static final Pattern PLAIN_TABLE = Pattern.compile("(?i)\\.(csv|tsv|tab|txt)$");
+
   private static final Pattern UNFINISHED =
       Pattern.compile(
           "(?i)\\.(tmp|temp|part|partial|filepart|open|inprogress|crdownload|_COPYING_)$");
@@ -39,18 +56,67 @@ record WatchedFolder(Storage storage) {
   /** A file as it was at one moment. */
   record Found(String path, FileStatus status) {}
 
-  /** Visits each file whose name is that of finished data, in no order. */
-  void forEach(Consumer<Found> visitor) {
+  /** Whether a file can be taken. */
+  enum Readiness {
+    FINISHED("is finished"),
+    OPEN("is open for writing"),
+    CHANGING("changed while the folder was listed"),
+    RECENT("changed less than a minute ago, and this process might not see its writer"),
+    UNENDED("ends within a line, and this process might not see its writer");
+
+    /** Follows a file's name in a message. */
+    final String reason;
+
+    Readiness(String reason) {
+      this.reason = reason;
+    }
+  }
+
+  void checkIsThere() {
     if (storage.folders().isPresent()
         && (storage.stamp("").isEmpty() || storage.size("").isPresent())) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE, "There is no folder %s.".formatted(storage.location()));
     }
-    walk("", visitor);
   }
 
-  /** Returns those that have no writer and are still as they were found. */
-  List<Found> finishedAmong(List<Found> files) {
+  /** Returns a local folder's inode and path. */
+  Optional<String> inode() throws IOException {
+    return BatchFiles.isUrl(storage.location())
+        ? Optional.empty()
+        : Optional.of(Files.getAttribute(Path.of(nameOf("")), "unix:ino") + " " + nameOf(""));
+  }
+
+  boolean hasPathOf(String inode) {
+    return inode.split(" ", 2)[1].equals(nameOf(""));
+  }
+
+  /**
+   * Visits each file whose name is that of finished data. Each run of so many files is in the order
+   * of the paths, in which their marks cost least.
+   */
+  void forEachByPath(int run, Consumer<Found> visitor, Consumer<String> unfinished) {
+    List<Found> listed = new ArrayList<>();
+    Runnable flush =
+        () -> {
+          listed.sort(Comparator.comparing(Found::path));
+          listed.forEach(visitor);
+          listed.clear();
+        };
+    walk(
+        "",
+        file -> {
+          listed.add(file);
+          if (listed.size() == run) {
+            flush.run();
+          }
+        },
+        unfinished);
+    flush.run();
+  }
+
+  /** Says of each file whether it has no writer, and is still as it was found. */
+  List<Readiness> readinessOf(List<Found> files) {
     List<String> paths = files.stream().map(Found::path).toList();
     // The checks after this one search all the machine's processes.
     Set<String> closed =
@@ -59,25 +125,35 @@ record WatchedFolder(Storage storage) {
     Set<String> open =
         new HashSet<>(storage.openForWriting(unsure.stream().map(Found::path).toList()));
     long recent = TimeUnit.MILLISECONDS.toNanos(Instant.now().minus(QUIET).toEpochMilli());
-    List<String> young =
-        unsure.stream().filter(it -> it.status.modifiedNanos() > recent).map(Found::path).toList();
-    storage.inbox().ifPresent(inbox -> open.addAll(inbox.mayHaveUnseenWriters(young)));
-    return storage
-        .each(
-            files,
-            file ->
-                open.contains(file.path)
-                    ? Optional.<Found>empty()
-                    : find(file.path).filter(now -> now.status.bytes() == file.status.bytes()))
-        .stream()
-        .flatMap(Optional::stream)
-        .toList();
+    Map<String, Readiness> doubts = new HashMap<>();
+    for (Found file : isRenamed ? List.<Found>of() : unsure) {
+      if (file.status.modifiedNanos() > recent) {
+        doubts.put(file.path, Readiness.RECENT);
+      } else if (endsWithinALine(file)) {
+        doubts.put(file.path, Readiness.UNENDED);
+      }
+    }
+    doubts
+        .keySet()
+        .retainAll(
+            Set.copyOf(
+                storage
+                    .inbox()
+                    .map(it -> it.mayHaveUnseenWriters(List.copyOf(doubts.keySet())))
+                    .orElse(List.of())));
+    return storage.each(
+        files,
+        file ->
+            open.contains(file.path)
+                ? Readiness.OPEN
+                : isAsFound(file)
+                    ? doubts.getOrDefault(file.path, Readiness.FINISHED)
+                    : Readiness.CHANGING);
   }
 
   /** Throws unless each file is still as it was found. */
   void checkUnchanged(List<Found> files) {
-    int changed =
-        storage.each(files, file -> find(file.path).equals(Optional.of(file))).indexOf(false);
+    int changed = storage.each(files, this::isAsFound).indexOf(false);
     if (changed >= 0) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
@@ -94,9 +170,31 @@ record WatchedFolder(Storage storage) {
    * Tells a file's content from a later one. An inode is left out, so that a folder can be moved to
    * another disk.
    */
-  String markOf(Found file) {
+  String stampOf(Found file) {
     long version = storage.folders().isPresent() ? file.status.modifiedNanos() : file.status.id();
     return Long.toString(file.status.bytes(), 36) + " " + Long.toString(version, 36);
+  }
+
+  boolean hasSizeOf(Found file, String stamp) {
+    return stamp.startsWith(Long.toString(file.status.bytes(), 36) + " ");
+  }
+
+  /** Returns the time in a stamp. An object's stamp has none, so its present time stands in. */
+  long timeOf(String path, String stamp) {
+    return storage.folders().isPresent()
+        ? Long.parseLong(stamp.substring(stamp.indexOf(' ') + 1), 36)
+        : find(path).map(it -> it.status.modifiedNanos()).orElse(0L);
+  }
+
+  /** Reads a file in this process. One that cannot be decompressed has no checksum. */
+  String checksumOf(Found file) {
+    try {
+      String checksum = new ChecksummedFile(toRead(List.of(file)).get(0)).checksum();
+      checkUnchanged(List.of(file));
+      return checksum;
+    } catch (IOException e) {
+      return FileMark.NO_CHECKSUM;
+    }
   }
 
   List<FileSource> toRead(List<Found> files) {
@@ -117,19 +215,58 @@ record WatchedFolder(Storage storage) {
     return storage.location().replaceFirst("/?$", "/") + path;
   }
 
-  private void walk(String folder, Consumer<Found> visitor) {
+  /**
+   * A bucket's listing may have a finer time than its objects' headers, which the stamp ignores.
+   */
+  private boolean isAsFound(Found file) {
+    return find(file.path)
+        .filter(now -> now.status.id() == file.status.id() && stampOf(now).equals(stampOf(file)))
+        .isPresent();
+  }
+
+  private boolean endsWithinALine(Found file) {
+    if (BatchFiles.isUrl(storage.location())
+        || file.status.bytes() < 2
+        || !PLAIN_TABLE.matcher(file.path).find()) {
+      return false;
+    }
+    try (var bytes = new RandomAccessFile(nameOf(file.path), "r")) {
+      bytes.seek(file.status.bytes() - 2);
+      int before = bytes.read();
+      int last = bytes.read();
+      // UTF-16 may have a zero after the character.
+      int end = last == 0 ? before : last;
+      return end != '\n' && end != '\r';
+    } catch (IOException e) {
+      // Its parser will say why it cannot be read.
+      return false;
+    }
+  }
+
+  private void walk(String folder, Consumer<Found> visitor, Consumer<String> unfinished) {
     storage.describeEach(
         folder,
-        name -> BatchFiles.isData(name) && !UNFINISHED.matcher(name).find(),
+        BatchFiles::isData,
         (name, listed) -> {
           String path = folder.isEmpty() ? name : folder + "/" + name;
+          if (UNFINISHED.matcher(name).find() && !isPartition(name, path, listed)) {
+            unfinished.accept(path);
+            return;
+          }
           FileStatus status = behindLinks(path, listed);
           if (status.kind() == FileStatus.Kind.FOLDER) {
-            walk(path, visitor);
+            walk(path, visitor, unfinished);
           } else {
             visitor.accept(new Found(path, status));
           }
         });
+  }
+
+  /** Returns whether it is a folder such as {@code event=mail.open}. */
+  private boolean isPartition(String name, String path, FileStatus listed) {
+    return name.contains("=")
+        && !UNFINISHED_PARTITION.matcher(name).find()
+        && behindLinks(path, listed).kind() == FileStatus.Kind.FOLDER;
   }
 
   private FileStatus behindLinks(String path, FileStatus status) {

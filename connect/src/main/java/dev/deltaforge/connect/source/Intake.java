@@ -2,9 +2,12 @@ package dev.deltaforge.connect.source;
 
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.store.metadata.SourceMarks.Mark;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** The store, as a {@link Source} sees it during one read. */
 public interface Intake {
@@ -19,6 +22,19 @@ public interface Intake {
    * in the order of the keys if there are many.
    */
   Optional<String> mark(String key);
+
+  /**
+   * Returns all marks that a key has had, oldest first, also those that a replay or reload undoes.
+   */
+  List<Mark> markHistory(String key);
+
+  /**
+   * Visits, in order, each key with a prefix that was ever marked. The visitor must not call this.
+   */
+  void forEachMarkKey(String prefix, Consumer<String> visitor);
+
+  /** Has the source's status show what is there but not yet taken, in a sentence for each thing. */
+  void waiting(List<String> sentences);
 
   /**
    * Returns the operator's choice for what has changed since it was taken: {@code REPLAY_CHANGED},
@@ -67,6 +83,18 @@ public interface Intake {
    * @param left how far it had read
    * @param reflected how much of that the input has
    * @param wasLost whether the position had been {@linkplain #lost lost}
+   * @param skipped for a reload, the steps whose records an operator left out after a rollback
    */
-  record Rewind(Map<String, String> left, Map<String, String> reflected, boolean wasLost) {}
+  record Rewind(
+      Map<String, String> left,
+      Map<String, String> reflected,
+      boolean wasLost,
+      List<Steps> skipped) {}
+
+  /** Some consecutive batches of a source, which are counted from 1. */
+  record Steps(long after, long last) {
+    public boolean has(long step) {
+      return after < step && step <= last;
+    }
+  }
 }

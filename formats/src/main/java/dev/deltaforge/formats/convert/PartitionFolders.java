@@ -52,6 +52,11 @@ public final class PartitionFolders {
     }
   }
 
+  /** Returns the values that some folders give a field. One may be null. */
+  public static Set<String> valuesIn(List<String> folders, String field) {
+    return new PartitionFolders(folders, List.of(field), "").values.getOrDefault(field, Set.of());
+  }
+
   boolean gives(String field) {
     return values.containsKey(field);
   }

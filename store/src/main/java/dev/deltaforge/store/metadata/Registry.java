@@ -33,11 +33,13 @@ public record Registry(
    *
    * @param homes the store's locations at which it may run. So a copy leaves the other system alone
    * @param failure null unless its last try failed
+   * @param notices null unless a source has any
    */
   public record Entry(
       ConnectorSpec spec,
       Set<String> homes,
-      @JsonInclude(JsonInclude.Include.NON_NULL) ConnectorStatus.Failure failure) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) ConnectorStatus.Failure failure,
+      @JsonInclude(JsonInclude.Include.NON_NULL) ConnectorStatus.Notices notices) {}
 
   /** Returns the key of a connector in {@link #connectors}. */
   public static String keyOf(ConnectorSpec.Kind kind, String name) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The part of a source's position that is too large for a log entry, such as the files taken: a map
@@ -35,6 +36,7 @@ public final class SourceMarks implements AutoCloseable {
   private final long asOf;
   private final SegmentReader reader;
   private final ZSetCursor lookups;
+  private final ZSetCursor scans;
   private final RowReader in = new RowReader();
 
   /** A key's value from a step on. It is empty for none. */
@@ -52,6 +54,7 @@ public final class SourceMarks implements AutoCloseable {
     this.asOf = asOf;
     reader = new SegmentReader(storage);
     lookups = reader.set(segments);
+    scans = reader.set(segments);
   }
 
   /** Returns the files that neither this confirmed entry nor any later one can name. */
@@ -86,6 +89,23 @@ public final class SourceMarks implements AutoCloseable {
     return history;
   }
 
+  /**
+   * Visits, in order, each key with a prefix that has ever had a value. The visitor must not scan
+   * too.
+   */
+  public void forEachKey(String prefix, Consumer<String> visitor) {
+    RowWriter start = prefixOf(prefix);
+    String last = null;
+    // The last byte ends the text.
+    for (Cursor rows = scans.select(start.bytes(), start.length() - 1); rows.next(); ) {
+      String key = keyOf(rows);
+      if (!key.equals(last)) {
+        visitor.accept(key);
+      }
+      last = key;
+    }
+  }
+
   /** Throws if any of the marks is damaged. */
   public void readAll() {
     for (Cursor rows = allRows(); rows.next(); ) {
@@ -108,7 +128,8 @@ public final class SourceMarks implements AutoCloseable {
     }
   }
 
-  private static Optional<String> valueIn(List<Mark> history, long step) {
+  /** Returns a key's value after a step, given its {@link #history}. */
+  public static Optional<String> valueIn(List<Mark> history, long step) {
     String value = "";
     for (Mark mark : history) {
       value = mark.step <= step ? mark.value : value;

@@ -1,0 +1,87 @@
+package dev.deltaforge.connect.intake;
+
+import dev.deltaforge.connect.intake.WatchedFolder.Found;
+import java.util.function.ToLongFunction;
+
+/**
+ * What a folder's source did with a file. Format 6 saved only the stamp.
+ *
+ * @param stamp {@linkplain WatchedFolder#stampOf tells} the file from a later one of its name
+ * @param checksum of its decompressed bytes, or {@link #NO_CHECKSUM}
+ */
+record FileMark(String stamp, Fate fate, Place place, String checksum) {
+  static final String NO_CHECKSUM = "-";
+
+  enum Fate {
+    TAKEN,
+    /** It was taken, and a later change was skipped. */
+    EDITED,
+    /** It was skipped as a repeat. */
+    COPY,
+    /** The operator left it out. */
+    OUT,
+    /** Format 6 does not say. */
+    UNKNOWN
+  }
+
+  /**
+   * A file's place in the order in which files count.
+   *
+   * @param step in which the file was first taken, or {@link #NEXT}
+   * @param nanos its time of modification when it was first found finished
+   */
+  record Place(long step, long nanos) implements Comparable<Place> {
+    static final long NEXT = Long.MAX_VALUE;
+
+    static Place ofNew(Found file) {
+      return new Place(NEXT, file.status().modifiedNanos());
+    }
+
+    static Place parse(String text) {
+      String[] parts = text.split(":", -1);
+      return new Place(
+          parts[0].isEmpty() ? NEXT : Long.parseLong(parts[0]), Long.parseLong(parts[1], 36));
+    }
+
+    boolean isNew() {
+      return step == NEXT;
+    }
+
+    String text() {
+      return (isNew() ? "" : Long.toString(step)) + ":" + Long.toString(nanos, 36);
+    }
+
+    @Override
+    public int compareTo(Place other) {
+      return step == other.step ? Long.compare(nanos, other.nanos) : Long.compare(step, other.step);
+    }
+  }
+
+  /** Takes the step at which the text was first saved, and what gives a bare stamp's time. */
+  static FileMark parse(String text, long step, ToLongFunction<String> timeOf) {
+    String[] words = text.split(" ", -1);
+    String stamp = words[0] + " " + words[1];
+    if (words.length == 2) {
+      return new FileMark(
+          stamp, Fate.UNKNOWN, new Place(step, timeOf.applyAsLong(stamp)), NO_CHECKSUM);
+    }
+    Place place = Place.parse(words[3]);
+    return new FileMark(
+        stamp,
+        Fate.valueOf(words[2]),
+        place.isNew() ? new Place(step, place.nanos) : place,
+        words[4]);
+  }
+
+  boolean gaveRecords() {
+    return fate != Fate.COPY && fate != Fate.OUT;
+  }
+
+  FileMark restamped(String other) {
+    return new FileMark(other, fate, place, checksum);
+  }
+
+  String text() {
+    return String.join(" ", stamp, fate.name(), place.text(), checksum);
+  }
+}

@@ -1,0 +1,204 @@
+package dev.deltaforge.connect.intake;
+
+import dev.deltaforge.connect.intake.Contents.Content;
+import dev.deltaforge.connect.intake.FileMark.Fate;
+import dev.deltaforge.connect.intake.FileMark.Place;
+import dev.deltaforge.connect.intake.FolderQueue.Entry;
+import dev.deltaforge.connect.intake.FolderQueue.Kind;
+import dev.deltaforge.connect.intake.WatchedFolder.Found;
+import dev.deltaforge.connect.source.Intake;
+import dev.deltaforge.connect.source.SourceBatch;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.Resume;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gathers finished files in their turn, and has each batch accepted with the files' marks. */
+final class FolderBatch {
+  private static final Logger LOG = LoggerFactory.getLogger(FolderBatch.class);
+  private static final String FILES = "files";
+
+  private final Intake intake;
+  private final WatchedFolder folder;
+  private final FolderMarks marks;
+  private final Contents contents;
+  private final Repeats repeats;
+  private final List<Entry> toRead = new ArrayList<>();
+
+  /** The marks of the files that give no records. */
+  private final Map<String, String> passed = new HashMap<>();
+
+  FolderBatch(Intake intake, WatchedFolder folder, FolderMarks marks, Repeats repeats) {
+    this.intake = intake;
+    this.folder = folder;
+    this.marks = marks;
+    this.contents = new Contents(intake, folder);
+    this.repeats = repeats;
+  }
+
+  /** If a file needs the operator's word, this accepts those before it, and throws. */
+  void add(Entry entry) throws IOException {
+    Found file = entry.file();
+    if (entry.kind() == Kind.PASSED) {
+      passed.putAll(marks.settling(file.path(), entry.mark()));
+    } else if (entry.kind() == Kind.NEW || entry.kind() == Kind.AGAIN) {
+      toRead.add(entry);
+    } else if (entry.kind() == Kind.CHANGED
+        && repeats != Repeats.TAKE
+        && contents.isUnchanged(file, entry.mark())) {
+      // As when a producer repeats a put whose answer was lost.
+      FileMark old = entry.mark();
+      pass(
+          file,
+          old.fate(),
+          old.place(),
+          old.fate() == Fate.UNKNOWN ? folder.checksumOf(file) : old.checksum());
+    } else if (intake.choice() == Resume.REPLAY_CHANGED) {
+      toRead.add(entry);
+    } else if (intake.choice() != Resume.SKIP_CHANGED) {
+      accept();
+      throw stop(
+          entry.kind() == Kind.CHANGED
+              ? "%s has changed since it was taken, so the source has stopped. `source sync --replay-changed` takes all changed files again, and `source sync --skip-changed` goes on without their changes."
+                  .formatted(folder.nameOf(file.path()))
+              : "%s has come back after newer files were taken, so the source has stopped. `source sync --replay-changed` takes it now, which may undo newer values, and `source sync --skip-changed` goes on without it."
+                  .formatted(folder.nameOf(file.path())));
+    } else if (entry.kind() == Kind.LATE) {
+      skip(file, Fate.OUT, entry.place(), folder.checksumOf(file));
+    } else {
+      skip(
+          file,
+          entry.mark().gaveRecords() ? Fate.EDITED : Fate.OUT,
+          entry.mark().place(),
+          folder.checksumOf(file));
+    }
+  }
+
+  /** Has the files so far accepted, if there are any. */
+  void accept() throws IOException {
+    while (!toRead.isEmpty() || !passed.isEmpty()) {
+      long count =
+          Long.parseLong(intake.position().getOrDefault(FILES, "0"))
+              + toRead.stream().filter(it -> it.kind() != Kind.CHANGED).count();
+      List<Found> files = toRead.stream().map(Entry::file).toList();
+      try {
+        marks.accept(
+            SourceBatch.ofFiles(
+                Map.of(FILES, Long.toString(count)),
+                folder.toRead(files.stream().filter(it -> it.status().bytes() > 0).toList()),
+                checksums -> {
+                  folder.checkUnchanged(files);
+                  return marksFor(checksums);
+                }));
+        toRead.clear();
+        passed.clear();
+      } catch (HasRepeats e) {
+        LOG.debug("The batch is read again without its repeats.", e);
+      }
+    }
+  }
+
+  private Map<String, String> marksFor(Map<String, String> checksums) {
+    Function<Entry, Content> contentOf =
+        it ->
+            new Content(
+                it.path(), checksums.getOrDefault(folder.nameOf(it.path()), FileMark.NO_CHECKSUM));
+    Map<String, String> all = new HashMap<>(passed);
+    Set<Entry> copies = new HashSet<>();
+    // Marks cost least in the order of their keys. Equal files stay in their turn.
+    toRead.stream()
+        .filter(it -> checksums.containsKey(folder.nameOf(it.path())))
+        .collect(
+            Collectors.groupingBy(
+                it -> contentOf.apply(it).ofBytes(), TreeMap::new, Collectors.toList()))
+        .forEach(
+            (bytes, entries) -> {
+              List<Content> known = contents.withBytes(bytes);
+              for (Entry entry : entries) {
+                Content content = contentOf.apply(entry);
+                if (isCopy(entry, content, known)) {
+                  copies.add(entry);
+                } else if (intake.mark(content.key()).isEmpty()
+                    && all.putIfAbsent(content.key(), entry.path()) == null) {
+                  known.add(content);
+                }
+              }
+            });
+    if (toRead.removeAll(copies)) {
+      copies.forEach(it -> skip(it.file(), Fate.COPY, it.place(), contentOf.apply(it).checksum()));
+      throw new HasRepeats();
+    }
+    for (Entry entry : toRead) {
+      var mark =
+          new FileMark(
+              folder.stampOf(entry.file()),
+              Fate.TAKEN,
+              entry.place(),
+              contentOf.apply(entry).ofBytes());
+      all.putAll(marks.settling(entry.path(), mark));
+      all.put(FolderMarks.LAST, entry.path());
+    }
+    return all;
+  }
+
+  /** Returns whether a file must be skipped as a repeat, or throws if the operator must choose. */
+  private boolean isCopy(Entry entry, Content content, List<Content> known) {
+    Repeats rule = repeats.unless(intake.choice());
+    if (rule == Repeats.TAKE || entry.kind() != Kind.NEW) {
+      return false;
+    }
+    Optional<Content> first =
+        known.stream()
+            .filter(it -> !it.path().equals(entry.path()) && contents.agree(it, content))
+            .findFirst();
+    if (first.isPresent() && rule == Repeats.STOP) {
+      throw stop(
+          """
+          %s has the same content as the earlier file %s, so the source has stopped. If it is a \
+          copy or was moved, `source sync --skip-changed` goes on without all repeated or \
+          changed files. If it is new data, `source sync --replay-changed` takes them all. To \
+          choose for good, or for a replay or reload, add the source again with --option \
+          repeats=skip or repeats=take."""
+              .formatted(folder.nameOf(entry.path()), folder.nameOf(first.get().path())));
+    }
+    return first.isPresent();
+  }
+
+  private void skip(Found file, Fate fate, Place place, String checksum) {
+    LOG.warn("{} is skipped, as the operator has asked.", folder.nameOf(file.path()));
+    pass(file, fate, place, checksum);
+  }
+
+  private void pass(Found file, Fate fate, Place place, String checksum) {
+    var content = new Content(file.path(), checksum);
+    passed.putAll(
+        marks.settling(
+            file.path(), new FileMark(folder.stampOf(file), fate, place, content.ofBytes())));
+    if (!checksum.equals(FileMark.NO_CHECKSUM)
+        && intake.mark(content.key()).isEmpty()
+        && fate != Fate.COPY) {
+      passed.putIfAbsent(content.key(), file.path());
+    }
+  }
+
+  private static DeltaForgeException stop(String message) {
+    return new DeltaForgeException(ErrorCode.BAD_INPUT, message);
+  }
+
+  /** Says that a batch must be read again, without the files that were found to be repeats. */
+  private static final class HasRepeats extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+}

@@ -1,0 +1,200 @@
+package dev.deltaforge.connect.intake;
+
+import dev.deltaforge.connect.intake.FileMark.Place;
+import dev.deltaforge.connect.intake.FolderQueue.Entry;
+import dev.deltaforge.connect.intake.FolderQueue.Kind;
+import dev.deltaforge.connect.intake.WatchedFolder.Readiness;
+import dev.deltaforge.connect.source.Intake;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.Resume;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** One read of a folder. No file is taken before one that was finished earlier. */
+final class FolderRead {
+  /** The mark that has the inode of a local folder. */
+  private static final String INODE = "/inode";
+
+  private static final int FILES_IN_A_BATCH = 1000;
+  private static final long BYTES_IN_A_BATCH = 16L << 30;
+  private static final int MOST_OUTDATED_LISTINGS = 5;
+
+  private final Intake intake;
+  private final WatchedFolder folder;
+  private final FolderMarks marks;
+  private final FolderBatch batch;
+  private WaitingFiles waiting;
+
+  FolderRead(Intake intake, WatchedFolder folder, Repeats repeats) {
+    this.intake = intake;
+    this.folder = folder;
+    marks = new FolderMarks(intake, folder);
+    batch = new FolderBatch(intake, folder, marks, repeats);
+    waiting = new WaitingFiles(folder);
+  }
+
+  void run() throws IOException {
+    folder.checkIsThere();
+    if (intake.rewind().isPresent()) {
+      new FolderRewind(intake, folder, marks).prepare();
+    }
+    checkIsTheSameFolder();
+    try {
+      takeAll();
+    } finally {
+      intake.waiting(waiting.lines());
+    }
+    if (intake.rewind().isPresent()) {
+      marks.save();
+    }
+  }
+
+  /** A server that lacks a mount sees another folder under the path, which is empty. */
+  private void checkIsTheSameFolder() throws IOException {
+    Optional<String> inode = folder.inode();
+    Optional<String> saved = intake.mark(INODE);
+    if (inode.isEmpty() || inode.equals(saved)) {
+      return;
+    }
+    marks.set(INODE, inode.get());
+    if (saved.filter(folder::hasPathOf).isPresent()
+        && intake.rewind().isEmpty()
+        && folder.storage().list("").isEmpty()) {
+      Sources.require(
+          intake.choice() == Resume.SKIP_CHANGED,
+          "%s is empty, and is not the folder that the source has read. Check that this machine has its mount. If the folder was made anew, its first file or `source sync --skip-changed` resumes the source."
+              .formatted(folder.nameOf("")));
+      marks.save();
+    }
+  }
+
+  /**
+   * A listing may miss a file that lands meanwhile, and yet see a newer one. A second listing has
+   * all that was finished before any file of the first, so it is whole up to the first one's end.
+   */
+  private void takeAll() throws IOException {
+    Entry after = null;
+    for (int outdated = 0; outdated < MOST_OUTDATED_LISTINGS; ) {
+      List<Entry> first = list(after).entries();
+      if (first.isEmpty()) {
+        return;
+      }
+      Place end = first.get(first.size() - 1).place();
+      FolderQueue second = list(after);
+      List<Entry> due =
+          second.entries().stream().takeWhile(it -> it.place().compareTo(end) <= 0).toList();
+      Readiness stop = takeOrKeepPlaces(due, second.entries());
+      if (stop == Readiness.CHANGING || due.isEmpty()) {
+        outdated++;
+      } else if (stop == Readiness.FINISHED && second.isFull()) {
+        after = due.get(due.size() - 1);
+      } else {
+        return;
+      }
+    }
+  }
+
+  private FolderQueue list(Entry after) {
+    waiting = new WaitingFiles(folder);
+    return new FolderQueue(folder, marks, new Contents(intake, folder), after, waiting);
+  }
+
+  /** An operator who is told of a bad file will edit it, which renews its time. */
+  private Readiness takeOrKeepPlaces(List<Entry> due, List<Entry> all) throws IOException {
+    try {
+      return take(due);
+    } catch (DeltaForgeException e) {
+      if (e.code().blame() != ErrorCode.Blame.CIRCUMSTANCE && !isRetakeDue(due)) {
+        List<Entry> rest = all.stream().filter(it -> !marks.isSettled(it.file())).toList();
+        rest.forEach(it -> waiting.add(it.path(), "waits until the source goes on"));
+        List<Entry> unplaced = rest.stream().filter(it -> !it.isPlaceSaved()).toList();
+        List<Readiness> states = readinessOf(unplaced);
+        List<Entry> finished =
+            IntStream.range(0, unplaced.size())
+                .filter(i -> states.get(i) != Readiness.OPEN && states.get(i) != Readiness.RECENT)
+                .mapToObj(unplaced::get)
+                .toList();
+        finished.forEach(it -> marks.reserve(it.path(), it.place()));
+        if (!finished.isEmpty() || intake.rewind().isPresent()) {
+          marks.save();
+        }
+      }
+      throw e;
+    }
+  }
+
+  /** Takes files in turn, and returns the state of the one that it had to stop at, if any. */
+  private Readiness take(List<Entry> due) throws IOException {
+    for (int from = 0, to; from < due.size(); from = to) {
+      to = endOfBatch(due, from);
+      List<Readiness> states = readinessOf(due.subList(from, to));
+      for (int i = from; i < to; i++) {
+        Entry entry = due.get(i);
+        Readiness state = states.get(i - from);
+        if (state == Readiness.FINISHED || (state == Readiness.UNENDED && isVouchedFor(entry))) {
+          batch.add(entry);
+        } else if (state == Readiness.OPEN && !entry.isPlaceSaved()) {
+          // It is not finished, so the finished files are ahead of it.
+          waiting.add(entry.path(), state.reason);
+        } else {
+          stopAt(due.subList(i, due.size()), state);
+          return state;
+        }
+      }
+      batch.accept();
+    }
+    return Readiness.FINISHED;
+  }
+
+  private boolean isVouchedFor(Entry entry) {
+    return entry.kind() != Kind.NEW
+        || !entry.place().isNew()
+        || intake.choice() == Resume.REPLAY_CHANGED;
+  }
+
+  private void stopAt(List<Entry> rest, Readiness state) throws IOException {
+    String path = rest.get(0).path();
+    if (isRetakeDue(rest)) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "%s %s, so nothing has changed. Try again.".formatted(folder.nameOf(path), state.reason));
+    }
+    batch.accept();
+    if (state == Readiness.UNENDED) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_INPUT,
+          "%s %s, so the source has stopped. If the file is whole, end its last line, or take it with `source sync --replay-changed`. If writers always rename finished files, add the source again with --option %s=true."
+              .formatted(folder.nameOf(path), state.reason, WatchedFolder.RENAMED));
+    }
+    waiting.add(path, state.reason);
+    rest.stream().skip(1).forEach(it -> waiting.add(it.path(), "comes after " + path));
+  }
+
+  /** Returns whether a replay or reload has yet to begin, and would begin with these files. */
+  private boolean isRetakeDue(List<Entry> rest) {
+    return intake.rewind().isPresent() && !rest.get(0).place().isNew();
+  }
+
+  private List<Readiness> readinessOf(List<Entry> entries) {
+    return folder.readinessOf(entries.stream().map(Entry::file).toList());
+  }
+
+  /**
+   * Files that are taken again have batches of their own, so that no new file can refuse a replay.
+   */
+  private static int endOfBatch(List<Entry> due, int from) {
+    int to = from;
+    for (long bytes = 0;
+        to < due.size()
+            && to - from < FILES_IN_A_BATCH
+            && bytes < BYTES_IN_A_BATCH
+            && due.get(to).place().isNew() == due.get(from).place().isNew();
+        to++) {
+      bytes += due.get(to).file().status().bytes();
+    }
+    return to;
+  }
+}
