@@ -622,7 +622,7 @@ class WarcTest extends SiteTest {
     site.file("other.warc", response(url("1"), "", "read otherwise"));
     site.submit("then");
     Submission batch = Submission.fresh();
-    String content = site.lastBatch().content().replaceFirst("!+", mark);
+    String content = site.lastBatch().content().replaceFirst("!.*", mark);
     try (Upload upload = site.store.upload()) {
       upload.accept(new Batch(batch.id(), "pages", content, false, Instant.EPOCH, List.of()));
     }
