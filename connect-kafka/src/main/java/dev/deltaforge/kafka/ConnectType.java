@@ -3,6 +3,7 @@ package dev.deltaforge.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.protocol.json.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -21,23 +22,35 @@ import java.util.regex.Pattern;
  * decimals or JSON, so that they can be written as the input's fields take them.
  *
  * @param isNarrow whether it is a decimal or a string of bits that is declared to be short
+ * @param defaultValue is null if it has none
  */
 record ConnectType(
     String type,
     String name,
     int scale,
     boolean isNarrow,
-    boolean defaultsToNull,
+    boolean isOptional,
+    JsonSpan defaultValue,
     Map<String, ConnectType> children) {
   /** That of a message which has no schema. */
-  static final ConnectType UNKNOWN = new ConnectType("", "", 0, false, false, Map.of());
+  static final ConnectType UNKNOWN = new ConnectType("", "", 0, false, false, null, Map.of());
 
   // PostgreSQL keeps a value of up to 24 bytes in its row.
   private static final int NARROW_DIGITS = 38;
   private static final int NARROW_BITS = 128;
 
   private static final String ITEMS = "items";
-  private static final Set<String> COMPOSITES = Set.of("array", "map", "struct");
+  private static final Set<String> SMALL =
+      Set.of("boolean", "int8", "int16", "int32", "int64", "float");
+
+  /** The named strings that are short, or have the placeholder. */
+  private static final Pattern WHOLE_STRINGS =
+      Pattern.compile("io\\.debezium\\.(time\\.\\w+|data\\.(Uuid|Enum|Json|Xml))");
+
+  /** The zero of each type: of numbers, times and UUIDs, of Base64, of intervals and of JSON. */
+  private static final Pattern ZERO =
+      Pattern.compile("null|false|(1970-01-01)?[-+0:.TZ]*|0E-\\d+|A+=*|P0Y0M0DT0H0M0S|\\{}");
+
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
   static final Set<Shape.Scalar> NUMBERS =
       Set.of(
@@ -46,6 +59,15 @@ record ConnectType(
           Shape.Scalar.FLOAT,
           Shape.Scalar.DOUBLE,
           Shape.Scalar.DECIMAL);
+
+  private static final Set<Shape> SMALL_SHAPES =
+      Set.of(
+          Shape.Scalar.BOOLEAN,
+          Shape.Scalar.INT,
+          Shape.Scalar.LONG,
+          Shape.Scalar.DATE,
+          Shape.Scalar.INSTANT,
+          Shape.Scalar.UUID);
 
   static ConnectType of(JsonSpan schema) throws IOException {
     Map<String, ConnectType> children = new HashMap<>();
@@ -58,13 +80,15 @@ record ConnectType(
       children.put(ITEMS, of(schema.required(ITEMS)));
     }
     JsonSpan parameters = schema.fields().get("parameters");
+    JsonSpan defaultValue = schema.fields().get("default");
     return new ConnectType(
         type,
         schema.text("name"),
         number(parameters, "scale", 0),
         number(parameters, "connect.decimal.precision", Integer.MAX_VALUE) <= NARROW_DIGITS
             || number(parameters, "length", Integer.MAX_VALUE) <= NARROW_BITS,
-        schema.text("optional").equals("true") && !schema.fields().containsKey("default"),
+        schema.text("optional").equals("true"),
+        defaultValue == null || defaultValue.isNull() ? null : defaultValue,
         children);
   }
 
@@ -77,34 +101,73 @@ record ConnectType(
     return children.getOrDefault(field, UNKNOWN);
   }
 
-  /**
-   * Returns whether a value can be large, and of a type for which Debezium may have no placeholder.
-   * Only its field's shape tells Base64 from text, and any type if there is no schema.
-   */
-  boolean mayLackPlaceholder(Shape shape) {
-    if (shape instanceof Shape.Maybe maybe) {
-      return mayLackPlaceholder(maybe.value());
-    } else if (shape instanceof Shape.Reversed reversed) {
-      return mayLackPlaceholder(reversed.value());
+  /** Returns the type of a struct whose only field has this type. */
+  ConnectType asField(String field) {
+    return !isKnown()
+        ? UNKNOWN
+        : new ConnectType("struct", "", 0, false, false, null, Map.of(field, this));
+  }
+
+  boolean isKnown() {
+    return !type.isEmpty();
+  }
+
+  boolean isDefault(JsonSpan value) {
+    return defaultValue != null && value.is(defaultValue);
+  }
+
+  /** Debezium fills a column outside the replica identity with null, its default, or a zero. */
+  boolean mayBeFiller(JsonSpan value) throws IOException {
+    if (name.equals("io.debezium.data.VariableScaleDecimal") && !value.isNull()) {
+      return ZERO.matcher(value.text("value")).matches();
     }
-    // Plain bytes have a placeholder. Decimals, bits and Base64 have none.
-    boolean isEncoded = type.equals("bytes") ? !name.isEmpty() : shape == Shape.Scalar.BYTES;
-    return (isEncoded && !isNarrow)
-        || (type.isEmpty() ? !(shape instanceof Shape.Scalar) : COMPOSITES.contains(type));
+    return isDefault(value)
+        || value.startsWith('{')
+        || value.startsWith('[')
+        || ZERO.matcher(value.text()).matches();
+  }
+
+  /**
+   * Returns whether a null cannot stand for an unchanged value, since values of this type are small
+   * or have a placeholder. Without a schema, only the field's shape tells the type.
+   */
+  boolean hasOnlyTrueNulls(Shape shape, ConnectorSettings settings) {
+    if (shape instanceof Shape.Maybe maybe) {
+      return hasOnlyTrueNulls(maybe.value(), settings);
+    } else if (shape instanceof Shape.Reversed reversed) {
+      return hasOnlyTrueNulls(reversed.value(), settings);
+    }
+    return switch (type) {
+      case "" -> shape == Shape.Scalar.STRING ? settings.stringsHavePlaceholder() : isSmall(shape);
+      case "string" ->
+          name.isEmpty()
+              ? settings.stringsHavePlaceholder()
+              : WHOLE_STRINGS.matcher(name).matches();
+      case "bytes" -> name.isEmpty() || isNarrow;
+      case "double" -> settings.doublesAreSmall();
+      default -> SMALL.contains(type);
+    };
+  }
+
+  private static boolean isSmall(Shape shape) {
+    return shape instanceof Shape.Choice || SMALL_SHAPES.contains(shape);
   }
 
   /**
    * Writes a value of this type for a field of that shape. The parser refuses what does not fit.
    */
-  void write(JsonSpan value, Shape shape, ByteArrayOutputStream out) throws IOException {
+  void write(JsonSpan value, Shape shape, ConnectorSettings settings, ByteArrayOutputStream out)
+      throws IOException {
     if (shape instanceof Shape.Maybe maybe) {
-      write(value, maybe.value(), out);
+      write(value, maybe.value(), settings, out);
     } else if (shape instanceof Shape.Reversed reversed) {
-      write(value, reversed.value(), out);
+      write(value, reversed.value(), settings, out);
     } else if (shape instanceof Shape.Many many && !value.elements().isEmpty()) {
-      writeElements(value, many.element(), out);
+      writeElements(value, many.element(), settings, out);
     } else if (shape instanceof Shape.SetOf set && !value.elements().isEmpty()) {
-      writeElements(value, set.element(), out);
+      writeElements(value, set.element(), settings, out);
+    } else if (shape == Shape.Scalar.BYTES && value.startsWith('"') && !type.equals("bytes")) {
+      out.write(Json.WIRE.write(settings.decode(value.text(), isKnown())));
     } else {
       String json = value.isNull() ? null : converted(value, shape);
       if (json == null) {
@@ -115,12 +178,13 @@ record ConnectType(
     }
   }
 
-  private void writeElements(JsonSpan array, Shape shape, ByteArrayOutputStream out)
+  private void writeElements(
+      JsonSpan array, Shape shape, ConnectorSettings settings, ByteArrayOutputStream out)
       throws IOException {
     char before = '[';
     for (JsonSpan element : array.elements()) {
       out.write(before);
-      child(ITEMS).write(element, shape, out);
+      child(ITEMS).write(element, shape, settings, out);
       before = ',';
     }
     out.write(']');

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.CRC32C;
 
 /**
  * Where a JSON value and its children lie in a message. Values are copied as they were written, so
@@ -95,13 +96,17 @@ final class JsonSpan {
     return Arrays.equals(bytes, from, to, json, 0, json.length);
   }
 
+  boolean is(JsonSpan other) {
+    return Arrays.equals(bytes, from, to, other.bytes, other.from, other.to);
+  }
+
   /** Compares strings and numbers by their text. {@code other} may be null. */
   boolean hasValueOf(JsonSpan other) throws IOException {
     if (other == null
         || fields.size() != other.fields.size()
         || elements.size() != other.elements.size()) {
       return false;
-    } else if (Arrays.equals(bytes, from, to, other.bytes, other.from, other.to)) {
+    } else if (is(other)) {
       return true;
     }
     boolean isSame = text().equals(other.text());
@@ -114,12 +119,17 @@ final class JsonSpan {
     return isSame;
   }
 
-  /** Returns null if there is no such field. */
-  JsonSpan inAnyCase(String field) {
-    return fields.get(
-        fields.containsKey(field)
-            ? field
-            : fields.keySet().stream().filter(field::equalsIgnoreCase).findFirst().orElse(field));
+  /** Returns a field's name as it is written here, or null if there is no such field. */
+  String nameInAnyCase(String field) {
+    return fields.containsKey(field)
+        ? field
+        : fields.keySet().stream().filter(field::equalsIgnoreCase).findFirst().orElse(null);
+  }
+
+  long checksum() {
+    var checksum = new CRC32C();
+    checksum.update(bytes, from, to - from);
+    return checksum.getValue();
   }
 
   JsonSpan required(String field) throws IOException {

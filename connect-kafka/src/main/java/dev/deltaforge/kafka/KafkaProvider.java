@@ -6,6 +6,8 @@ import dev.deltaforge.connect.source.SourceProvider;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,7 +21,8 @@ public final class KafkaProvider implements SourceProvider {
 
   @Override
   public Set<String> options() {
-    return Stream.concat(ClientSettings.OPTIONS.stream(), MessageFormat.OPTIONS.stream())
+    return Stream.of(ClientSettings.OPTIONS, MessageFormat.OPTIONS, ConnectorSettings.OPTIONS)
+        .flatMap(Set::stream)
         .collect(Collectors.toSet());
   }
 
@@ -32,6 +35,14 @@ public final class KafkaProvider implements SourceProvider {
   @Override
   public Source open(ConnectorConfig config) {
     return new KafkaSource(ClientSettings.of(config), MessageFormat.of(config.spec().options()));
+  }
+
+  /** Returns an option that has one of these values, or an empty text if it is not given. */
+  static String choice(Map<String, String> options, String name, String... values) {
+    require(
+        !options.containsKey(name) || List.of(values).contains(options.get(name)),
+        "The option '%s' is %s.".formatted(name, String.join(" or ", values)));
+    return options.getOrDefault(name, "");
   }
 
   static void require(boolean holds, String message) {

@@ -7,11 +7,13 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,8 +44,14 @@ final class KafkaSource implements Source {
   private final MessageFormat format;
   private final Admin admin;
   private final TopicReader reader;
+  private final Compaction compaction;
   private List<OffsetAndMetadata> lastEnds = List.of();
   private long lastReadNanos;
+
+  /** The last whole read. One that finds nothing saves no position, so only this has its time. */
+  private Map<String, String> lastPosition = Map.of();
+
+  private long lastStartMillis;
 
   KafkaSource(ClientSettings settings, MessageFormat format) {
     this.settings = settings;
@@ -54,6 +62,7 @@ final class KafkaSource implements Source {
     } catch (KafkaException e) {
       throw explained(e);
     }
+    compaction = new Compaction(admin, settings.topic());
   }
 
   @Override
@@ -81,8 +90,10 @@ final class KafkaSource implements Source {
   }
 
   private void catchUp(Intake intake) throws IOException, InterruptedException, ExecutionException {
+    long startMillis = System.currentTimeMillis();
     TopicDescription topic = describe();
     List<OffsetAndMetadata> ends = offsets(topic, OffsetSpec.latest());
+    reportCompacted(intake, new Offsets(topic.topicId().toString(), ends), startMillis);
     Offsets from = startOf(intake, topic);
     for (int i = 0; i < ends.size(); i++) {
       long offset = from.next().get(i).offset();
@@ -102,9 +113,31 @@ final class KafkaSource implements Source {
     }
     // A new leader epoch is a reason to read too, since the offsets may have been used again.
     if (intake.position().isEmpty() || !reader.isAt(from) || !ends.equals(lastEnds)) {
-      take(intake, from, ends);
+      take(intake, from, ends, startMillis);
       lastEnds = ends;
     }
+    lastPosition = intake.position();
+    lastStartMillis = startMillis;
+  }
+
+  /** A replay or reload cannot bring the deletes that the input lacks, once they are compacted. */
+  private void reportCompacted(Intake intake, Offsets ends, long nowMillis)
+      throws InterruptedException, ExecutionException {
+    Map<String, String> reflected = intake.rewind().map(Intake.Rewind::reflected).orElse(Map.of());
+    if (!ends.isInTopicOf(reflected) || !Offsets.hasBegun(reflected)) {
+      return;
+    }
+    if (Offsets.of(reflected).sum() < ends.sum()
+        && compaction.mayHaveRemoved(caughtUpMillis(reflected, nowMillis))) {
+      intake.missing(
+          "Compaction may have removed tombstones that the input lacks. To be rid of their keys, first empty the input with a snapshot, and then use --reload-remaining");
+    }
+  }
+
+  private long caughtUpMillis(Map<String, String> position, long otherwise) {
+    return !position.isEmpty() && position.equals(lastPosition)
+        ? lastStartMillis
+        : Compaction.caughtUpMillis(position, otherwise);
   }
 
   private Offsets startOf(Intake intake, TopicDescription topic)
@@ -183,8 +216,11 @@ final class KafkaSource implements Source {
             .toList());
   }
 
-  private void take(Intake intake, Offsets from, List<OffsetAndMetadata> ends)
+  private void take(Intake intake, Offsets from, List<OffsetAndMetadata> ends, long startMillis)
       throws IOException, InterruptedException, ExecutionException {
+    long caughtUpMillis =
+        intake.rewind().isPresent() ? startMillis : caughtUpMillis(intake.position(), startMillis);
+    Offsets at = from;
     reader.begin(from, ends);
     for (boolean isLast = false; !isLast; ) {
       TopicReader.Fetched batch = reader.next();
@@ -192,10 +228,22 @@ final class KafkaSource implements Source {
       if (!describe().topicId().toString().equals(from.topicId())) {
         throw intake.mismatch("the topic was made anew while it was read");
       }
+      OptionalLong gapMillis = Compaction.oldestGapMillis(at, batch, caughtUpMillis);
+      if (!Offsets.hasBegun(intake.position())) {
+        // No record has been taken that a tombstone could be missing for.
+        caughtUpMillis = startMillis;
+      } else if (gapMillis.isPresent() && compaction.mayHaveRemoved(gapMillis.getAsLong())) {
+        throw intake.lost(
+            "it is further behind than the topic's delete.retention.ms, so compaction may have removed tombstones that it has not read");
+      }
       // Even an empty topic gets a position, so that the expiry of its first messages would show.
       if (!intake.position().entrySet().containsAll(batch.to().position().entrySet())) {
-        MessageLines.accept(intake, format, batch);
+        Map<String, String> position =
+            new HashMap<>(Witnesses.positionAfter(intake.position(), batch));
+        position.put(Compaction.CAUGHT_UP, "" + (batch.isLast() ? startMillis : caughtUpMillis));
+        MessageLines.accept(intake, format, batch.messages(), position);
       }
+      at = batch.to();
       isLast = batch.isLast();
     }
   }

@@ -1,8 +1,10 @@
 package dev.deltaforge.kafka;
 
+import static dev.deltaforge.kafka.KafkaProvider.choice;
 import static dev.deltaforge.kafka.KafkaProvider.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.protocol.json.Json;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,7 +22,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 /**
  * The options that say how messages become records.
  *
- * @param takesNulls whether the operator vouches for {@link DoubtfulNulls}
+ * @param isFlattened whether records are Debezium's flattened events, even without its marks
+ * @param keys "text" or "json" if the operator has said how keys are written, and otherwise empty
  * @param skipsPartialUpdates whether every read does what {@code --skip-changed} does. A replay or
  *     reload can pass such an update in no other way
  * @param placeholders the JSON that Debezium sends in place of an unchanged column, for each type
@@ -28,13 +31,15 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  */
 record MessageFormat(
     boolean isDebezium,
+    boolean isFlattened,
     Tombstones tombstones,
-    boolean takesNulls,
+    String keys,
+    ConnectorSettings connector,
     boolean skipsPartialUpdates,
     List<byte[]> placeholders,
     List<Range> skipped) {
   private static final String FORMAT = "format";
-  private static final String NULLS = "nulls";
+  private static final String KEYS = "keys";
   private static final String PARTIAL_UPDATES = "partial_updates";
   private static final String PLACEHOLDER = "placeholder";
   private static final String SKIP = "skip";
@@ -42,11 +47,11 @@ record MessageFormat(
   private static final Pattern RANGE = Pattern.compile("(\\d{1,9}):(\\d{1,18})(?:-(\\d{1,18}))?");
 
   static final Set<String> OPTIONS =
-      Set.of(FORMAT, NULLS, PARTIAL_UPDATES, PLACEHOLDER, SKIP, TOMBSTONES);
+      Set.of(FORMAT, KEYS, PARTIAL_UPDATES, PLACEHOLDER, SKIP, TOMBSTONES);
 
   /** What a tombstone does. */
   enum Tombstones {
-    /** It deletes, unless {@link KeyEvidence} stops the source. */
+    /** It deletes, unless {@link TopicHistory} stops the source. */
     CHECK,
     DELETE,
     SKIP
@@ -60,21 +65,17 @@ record MessageFormat(
   }
 
   static MessageFormat of(Map<String, String> options) {
-    String format = options.getOrDefault(FORMAT, "json");
-    require(format.matches("json|debezium"), "The option 'format' is json or debezium.");
-    String tombstones = options.getOrDefault(TOMBSTONES, "check");
-    require(
-        tombstones.matches("check|delete|skip"),
-        "The option 'tombstones' is check, delete or skip.");
-    String nulls = options.getOrDefault(NULLS, "check");
-    require(nulls.matches("check|take"), "The option 'nulls' is check or take.");
-    String partial = options.getOrDefault(PARTIAL_UPDATES, "stop");
-    require(partial.matches("stop|skip"), "The option 'partial_updates' is stop or skip.");
+    String format = choice(options, FORMAT, "json", "debezium", "debezium-flattened");
+    String tombstones = choice(options, TOMBSTONES, "check", "delete", "skip");
     return new MessageFormat(
         format.equals("debezium"),
-        Tombstones.valueOf(tombstones.toUpperCase(Locale.ROOT)),
-        nulls.equals("take"),
-        partial.equals("skip"),
+        format.equals("debezium-flattened"),
+        tombstones.isEmpty()
+            ? Tombstones.CHECK
+            : Tombstones.valueOf(tombstones.toUpperCase(Locale.ROOT)),
+        choice(options, KEYS, "text", "json"),
+        ConnectorSettings.of(options),
+        choice(options, PARTIAL_UPDATES, "stop", "skip").equals("skip"),
         formsOf(options.getOrDefault(PLACEHOLDER, "__debezium_unavailable_value")),
         Stream.ofNullable(options.get(SKIP))
             .flatMap(ranges -> Stream.of(ranges.split(",", -1)))
@@ -93,8 +94,22 @@ record MessageFormat(
     return false;
   }
 
+  /** Returns the failure at a bad message. */
+  DeltaForgeException refusal(ConsumerRecord<byte[], byte[]> message, String problem) {
+    boolean seemsDebezium =
+        !isDebezium
+            && message.value() != null
+            && new String(message.value(), UTF_8).contains("{\"before\":");
+    return Stops.at(
+        message,
+        problem,
+        seemsDebezium
+            ? "To read Debezium's events, " + Stops.addAgainWith("format=debezium")
+            : "To go on without that message, " + Stops.addAgainWith("skip=" + skipAlso(message)));
+  }
+
   /** Returns the value of the option that skips this message too. */
-  String skipAlso(ConsumerRecord<?, ?> message) {
+  private String skipAlso(ConsumerRecord<?, ?> message) {
     var range = new Range(message.partition(), message.offset(), message.offset());
     return Stream.concat(skipped.stream(), Stream.of(range))
         .map(Range::toString)

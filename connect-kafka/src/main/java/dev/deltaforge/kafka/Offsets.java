@@ -33,6 +33,16 @@ record Offsets(String topicId, List<OffsetAndMetadata> next) {
     return new Offsets(position.get(TOPIC_ID), next);
   }
 
+  /** Returns whether any message lies before a position, which may be empty. */
+  static boolean hasBegun(Map<String, String> position) {
+    return !position.isEmpty() && of(position).sum() > 0;
+  }
+
+  /** Returns how many offsets lie before these. */
+  long sum() {
+    return next.stream().mapToLong(OffsetAndMetadata::offset).sum();
+  }
+
   /** Returns whether a position, which may be empty, is one in this topic. */
   boolean isInTopicOf(Map<String, String> position) {
     return topicId.equals(position.get(TOPIC_ID));

@@ -7,17 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.protocol.Resume;
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** JSON is written with single quotes here. */
 class MessageConverterTest {
-  record Item(long id, String text, BigDecimal price, Map<String, String> tags) {}
+  record Item(long id, String text, BigDecimal price, Map<String, String> tags, byte[] hash) {}
 
   private MessageConverter converter = converter(Map.of("format", "debezium"), Resume.NONE);
 
@@ -71,6 +71,7 @@ class MessageConverterTest {
           debezium | {'op':'u','before':{'id':1,'text':''},'after':{'id':1,'tags':null}}
           json     | {'id':1,'tags':null,'__deleted':'false'}
           json     | {'id':1,'tags':null,'__op':'u'}
+          debezium-flattened | {'id':1,'tags':null}
           """)
   void aNullThatMayMeanUnchangedIsNeitherTakenNorSkippedUnasked(String format, String event) {
     converter = converter(Map.of("format", format), Resume.SKIP_CHANGED);
@@ -87,7 +88,7 @@ class MessageConverterTest {
           """
           debezium | {'op':'c','after':{'id':1,'tags':null}}
           debezium | {'op':'r','after':{'id':1,'tags':null}}
-          debezium | {'op':'u','after':{'id':1,'text':null,'other':null}}
+          debezium | {'op':'u','after':{'id':1,'text':null},'source':{'connector':'mysql'}}
           debezium | {'op':'u','after':{'id':1,'tags':null},'source':{'connector':'mysql'}}
           json     | {'id':1,'tags':null}
           json     | {'id':1,'tags':null,'__op':'r'}
@@ -102,27 +103,58 @@ class MessageConverterTest {
     String decimal =
         "'type':'bytes','name':'org.apache.kafka.connect.data.Decimal',"
             + "'parameters':{'connect.decimal.precision':'%d'}";
-    assertThat(updatedToNull("price", decimal.formatted(38))).isEqualTo("{'price':null}");
+    assertThat(updatedToNull("price", decimal.formatted(38))).isEqualTo("{'id':1,'price':null}");
     assertThatThrownBy(() -> updatedToNull("price", decimal.formatted(78)))
         .hasMessageContaining("null in the column 'price'");
   }
 
   /** This is what binary.handling.mode=base64 sends for a large bytea that was left alone. */
   @Test
-  @ExpectedToFail(value = "it is taken for a null text", withExceptions = AssertionError.class)
   void aNullInPlaceOfUnchangedBase64IsNotTakenForAString() {
     assertThatThrownBy(() -> updatedToNull("text", "'type':'string','optional':true"))
         .hasMessageContaining("null in the column 'text'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"string", "double"})
+  void aNullTextOrDoubleIsTakenOnceTheConnectorsModesAreNamed(String type) {
+    String schema = "'type':'%s','optional':true".formatted(type);
+    assertThatThrownBy(() -> updatedToNull("price", schema))
+        .hasMessageContaining("decimal.handling.mode=precise");
+    converter =
+        converter(
+            Map.of(
+                "format",
+                "debezium",
+                "binary.handling.mode",
+                "bytes",
+                "decimal.handling.mode",
+                "precise"),
+            Resume.NONE);
+    assertThat(updatedToNull("price", schema)).isEqualTo("{'id':1,'price':null}");
+    assertThatThrownBy(() -> line("1", "{'op':'u','after':{'id':1,'price':null}}"))
+        .hasMessageContaining("null in the column 'price'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hex,fbff", "base64,+/8=", "base64-url-safe,-_8="})
+  void textFillsBytesOnlyInANamedEncoding(String mode, String text) {
+    assertThatThrownBy(() -> typed("hash", "'type':'string'", "'" + text + "'"))
+        .hasMessageContaining("binary.handling.mode");
+    assertThatThrownBy(() -> line("1", "{'op':'c','after':{'id':1,'hash':'fbff'}}"))
+        .hasMessageContaining("binary.handling.mode");
+    converter = converter(Map.of("format", "debezium", "binary.handling.mode", mode), Resume.NONE);
+    assertThat(typed("hash", "'type':'string'", "'" + text + "'")).endsWith("'hash':'+/8='}");
   }
 
   @Test
   void eachMessageIsReadByItsOwnSchema() {
     String decimal =
         "'type':'bytes','name':'org.apache.kafka.connect.data.Decimal','parameters':{'scale':'%d'}";
-    assertThat(typed("price", decimal.formatted(2), "'ZA=='")).isEqualTo("{'price':1.00}");
-    assertThat(typed("price", decimal.formatted(2), "'/w=='")).isEqualTo("{'price':-0.01}");
-    assertThat(typed("price", decimal.formatted(1), "'ZA=='")).isEqualTo("{'price':10.0}");
-    assertThat(typed("price", "'type':'string'", "'1.50'")).isEqualTo("{'price':1.50}");
+    assertThat(typed("price", decimal.formatted(2), "'ZA=='")).isEqualTo("{'id':1,'price':1.00}");
+    assertThat(typed("price", decimal.formatted(2), "'/w=='")).isEqualTo("{'id':1,'price':-0.01}");
+    assertThat(typed("price", decimal.formatted(1), "'ZA=='")).isEqualTo("{'id':1,'price':10.0}");
+    assertThat(typed("price", "'type':'string'", "'1.50'")).isEqualTo("{'id':1,'price':1.50}");
     assertThatThrownBy(
             () -> typed("tags", "'name':'io.debezium.data.Json'", "'{},\\'deleted\\':true'"))
         .hasMessageContaining("not JSON");
@@ -138,17 +170,26 @@ class MessageConverterTest {
         "{'op':'u'",
         "{'op':'u','after':null}",
         "{'id':1}",
-        "{'op':'d'} {}",
-        "{'op':'t'}"
+        "{'op':'d'} {}"
       })
   void whatIsNoChangeEventIsRefusedByItsOffset(String value) {
     assertThatThrownBy(() -> line("{'id':1}", value))
         .hasMessageContainingAll("offset 5 of partition 3", "skip=3:5");
   }
 
+  @Test
+  void aTruncationIsNotOfferedToBeSkippedAlone() {
+    assertThatThrownBy(() -> line(null, "{'op':'t'}"))
+        .hasMessageContainingAll("offset 5 of partition 3", "submit a snapshot")
+        .hasMessageNotContaining("skip=3:5");
+  }
+
+  /** The events here leave out the columns that do not matter to them. */
   private static MessageConverter converter(Map<String, String> options, Resume choice) {
-    return new MessageConverter(
-        Input.of("items", Item.class, "id"), MessageFormat.of(options), choice);
+    Map<String, String> all = new HashMap<>(options);
+    all.put("absent", "text,price,tags,hash");
+    Input<Item> input = Input.of("items", Item.class, "id");
+    return new MessageConverter(input, input.shape(), MessageFormat.of(all), choice);
   }
 
   private String typed(String field, String type, String value) {
@@ -164,13 +205,20 @@ class MessageConverterTest {
         "{'id':1}",
         """
         {'schema':{'type':'struct','fields':[{'field':'after','type':'struct','fields':[{'field':'%s',%s}]}]},
-         'payload':{'op':'%4$s','after':{'%1$s':%3$s}}}"""
+         'payload':{'op':'%4$s','after':{'id':1,'%1$s':%3$s}}}"""
             .formatted(field, type, value, operation));
   }
 
   private String line(String key, String value) {
-    byte[] line = converter.lineOf(new ConsumerRecord<>("topic", 3, 5, json(key), json(value)));
-    return new String(line, UTF_8).replace('"', '\'');
+    Change change = converter.convert(message(key, value));
+    if (change.refusal != null) {
+      throw change.refusal;
+    }
+    return new String(change.line, UTF_8).replace('"', '\'');
+  }
+
+  static ConsumerRecord<byte[], byte[]> message(String key, String value) {
+    return new ConsumerRecord<>("topic", 3, 5, json(key), json(value));
   }
 
   private static byte[] json(String text) {

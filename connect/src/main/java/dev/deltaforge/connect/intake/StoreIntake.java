@@ -1,10 +1,13 @@
 package dev.deltaforge.connect.intake;
 
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.connect.ConnectorRegistry;
 import dev.deltaforge.connect.SyncOrder;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.SourceBatch;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.schema.BatchSchema;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -149,6 +152,13 @@ final class StoreIntake implements Intake, AutoCloseable {
   @Override
   public Input<?> input() {
     return input;
+  }
+
+  @Override
+  public Shape.Struct fields() {
+    JobCode job = sources.job().get();
+    Input<?> declared = job.input(Optional.of(input.name()));
+    return new BatchSchema(store, job.identity(), declared).preview().current();
   }
 
   @Override

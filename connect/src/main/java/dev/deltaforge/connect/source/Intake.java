@@ -1,5 +1,6 @@
 package dev.deltaforge.connect.source;
 
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.store.metadata.SourceMarks.Mark;
@@ -13,6 +14,9 @@ import java.util.function.Consumer;
 public interface Intake {
   /** Returns the input that gets the records. */
   Input<?> input();
+
+  /** Returns the fields that the next batch keeps: during a deployment, those of both jobs. */
+  Shape.Struct fields();
 
   /** Returns where the last accepted batch ended, which at the start is an empty map. */
   Map<String, String> position();

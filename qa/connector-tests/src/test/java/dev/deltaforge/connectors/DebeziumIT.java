@@ -85,7 +85,16 @@ class DebeziumIT {
           "items",
           (pipeline, books) ->
               pipeline.output("items", pipeline.input(Input.of("items", Item.class, "id")), "id"));
-      add(kafka.create(TOPIC, 1), Map.of("format", "debezium"));
+      String url = kafka.create(TOPIC, 1);
+      add(
+          url,
+          Map.of(
+              "format",
+              "debezium",
+              "binary.handling.mode",
+              "bytes",
+              "decimal.handling.mode",
+              "precise"));
       database.sql(
           """
           CREATE TABLE items (id bigint PRIMARY KEY, body text, price numeric(20, 2), ratio numeric,
@@ -112,6 +121,8 @@ class DebeziumIT {
         database.sql("ALTER TABLE items REPLICA IDENTITY FULL");
         connect.kill();
         connect.snapshot("second");
+        String snapshot = snapshotThatStops(17, Resume.SKIP_CHANGED);
+        add(url, Map.of("format", "debezium", "snapshots", snapshot));
         compareAt(17, Resume.SKIP_CHANGED);
         database.sql("UPDATE items SET price = 2.20 WHERE id = 1");
         compareAt(18, Resume.NONE);
@@ -222,6 +233,8 @@ class DebeziumIT {
       kafka.awaitEnd(TOPIC, 0, 11);
       database.sql("UPDATE items SET id = 4 WHERE id = 3");
       add(url, Map.of("format", "debezium", "nulls", "take"));
+      String snapshot = snapshotThatStops(14, Resume.NONE);
+      add(url, Map.of("format", "debezium", "nulls", "take", "snapshots", snapshot));
       syncAt(14, Resume.NONE);
       library.service.run(Mode.AUTO, status -> {});
       assertThat(library.export().get("items"))
@@ -248,7 +261,7 @@ class DebeziumIT {
               pipeline.output(
                   "items", pipeline.input(Input.of("items", Scalars.class, "id")), "id"));
       String url = kafka.create(TOPIC, 1);
-      add(url, Map.of("format", "debezium"));
+      add(url, Map.of("format", "debezium", "binary.handling.mode", "base64"));
       database.sql(
           """
           CREATE TABLE items (id bigint PRIMARY KEY, note text, bits varbit, amount numeric(1000),
@@ -268,7 +281,15 @@ class DebeziumIT {
       SoftAssertions each = new SoftAssertions();
       for (int row = 0; row < columns.size(); row++) {
         int offset = 5 + row;
-        add(url, Map.of("format", "debezium", "skip", "0:0-" + (offset - 1)));
+        add(
+            url,
+            Map.of(
+                "format",
+                "debezium",
+                "binary.handling.mode",
+                "base64",
+                "skip",
+                "0:0-" + (offset - 1)));
         String others =
             row == 0 ? "amount = 1" : row == 1 ? "bits = '1'" : "bits = '1', amount = 1";
         database.sql("UPDATE items SET %s WHERE id = %d".formatted(others, row));
@@ -292,6 +313,12 @@ class DebeziumIT {
   private void syncAt(long offset, Resume choice) throws Exception {
     kafka.awaitEnd(TOPIC, 0, offset);
     library.service.syncConnector(ConnectorSpec.Kind.SOURCE, "in", choice);
+  }
+
+  private String snapshotThatStops(long offset, Resume choice) {
+    Throwable stop = catchThrowable(() -> syncAt(offset, choice));
+    assertThat(stop).hasMessageContaining("begins a new snapshot");
+    return stop.getMessage().replaceFirst("(?s).*snapshots=(\\d+).*", "$1");
   }
 
   private void compareAt(long offset, Resume choice) throws Exception {

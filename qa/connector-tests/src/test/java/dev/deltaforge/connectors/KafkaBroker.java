@@ -45,6 +45,7 @@ final class KafkaBroker extends ServerProcess {
         ssl.keystore.location=broker.p12
         ssl.keystore.password=keystore
         log.dirs=data
+        log.cleaner.backoff.ms=500
         message.max.bytes=20000000
         auto.create.topics.enable=false
         offsets.topic.replication.factor=1
@@ -72,7 +73,14 @@ final class KafkaBroker extends ServerProcess {
 
   /** Makes a topic, and returns its source's URL. */
   String create(String topic, int partitions) throws Exception {
-    admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1))).all().get();
+    return create(topic, partitions, Map.of());
+  }
+
+  String create(String topic, int partitions, Map<String, String> settings) throws Exception {
+    admin
+        .createTopics(List.of(new NewTopic(topic, partitions, (short) 1).configs(settings)))
+        .all()
+        .get();
     for (int partition = 0; partition < partitions; partition++) {
       awaitEnd(topic, partition, 0);
     }
@@ -82,6 +90,25 @@ final class KafkaBroker extends ServerProcess {
   /** Waits until a partition can be read up to an offset. A commit shows after it has returned. */
   void awaitEnd(String topic, int partition, long offset) throws InterruptedException {
     var id = new TopicPartition(topic, partition);
+    try (var consumer = consumer()) {
+      while (consumer.endOffsets(List.of(id)).get(id) < offset) {
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  /** Returns the offset of the first message that partition 0 still has, or -1 if it sends none. */
+  long firstOffset(String topic) {
+    List<TopicPartition> first = List.of(new TopicPartition(topic, 0));
+    try (var consumer = consumer()) {
+      consumer.assign(first);
+      consumer.seekToBeginning(first);
+      var messages = consumer.poll(Duration.ofSeconds(10));
+      return messages.isEmpty() ? -1 : messages.iterator().next().offset();
+    }
+  }
+
+  private KafkaConsumer<String, String> consumer() {
     Map<String, Object> settings =
         Map.of(
             "bootstrap.servers",
@@ -90,12 +117,7 @@ final class KafkaBroker extends ServerProcess {
             "read_committed",
             "enable.metrics.push",
             false);
-    try (var consumer =
-        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
-      while (consumer.endOffsets(List.of(id)).get(id) < offset) {
-        Thread.sleep(20);
-      }
-    }
+    return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
   }
 
   KafkaProducer<String, String> producer(Map<String, Object> more) {

@@ -40,7 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KafkaSourceIT {
   private static KafkaBroker kafka;
 
-  private final String topic = "books-" + UUID.randomUUID();
+  private String topic = "books-" + UUID.randomUUID();
   private Library library;
   private String url;
 
@@ -74,7 +74,8 @@ class KafkaSourceIT {
     send(1, null, " {\n\"id\": \"f\",\r\n\"text\": \"ø\"\n}\n");
     assertThat(synced(Resume.NONE)).isEqualTo("a=1 b=1 c=1 d=1 e=1 f=ø");
     send(0, "a", null);
-    send(0, "\"b\"", null);
+    send(0, "b", null);
+    send(0, "\"e\"", null);
     send(0, "{\"id\": \"c\"}", null);
     send(0, "d", "{\"id\": \"d\", \"deleted\": true}");
     assertThat(synced(Resume.NONE)).isEqualTo("e=1 f=ø");
@@ -198,6 +199,33 @@ class KafkaSourceIT {
     put(2, "c", "1");
     expire(2, 1);
     stops("lost its position", topic + "-2");
+  }
+
+  @Test
+  void aTombstoneThatIsCompactedAwayUnreadStopsTheSource() throws Exception {
+    topic += "-compacted";
+    Map<String, String> settings =
+        Map.of(
+            "cleanup.policy",
+            "compact",
+            "delete.retention.ms",
+            "100",
+            "segment.ms",
+            "100",
+            "min.cleanable.dirty.ratio",
+            "0");
+    url = kafka.create(topic, 1, settings);
+    add(Map.of());
+    put(0, "gone", "1");
+    assertThat(synced(Resume.NONE)).isEqualTo("gone=1");
+    send(0, "gone", null);
+    do {
+      put(0, "a", "1");
+    } while (kafka.firstOffset(topic) < 2);
+    stops("lost its position", "delete.retention.ms");
+    assertThatThrownBy(() -> synced(Resume.RELOAD))
+        .hasMessageContainingAll("removed tombstones", "--reload-remaining");
+    assertThat(synced(Resume.RELOAD_REMAINING)).isEqualTo("a=1 gone=1");
   }
 
   @Test

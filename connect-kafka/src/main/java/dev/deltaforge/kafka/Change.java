@@ -1,0 +1,40 @@
+package dev.deltaforge.kafka;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * What one message says by itself. {@link MessageConverter} fills it in, and {@link TopicHistory}
+ * judges it by the messages before it. A field that does not apply is null.
+ */
+final class Change {
+  final ConsumerRecord<byte[], byte[]> message;
+
+  /** Has no line feed, and is empty if the message changes nothing. */
+  byte[] line = {};
+
+  /** A tombstone's line if the quotes around its key are those of JSON. */
+  byte[] lineIfJson;
+
+  /** Whether only the message's key says which record is deleted. */
+  boolean isTombstone;
+
+  /** How the message's key names the record or row in its value. */
+  MessageKeys.Form keyForm;
+
+  /** See {@link ChangeEvent#snapshot}. */
+  String snapshot;
+
+  /** A declared column that may be null, and has its default. */
+  String columnAtDefault;
+
+  /** Whether a column that has a default is null, which proves the converter's setting. */
+  boolean keepsNulls;
+
+  SharedKeys.Step step;
+  DeltaForgeException refusal;
+
+  Change(ConsumerRecord<byte[], byte[]> message) {
+    this.message = message;
+  }
+}

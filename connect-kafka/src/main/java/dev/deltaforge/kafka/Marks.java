@@ -1,0 +1,41 @@
+package dev.deltaforge.kafka;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** A source's saved marks, with those that one batch adds. An empty mark counts as none. */
+final class Marks {
+  private final Function<String, Optional<String>> saved;
+  private final Map<String, String> known = new HashMap<>();
+  private final Map<String, String> added = new HashMap<>();
+
+  Marks(Function<String, Optional<String>> saved) {
+    this.saved = saved;
+  }
+
+  String get(String key) {
+    return known.computeIfAbsent(key, it -> saved.apply(it).orElse(""));
+  }
+
+  boolean has(String key) {
+    return !get(key).isEmpty();
+  }
+
+  void put(String key, String value) {
+    if (!value.equals(known.put(key, value))) {
+      added.put(key, value);
+    }
+  }
+
+  void set(String key) {
+    if (!has(key)) {
+      put(key, "yes");
+    }
+  }
+
+  Map<String, String> added() {
+    return added;
+  }
+}

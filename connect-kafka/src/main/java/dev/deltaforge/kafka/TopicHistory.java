@@ -1,0 +1,123 @@
+package dev.deltaforge.kafka;
+
+import static dev.deltaforge.kafka.Stops.addAgainWith;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Judges one batch's messages, in their order, by what the topic has shown before them. That is
+ * kept in marks, so it is committed, and rolled back, with the records.
+ */
+final class TopicHistory {
+  /** Names the topic's first message whose key is not its record's, but perhaps its host. */
+  private static final String OTHER_KEY = "other key";
+
+  private static final String TEXT_KEYS = "text keys";
+  private static final String JSON_KEYS = "json keys";
+  private static final String KEEPS_NULLS = "keeps nulls";
+  private static final String SNAPSHOT = "snapshot ";
+
+  private final MessageFormat format;
+  private final Marks marks;
+  private final SharedKeys sharedKeys;
+  private boolean hasBegun;
+
+  /** {@code hasBegun} says whether any message came before the batch. */
+  TopicHistory(MessageFormat format, Marks marks, boolean hasBegun) {
+    this.format = format;
+    this.marks = marks;
+    this.hasBegun = hasBegun;
+    sharedKeys = new SharedKeys(marks);
+  }
+
+  /** Returns the next message's line, or throws why the source stops there. */
+  byte[] lineOf(Change change) {
+    if (change.refusal != null) {
+      throw change.refusal;
+    }
+    noteKey(change);
+    checkSnapshot(change);
+    checkDefault(change);
+    checkSharedKey(change);
+    hasBegun = true;
+    return change.isTombstone ? lineOfTombstone(change) : change.line;
+  }
+
+  private void noteKey(Change change) {
+    if (change.keyForm == MessageKeys.Form.TEXT) {
+      marks.set(TEXT_KEYS);
+    } else if (change.keyForm == MessageKeys.Form.JSON) {
+      marks.set(JSON_KEYS);
+    } else if (change.keyForm == MessageKeys.Form.OTHER && !marks.has(OTHER_KEY)) {
+      marks.put(
+          OTHER_KEY,
+          "offset %d of partition %d"
+              .formatted(change.message.offset(), change.message.partition()));
+    }
+  }
+
+  private byte[] lineOfTombstone(Change change) {
+    if (format.tombstones() != MessageFormat.Tombstones.DELETE && marks.has(OTHER_KEY)) {
+      throw Stops.at(
+          change.message,
+          "is a tombstone, but its key may name no record: the message at %s has another key than its record"
+              .formatted(marks.get(OTHER_KEY)),
+          "If tombstones have the input's key, %s, and with keys=text if that is a text which looks like JSON. With tombstones=skip, it goes on without them"
+              .formatted(addAgainWith("tombstones=delete")));
+    } else if (change.lineIfJson == null) {
+      return change.line;
+    } else if (marks.has(TEXT_KEYS) == marks.has(JSON_KEYS)) {
+      throw Stops.at(
+          change.message,
+          "is a tombstone whose key is in quotes, and the topic's records do not show whether those are part of the key",
+          "If they are, %s, and otherwise with keys=json".formatted(addAgainWith("keys=text")));
+    }
+    return marks.has(JSON_KEYS) ? change.lineIfJson : change.line;
+  }
+
+  private void checkSnapshot(Change change) {
+    if (change.snapshot == null || marks.has(SNAPSHOT + change.snapshot)) {
+      return;
+    }
+    List<String> vouched = new ArrayList<>(format.connector().snapshots());
+    if (hasBegun && !vouched.contains(change.snapshot)) {
+      vouched.add(change.snapshot);
+      throw Stops.at(
+          change.message,
+          "begins a new snapshot, which does not say what was deleted while Debezium was away",
+          "If nothing was, %s. Otherwise %s"
+              .formatted(
+                  addAgainWith(ConnectorSettings.SNAPSHOTS + "=" + String.join(",", vouched)),
+                  Stops.START_FROM_TABLE));
+    }
+    marks.set(SNAPSHOT + change.snapshot);
+  }
+
+  private void checkDefault(Change change) {
+    if (change.keepsNulls) {
+      marks.set(KEEPS_NULLS);
+    } else if (change.columnAtDefault != null
+        && !format.connector().keepsNulls()
+        && !marks.has(KEEPS_NULLS)) {
+      String setting = ConnectorSettings.REPLACE_NULL + "=false";
+      throw Stops.at(
+          change.message,
+          "has the default of the column '%s', which Kafka Connect may have put in place of a null"
+              .formatted(change.columnAtDefault),
+          "Unless the converter had %s by then, set that, and have Debezium snapshot the table again. Then %s"
+              .formatted(setting, addAgainWith(setting)));
+    }
+  }
+
+  private void checkSharedKey(Change change) {
+    if (change.step != null && sharedKeys.mayMeanOlderRow(change.step)) {
+      throw Stops.at(
+          change.message,
+          "changes a row whose key its transaction may have given to another row, as a DEFERRABLE key allows",
+          "If the table's key is not deferrable, %s. Otherwise %s"
+              .formatted(
+                  addAgainWith(ConnectorSettings.DEFERRABLE + "=false"), Stops.START_FROM_TABLE));
+    }
+  }
+}
