@@ -31,8 +31,7 @@ At first the docs only warned of that null. Now a null in a declared array, map 
 A flattened event is known by Debezium's header, `__op` or `__deleted`. With none of those it is a plain record.
 
 An independent review found the same null in three scalars: `varbit`, a long `numeric`, and `bytea` under `binary.handling.mode=base64`. They now stop the source too, unless the schema declares at most 38 digits or 128 bits.
-Base64 has the schema of text, so only a `byte[]` field shows it. To doubt every null text would stop nearly every table, so a `String` field [stays open](../docs/known-issues.md).
-So, by reading, does such a `numeric` without schemas, or under `decimal.handling.mode=double`.
+Base64 has the schema of text, so that list could never be complete. [It was turned round](kafka-evidence.md).
 
 ## Memory, and other options
 

@@ -4,6 +4,7 @@ import static dev.deltaforge.protocol.json.Json.WIRE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Rows;
 import dev.deltaforge.api.input.Input;
@@ -14,6 +15,7 @@ import dev.deltaforge.connect.intake.Sources;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConnectorStatus;
@@ -80,6 +82,11 @@ final class Library implements AutoCloseable {
             name,
             pipeline ->
                 tables.accept(pipeline, pipeline.input(Input.of("books", Book.class, "id"))));
+  }
+
+  /** Deploys a job as the command does, so that the one before it stays live until a cutover. */
+  void deploy(Class<? extends Job> type) {
+    job = Jobs.deploy(store, type.getName(), List.of());
   }
 
   /** Takes ids, each followed by its text, or by null to delete it. */

@@ -1,0 +1,41 @@
+# A Kafka source takes only what it can show
+
+## The problem
+
+[The first design](kafka.md) listed the events that it doubted, and took all others. Independent trials against a real PostgreSQL and Debezium found eleven more ways to a wrong input under a healthy status.
+
+## The decision
+
+A message is taken if it shows what it means, if the topic's earlier messages do, or if an option vouches for it. Otherwise the source stops, and names the cure.
+`MessageConverter` reads each message alone, on many threads. `TopicHistory` then judges them in order, and keeps what it learns in marks, which are committed and rolled back with the records.
+
+Before, the parser's threads converted messages as they read, and the evidence was checked afterwards. That can refuse a batch, but cannot choose how to read a quoted key. The price is that a batch of events now holds its lines beside its messages. Throughput was not measured again.
+
+## Options that lost
+
+These were reasoned about, and not built.
+
+| option | why not |
+| --- | --- |
+| Follow a shift of deferrable keys, by ignoring a delete whose old row differs from the key's last create | A shift of equal rows sends the same events as one row that moves twice. A row that passes through a taken key looks like an insert and a delete. So it would be right only most of the time. |
+| Mark every insert, to find a shared key across batches | The marks would grow with the table. Only changes of keys are marked. |
+| Stop only at a column that earlier events had | That misses a topic without a snapshot, a type that Debezium never sends, and a source of 0.3.0, which has no such mark. |
+| Take a second snapshot as a snapshot of the input | It spans batches and partitions, can be cut off or filtered, and would delete what other sources sent. |
+| Know a snapshot by its mark `first` | A snapshot of one row has only `last`, and compaction can remove either. |
+| Let a later null prove the converter's setting for its whole batch | The operator may have changed the setting in between. |
+| Stop at a null collection in any plain record, since it may be a flattened event | That refuses sound input. |
+| Reload a compacted topic as a snapshot | The input may also have records from `submit`. |
+| Stop at every gap in a compacted topic | Each transaction leaves one. |
+
+## What leaves no trace
+
+In each row, both causes send the same bytes. The guide states these as requirements.
+
+| fault | looks like |
+| --- | --- |
+| Under another index as the identity, a delete whose indexed value is zero, or a change of the key alone | a delete of row 0, or a plain update |
+| Under a deferrable key, a new row takes a key and leaves it, while the old row stays | an insert and a delete |
+| A default in place of a null, without schemas | that value |
+| A flattened event without headers, `__op` or `__deleted` | a plain record |
+| A `TRUNCATE` under the default `skipped.operations` | nothing |
+| A `numeric` NaN, or an array of two dimensions, as one trial saw | a null |
