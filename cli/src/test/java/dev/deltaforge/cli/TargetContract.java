@@ -594,7 +594,8 @@ abstract class TargetContract {
     publish(book.batch("a", "red", "b", "green", "c", "blue"));
     json("quarantine", target, "c");
     json("run", target);
-    json("export", target, "--input", "notes", "--out", out);
+    run("export", target, "--input", "notes", "--out", out).failed(2, "quarantined", "--confirm");
+    json("export", target, "--input", "notes", "--out", out, "--confirm");
 
     run("submit", target, saved, "--snapshot").failed(2, "quarantined");
 

@@ -3,6 +3,7 @@ package dev.deltaforge.cli.access;
 import dev.deltaforge.client.Status;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.task.CancelRequests;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.RunnerProvider;
@@ -95,6 +96,11 @@ public final class CommandService extends LocalService {
     } finally {
       disconnect();
     }
+  }
+
+  /** Returns whether a version has records of an input in quarantine. */
+  public boolean hasQuarantined(long version, String input) {
+    return store.state(version).digest(SetNames.quarantined(input)).rows() > 0;
   }
 
   /** Cleans up after a run. Never fails. */

@@ -7,6 +7,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Names;
 import dev.deltaforge.formats.export.ExportFolder;
+import dev.deltaforge.formats.export.ExportOrigin;
 import dev.deltaforge.formats.export.RowCount;
 import dev.deltaforge.formats.export.Staging;
 import dev.deltaforge.protocol.Export;
@@ -79,9 +80,10 @@ public record ExportDownload(Client client, long version, Format format, Source 
     var unused =
         timer.scheduleWithFixedDelay(
             this::renewPin, RENEWAL_SECONDS, RENEWAL_SECONDS, TimeUnit.SECONDS);
-    try (ExportFolder folder = new ExportFolder(out, version, format, all, chosen)) {
+    String versionId = described.path("id").asText();
+    var origin = new ExportOrigin(version, versionId, source.noun);
+    try (ExportFolder folder = new ExportFolder(out, origin, format, all, chosen)) {
       Staging staging = folder.begin().withPartial(partial);
-      String versionId = described.path("id").asText();
       folder.publish(fetch(tables, markers, versionId, staging));
       long inputVersion = described.path("input_version").asLong();
       return new Export(version, versionId, inputVersion, format, staging.location(), tables);

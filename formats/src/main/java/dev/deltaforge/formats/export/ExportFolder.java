@@ -29,6 +29,7 @@ import java.util.UUID;
  */
 public final class ExportFolder implements ExportTarget {
   private final FolderStorage storage;
+  private final ExportOrigin origin;
   private final Staging staging;
   private final ExportManifests manifests;
   private final List<String> tables;
@@ -40,16 +41,26 @@ public final class ExportFolder implements ExportTarget {
    * @param chosen those to export
    */
   public ExportFolder(
-      String location, long version, Format format, List<String> tables, List<String> chosen) {
-    this(Storage.at(location), version, format, tables, chosen);
+      String location,
+      ExportOrigin origin,
+      Format format,
+      List<String> tables,
+      List<String> chosen) {
+    this(Storage.at(location), origin, format, tables, chosen);
   }
 
   ExportFolder(
-      Storage storage, long version, Format format, List<String> tables, List<String> chosen) {
+      Storage storage,
+      ExportOrigin origin,
+      Format format,
+      List<String> tables,
+      List<String> chosen) {
     this.storage = storage.folders().orElseThrow();
     this.manifests = new ExportManifests(storage);
     this.staging =
-        new Staging(storage.location(), UUID.randomUUID().toString(), version, format, Set.of());
+        new Staging(
+            storage.location(), UUID.randomUUID().toString(), origin.version(), format, Set.of());
+    this.origin = origin;
     this.tables = tables;
     this.chosen = chosen;
   }
@@ -81,7 +92,7 @@ public final class ExportFolder implements ExportTarget {
       chosen.forEach(
           table ->
               manifests.add(
-                  staging.id(), table, storage.list(staging.folder(Phase.CLOSED, table))));
+                  staging.id(), table, origin, storage.list(staging.folder(Phase.CLOSED, table))));
       chosen.forEach(table -> move(staging.folder(Phase.CLOSED, table), incoming(table)));
       swap();
       manifests.discard(earlier);
@@ -183,12 +194,34 @@ public final class ExportFolder implements ExportTarget {
               "Move that away");
         }
         if (!chosen.contains(folder) && version >= 0 && version != staging.version()) {
-          throw refusal(
-              "its table '%s' is of version %d".formatted(folder, version),
-              tables.contains(folder) ? "Export that one too" : "Move that one away");
+          throw mixture(folder, "version " + version);
         }
       }
+      refuseOtherOrigins(folder, files);
     }
+  }
+
+  private void refuseOtherOrigins(String folder, List<String> files) {
+    if (files.isEmpty()) {
+      return;
+    }
+    for (ExportOrigin found : manifests.originsOf(folder, files)) {
+      if (chosen.contains(folder) && !found.kind().equals(origin.kind())) {
+        throw refusal(
+            "it has an export of the %s '%s', which the %s of that name would replace"
+                .formatted(found.kind(), folder, origin.kind()),
+            "Move that away");
+      }
+      if (!chosen.contains(folder) && !found.versionId().equals(origin.versionId())) {
+        throw mixture(folder, "another store's version " + found.version());
+      }
+    }
+  }
+
+  private DeltaForgeException mixture(String folder, String version) {
+    return refusal(
+        "its table '%s' is of %s".formatted(folder, version),
+        tables.contains(folder) ? "Export that one too" : "Move that one away");
   }
 
   private void refuseForeignFiles(String table, List<String> files) {

@@ -19,13 +19,16 @@ import java.util.UUID;
  */
 final class ExportPrefix implements ExportTarget {
   private final Storage storage;
+  private final ExportOrigin origin;
   private final Staging staging;
   private final List<String> tables;
 
-  ExportPrefix(Storage storage, long version, Format format, List<String> tables) {
+  ExportPrefix(Storage storage, ExportOrigin origin, Format format, List<String> tables) {
     this.storage = storage;
     this.staging =
-        new Staging(storage.location(), UUID.randomUUID().toString(), version, format, Set.of());
+        new Staging(
+            storage.location(), UUID.randomUUID().toString(), origin.version(), format, Set.of());
+    this.origin = origin;
     this.tables = tables;
   }
 
@@ -44,6 +47,7 @@ final class ExportPrefix implements ExportTarget {
                 .add(
                     staging.id(),
                     table,
+                    origin,
                     filesOf(table, files).stream().map(Folders::nameOf).toList()));
     refuseIfUsed();
     for (String table : tables) {

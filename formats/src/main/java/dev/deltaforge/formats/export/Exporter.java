@@ -66,7 +66,7 @@ public final class Exporter {
     Version version = store.version(number);
     List<String> all = version.tables().stream().map(Table::name).toList();
     List<String> chosen = names.isEmpty() ? all : names.stream().distinct().toList();
-    return export(version, all, scanOf(number).tables(chosen), Set.of(), format, out);
+    return export(version, "table", all, scanOf(number).tables(chosen), Set.of(), format, out);
   }
 
   /** Writes the records that a version keeps of these inputs, as lines that a batch may hold. */
@@ -91,7 +91,7 @@ public final class Exporter {
         names.stream()
             .filter(name -> state.digest(SetNames.quarantined(name)).rows() > 0)
             .collect(Collectors.toSet());
-    return export(store.version(number), all, inputs, partial, Format.JSONL, out);
+    return export(store.version(number), "input", all, inputs, partial, Format.JSONL, out);
   }
 
   /**
@@ -128,6 +128,7 @@ public final class Exporter {
 
   private Export export(
       Version version,
+      String kind,
       List<String> all,
       List<Split> wholeTables,
       Set<String> partial,
@@ -136,7 +137,8 @@ public final class Exporter {
     long number = version.number();
     List<Table> tables = wholeTables.stream().map(Split::table).toList();
     List<String> chosen = tables.stream().map(Table::name).toList();
-    try (ExportTarget folder = targetAt(Storage.at(out), number, format, all, chosen)) {
+    var origin = new ExportOrigin(number, version.id(), kind);
+    try (ExportTarget folder = targetAt(Storage.at(out), origin, format, all, chosen)) {
       Staging staging = folder.begin().withPartial(partial);
       List<SplitFile> files =
           store.kept().reading(number, () -> writeFiles(number, wholeTables, staging));
@@ -148,11 +150,11 @@ public final class Exporter {
   }
 
   private ExportTarget targetAt(
-      Storage storage, long number, Format format, List<String> all, List<String> chosen) {
+      Storage storage, ExportOrigin origin, Format format, List<String> all, List<String> chosen) {
     if (storage.folders().isEmpty()) {
-      return new ExportPrefix(storage, number, format, chosen);
+      return new ExportPrefix(storage, origin, format, chosen);
     }
-    ExportFolder folder = new ExportFolder(storage, number, format, all, chosen);
+    ExportFolder folder = new ExportFolder(storage, origin, format, all, chosen);
     if (keepsNewer) {
       folder.keepNewer();
     }

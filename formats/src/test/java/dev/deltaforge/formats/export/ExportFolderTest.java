@@ -32,7 +32,8 @@ class ExportFolderTest {
       Path out = folder.resolve("out" + step);
       export(out, 1, TABLES);
       Hook hook = new Hook();
-      try (ExportFolder sleeper = new ExportFolder(hook.on(out), 2, Format.JSONL, TABLES, TABLES)) {
+      try (ExportFolder sleeper =
+          new ExportFolder(hook.on(out), tablesOf(2), Format.JSONL, TABLES, TABLES)) {
         Set<String> files = write(out, sleeper.begin(), TABLES);
         hook.at(
             step,
@@ -55,8 +56,10 @@ class ExportFolderTest {
       Path out = folder.resolve("out" + step);
       export(out, 1, TABLES);
       Hook hook = new Hook();
-      try (ExportFolder first = new ExportFolder(out.toString(), 2, Format.JSONL, TABLES, TABLES);
-          ExportFolder rival = new ExportFolder(hook.on(out), 3, Format.JSONL, TABLES, TABLES)) {
+      try (ExportFolder first =
+              new ExportFolder(out.toString(), tablesOf(2), Format.JSONL, TABLES, TABLES);
+          ExportFolder rival =
+              new ExportFolder(hook.on(out), tablesOf(3), Format.JSONL, TABLES, TABLES)) {
         Set<String> files = write(out, first.begin(), TABLES);
         hook.at(
             step,
@@ -77,7 +80,8 @@ class ExportFolderTest {
       export(out, 1, TABLES);
       Hook hook = new Hook();
       boolean published;
-      try (ExportFolder next = new ExportFolder(hook.on(out), 2, Format.JSONL, TABLES, TABLES)) {
+      try (ExportFolder next =
+          new ExportFolder(hook.on(out), tablesOf(2), Format.JSONL, TABLES, TABLES)) {
         Set<String> files = write(out, next.begin(), TABLES);
         hook.at(
             step,
@@ -122,6 +126,32 @@ class ExportFolderTest {
     assertThat(converted).hasContent("own work");
   }
 
+  @Test
+  void anInputDoesNotReplaceTheTableOfItsName(@TempDir Path out) {
+    export(out, 1, TABLES);
+
+    assertThatThrownBy(() -> export(out, new ExportOrigin(2, "id2", "input"), TABLES))
+        .hasMessageContaining("which the input of that name would replace");
+    assertHolds(out, 1);
+  }
+
+  @Test
+  void twoVersionsOfOneNumberAreNotMixed(@TempDir Path out) {
+    export(out, 1, TABLES);
+    var rebuilt = new ExportOrigin(1, "another", "table");
+
+    assertThatThrownBy(() -> export(out, rebuilt, TABLES.subList(0, 1)))
+        .hasMessageContaining("another store's version 1");
+
+    export(out, rebuilt, TABLES);
+    export(out, rebuilt, TABLES.subList(0, 1));
+    assertHolds(out, 1);
+  }
+
+  private static ExportOrigin tablesOf(long version) {
+    return new ExportOrigin(version, "id" + version, "table");
+  }
+
   private static boolean publishes(ExportFolder export, Set<String> files) {
     try {
       export.publish(files);
@@ -132,7 +162,11 @@ class ExportFolderTest {
   }
 
   private static void export(Path out, long version, List<String> tables) {
-    try (var export = new ExportFolder(out.toString(), version, Format.JSONL, tables, tables)) {
+    export(out, tablesOf(version), tables);
+  }
+
+  private static void export(Path out, ExportOrigin origin, List<String> tables) {
+    try (var export = new ExportFolder(out.toString(), origin, Format.JSONL, tables, tables)) {
       export.publish(write(out, export.begin(), tables));
     }
   }

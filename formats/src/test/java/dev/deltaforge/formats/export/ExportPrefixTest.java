@@ -31,7 +31,8 @@ class ExportPrefixTest {
   }
 
   private static void export(Storage storage, long version, List<Long> published) {
-    try (ExportTarget target = new ExportPrefix(storage, version, Format.JSONL, List.of("t"))) {
+    var origin = new ExportOrigin(version, "id", "table");
+    try (ExportTarget target = new ExportPrefix(storage, origin, Format.JSONL, List.of("t"))) {
       Staging staging = target.begin();
       String winner = staging.newFile("t", 0);
       storage.putIfAbsent(winner, new byte[1]);

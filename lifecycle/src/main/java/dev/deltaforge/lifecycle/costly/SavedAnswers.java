@@ -62,7 +62,7 @@ public final class SavedAnswers {
     UncommittedAnswers uncommitted =
         new UncommittedAnswers(
             store.storage(), head.number(), store.numberAfter(head.number()), run.job());
-    start = uncommitted.addTo(start, published, users.keySet(), importer);
+    start = uncommitted.addTo(start, published, head.job(), users.keySet(), importer);
     start = withEarlierAnswers(start, importer);
     int earlier = run.irreplaceable().size();
     try {

@@ -49,8 +49,12 @@ record UncommittedAnswers(Storage storage, long head, long next, JobCode job) {
     }
   }
 
-  /** Returns the state with all the answers that failed runs left for these sets. */
-  State addTo(State start, State published, Set<String> sets, AnswerImport importer) {
+  /**
+   * Returns the state with all the answers that failed runs left for these sets. The live job takes
+   * only its own: it would find a deployment's unused, and delete them before the next build.
+   */
+  State addTo(
+      State start, State published, String liveJob, Set<String> sets, AnswerImport importer) {
     List<String> done = IMPORTED.readFrom(published).orElse(List.of());
     if (!done.isEmpty()) {
       storage.delete(done);
@@ -61,7 +65,11 @@ record UncommittedAnswers(Storage storage, long head, long next, JobCode job) {
     State state = start;
     for (String set : sets) {
       List<UncommittedFolder> folders = new ArrayList<>(found);
-      folders.removeIf(folder -> !folder.set().equals(set) || !folder.isOf(makerOf(set), storage));
+      UncommittedFolder.Maker maker =
+          job.identity().equals(liveJob)
+              ? new UncommittedFolder.Maker(liveJob, Optional.empty())
+              : makerOf(set);
+      folders.removeIf(folder -> !folder.set().equals(set) || !folder.isOf(maker, storage));
       state = importUndamaged(set, folders, state, importer);
       folders.forEach(folder -> imported.add(folder.path()));
     }

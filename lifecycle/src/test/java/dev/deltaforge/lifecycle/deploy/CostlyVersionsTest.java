@@ -171,6 +171,25 @@ class CostlyVersionsTest {
   }
 
   @Test
+  void theLiveJobLeavesTheAnswersOfAFailedDeploymentToTheNext() throws IOException {
+    build(labelled(SOURCE, "one"));
+    String asksOthers = edit(SOURCE, "upstream");
+    labelled(asksOthers.replace("\"downstream\"", "Long.parseLong(answer)"), "one").deployTo(store);
+    assertThatThrownBy(words::run).hasMessageContaining("NumberFormatException");
+    assertThat(takeCalls()).isEqualTo(1);
+    for (int version = 0; version < 5; version++) {
+      words.tick();
+      store.clean(1);
+    }
+    int askedMeanwhile = takeCalls();
+
+    labelled(asksOthers, "one").deployTo(store);
+    words.run();
+
+    assertThat(takeCalls()).isEqualTo(askedMeanwhile);
+  }
+
+  @Test
   void anEditOfAClosedObjectThatTheFunctionCapturesIsRefused() throws IOException {
     String source =
         SOURCE

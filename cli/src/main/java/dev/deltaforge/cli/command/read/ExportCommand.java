@@ -1,5 +1,6 @@
 package dev.deltaforge.cli.command.read;
 
+import dev.deltaforge.cli.access.CommandService;
 import dev.deltaforge.cli.access.ExportDownload;
 import dev.deltaforge.cli.command.WorkCommand;
 import dev.deltaforge.cli.terminal.ProgressLine;
@@ -41,18 +42,42 @@ public final class ExportCommand extends WorkCommand {
   @Option(names = "--format", paramLabel = "jsonl|parquet", description = "Default: jsonl.")
   Format format = Format.JSONL;
 
+  @Option(
+      names = "--confirm",
+      description = "With --input, go on although quarantined records are left out.")
+  boolean confirmed;
+
   @Override
   protected int call(Service service) {
     require(
         inputs.isEmpty() || (tables.isEmpty() && format == Format.JSONL),
         "--input writes JSON Lines, and goes with neither --table nor another --format.");
     long number = orNewest(version, service);
+    for (String input : inputs) {
+      require(
+          confirmed || !hasQuarantined(service, number, input),
+          """
+          The input '%s' has quarantined records, which an export leaves out. Nothing was exported. \
+          `quarantined` shows them. Release them first, or add --confirm."""
+              .formatted(input));
+    }
     Export export;
     try (ProgressLine progress = new ProgressLine(err())) {
       progress.show("Exporting version " + number);
       export = export(service, number);
     }
     return report(export, () -> ReportText.of(export, inputs.isEmpty() ? "table" : "input"));
+  }
+
+  private static boolean hasQuarantined(Service service, long number, String input) {
+    return service instanceof Client servers
+        ? servers
+            .keptInputs(number)
+            .path("inputs")
+            .valueStream()
+            .anyMatch(
+                it -> it.path("name").asText().equals(input) && it.path("quarantined").asLong() > 0)
+        : ((CommandService) service).hasQuarantined(number, input);
   }
 
   private Export export(Service service, long number) {
