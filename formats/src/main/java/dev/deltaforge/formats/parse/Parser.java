@@ -104,14 +104,20 @@ public final class Parser {
     if (InputChecks.existFor(input)) {
       checks.add(new InputChecks<>(input, config.schema(), jobLoader, timer));
     }
-    outgoing.ifPresent(
-        job ->
-            job.inputs().stream()
-                .filter(old -> old.name().equals(input.name()) && config.schema().suits(old))
-                .forEach(
-                    old ->
-                        checks.add(new InputChecks<>(old, config.schema(), job.loader(), timer))));
+    outgoingInput()
+        .ifPresent(
+            old ->
+                checks.add(
+                    new InputChecks<>(old, config.schema(), outgoing.get().loader(), timer)));
     return checks;
+  }
+
+  /** Returns the input as the live job declares it, if another job waits. Its checks come last. */
+  private Optional<Input<?>> outgoingInput() {
+    return outgoing.stream()
+        .<Input<?>>flatMap(job -> job.inputs().stream())
+        .filter(old -> old.name().equals(input.name()) && config.schema().suits(old))
+        .findAny();
   }
 
   private boolean hasChecks() {
@@ -337,6 +343,10 @@ public final class Parser {
             part.add(lines, chunk);
           } else if (format != SourceFormat.WARC) {
             throw new BadLineException(problem.get());
+          } else if (!config.isRepeat() && liveJobTakes(lines, checks)) {
+            throw new BadLineException(
+                problem.get()
+                    + ". Only the waiting deployment objects, so it is not skipped: let that go live first, or cancel it");
           } else {
             part.skip(lines, chunk);
             // The URL of an image or a redirect is no lost page.
@@ -360,6 +370,12 @@ public final class Parser {
       } finally {
         failIf(!good, number);
       }
+    }
+
+    /** A page that is skipped is gone, so a job that may never go live cannot decide that. */
+    private boolean liveJobTakes(RecordReader line, List<InputChecks<?>> checks) {
+      return outgoingInput().isPresent()
+          && checks.get(checks.size() - 1).problemWith(line).isEmpty();
     }
 
     private static Optional<String> problemWith(RecordReader line, List<InputChecks<?>> checks) {

@@ -195,6 +195,41 @@ class InputChecksTest {
     assertThat(site.submit("{'id':'a','size':1,'required':2}").inputVersion()).isEqualTo(1);
   }
 
+  @Test
+  void aJobThatIsNotLiveDropsNoPageOfAnArchive() throws IOException {
+    deployCrawl("");
+    site.submit("{'url':'https://a/','html':'first'}");
+    site.run();
+    deployCrawl(
+        ".checkingKeys(key -> Optional.of(\"not https\").filter(x -> key.toString().contains(\"http:\")))");
+    String response = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\npage";
+    String warc =
+        "WARC/1.0\r\nWARC-Type: response\r\nWARC-Target-URI: http://a/\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n";
+    Path file =
+        Files.writeString(folder.resolve("a.warc"), warc.formatted(response.length(), response));
+
+    assertThatThrownBy(() -> site.ingest.submit(Submission.fresh(), List.of(file)))
+        .hasMessageContainingAll("not https", "waiting deployment");
+
+    assertThat(new Deployments(site.store).cancel(Long.MAX_VALUE)).isTrue();
+    site.ingest.submit(Submission.fresh(), List.of(file));
+    site.run();
+    assertThat(site.table()).hasSize(2);
+  }
+
+  private void deployCrawl(String check) throws IOException {
+    String source =
+        """
+        public class Mine implements Job {
+          public record Page(String url, String html) {}
+          public void define(Pipeline job) {
+            job.output("copy", job.input(Input.of("rows", Page.class, "url")%s), "url");
+          }
+        }""";
+    Path jar = folder.resolve("crawl" + check.length() + ".jar");
+    Jobs.deploy(site.store, "Mine", List.of(JobJars.build(folder, jar, source.formatted(check))));
+  }
+
   private void start() {
     site.deploy(PLAIN);
     site.submit(GOOD);
