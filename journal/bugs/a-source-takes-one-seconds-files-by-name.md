@@ -1,0 +1,13 @@
+# A source takes one second's files by name
+
+**Found by** an independent trial of outside contracts.
+
+**How it showed.** `batch-9` undid `batch-10`, which was put 0.3 s later.
+
+**Cause.** The listing's time was cut to seconds.
+
+**Fix.** Only the object's id is made from whole seconds. Amazon lists no finer time, so ties there go by name.
+
+**Test.** `BucketSourceIT.objectsAreTakenByTheFinestTimeThatIsListed`.
+
+**Cost.** None.

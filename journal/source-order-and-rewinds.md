@@ -1,0 +1,35 @@
+# A file's place, and when a position moves
+
+## The problem
+
+Trials gave 25 scripts against sources, with two causes. A folder's order came from the present times of one listing. And a replay, reload or skip was a bare move of the position, which knew neither what it was a position of, nor whether the records would follow.
+
+## What was decided
+
+**Each file has a place:** the step in which it was first taken, and its time when it was first found finished. A replay or reload follows the places, and repeats the operator's earlier choices. Format 6's marks already have a step and, except on S3, a time, so nothing is migrated.
+
+**A replay or reload is a view until its first batch commits.** Before that, the source says what it cannot bring back. A skip and a proven loss are saved at once.
+
+The options below were reasoned about, and not built.
+
+| option | why not |
+| --- | --- |
+| Save the place of the bad file alone | One `sed -i` over the folder renews the times of the files behind it too. |
+| Keep the waiting places in the registry | It is small, and `source remove`, which every change of an option needs, clears it. |
+| Take only the files that two listings both have | A steady arrival of files with old times would starve the source. |
+| Let a file that is open for writing hold up the others | It is not finished, and a crawler keeps one open for hours. |
+| Take a deletion after the rollback as the operator's word | A clean-up job deletes at any time. So 0.3.0's recipe, `rm` and then `--replay`, is refused now. An emptied file says the same without doubt. |
+| Save every lost position | A mistyped URL would cost a reload. A topic's id or a version's id proves the same at each read, so only offsets need it. |
+| Refuse a second source beside a table | A table beside a folder is sound. |
+| Reload a table by a snapshot when its input gains a field | That deletes what others have put in the input. |
+
+## What went wrong on the way
+
+A refused reload used to stay ordered, and `--skip-changed` then continued it. Once it changed nothing, the two choices blocked each other. So files that are taken again have batches of their own, ahead of any new file, and Kafka got the option `partial_updates`.
+
+## What remains
+
+- A writer that the server cannot see, and that pauses for a minute at a line end, looks like one that has finished.
+- A replay of a compacted topic cannot tell which tombstones Kafka has dropped.
+- A restored broker goes unnoticed if no look saw the loss, the epoch is the same, and the last taken message's offset now has no readable message.
+- Skips, and moves to another input, left no trace in format 6.
