@@ -27,6 +27,8 @@ The options below were reasoned about, and not built.
 
 A refused reload used to stay ordered, and `--skip-changed` then continued it. Once it changed nothing, the two choices blocked each other. So files that are taken again have batches of their own, ahead of any new file, and Kafka got the option `partial_updates`.
 
+A source that stops commits its places, which makes a version with no change. Sparing that commit for a lone file was tried, and undone: a newer file can arrive before the correction.
+
 ## What remains
 
 - A writer that the server cannot see, and that pauses for a minute at a line end, looks like one that has finished.

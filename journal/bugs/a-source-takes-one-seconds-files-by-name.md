@@ -8,6 +8,6 @@
 
 **Fix.** Only the object's id is made from whole seconds. Amazon lists no finer time, so ties there go by name.
 
-**Test.** `BucketSourceIT.objectsAreTakenByTheFinestTimeThatIsListed`.
+**Test.** Only the trial's script, on MinIO. The tests' S3Proxy showed no finer time than seconds.
 
 **Cost.** None.

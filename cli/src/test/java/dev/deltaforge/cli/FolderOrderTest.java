@@ -146,6 +146,16 @@ class FolderOrderTest extends SourceCase {
   }
 
   @Test
+  void anotherFolderStopsTheSourceWhileItIsEmpty() throws IOException {
+    take("1.jsonl", "a=1");
+    Files.move(drop, folder.resolve("unmounted"));
+    Files.createDirectory(drop);
+    sync(store).failed(2, "is not the folder");
+    arrive("2.jsonl", "a=2");
+    assertThat(synced(store)).isEqualTo("a=2");
+  }
+
+  @Test
   void theMarksOfFormat6GoOnAndGiveTheirFilesPlaces() throws IOException {
     seconds = 100;
     take("new.jsonl", "a=1");

@@ -1,0 +1,102 @@
+package dev.deltaforge.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.lifecycle.deploy.Jobs;
+import dev.deltaforge.protocol.ConnectorSpec;
+import dev.deltaforge.protocol.ConnectorStatus;
+import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.server.service.LocalService;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Inbox;
+import dev.deltaforge.store.io.Storage;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Writers that act during a listing, or that the source's process might not see. */
+class UnseenWritersTest extends SourceCase {
+  private final Set<String> unseen = new HashSet<>();
+  private boolean writesDuringAListing;
+
+  @Test
+  void aFileThatLandsDuringAListingIsNotOvertaken() throws IOException {
+    Files.createDirectory(drop.resolve("x"));
+    Files.createDirectory(drop.resolve("y"));
+    writesDuringAListing = true;
+    sync();
+    assertThat(writesDuringAListing).isFalse();
+    assertThat(synced(store)).isEqualTo("a=2");
+  }
+
+  @Test
+  void newerFilesWaitBehindOneInItsQuietMinute() throws IOException {
+    long later = System.currentTimeMillis() / 1000 + 3600;
+    write("1.jsonl", "a=1", later);
+    write("2.jsonl", "a=2", later + 1);
+    unseen.add("1.jsonl");
+    assertThat(sync().notices().waiting().toString())
+        .contains("1.jsonl changed", "2.jsonl comes after");
+    assertThat(synced(store)).isEqualTo("a=2");
+  }
+
+  @Test
+  void aQuietTableThatEndsWithinALineIsNotTaken() throws IOException {
+    Files.setLastModifiedTime(
+        Files.writeString(drop.resolve("a.csv"), "id,size\na,12"), FileTime.fromMillis(0));
+    unseen.add("a.csv");
+    assertThatThrownBy(this::sync)
+        .hasMessageContainingAll("a.csv ends within a line", "renamed=true");
+    assertThat(Cli.json("status", store).get("accepted").asInt()).isZero();
+
+    Cli.json("source", "remove", store, "in");
+    Cli.json("source", "add", store, "in", "--from", drop, "--option", "renamed=true");
+    sync();
+    assertThat(published(store)).isEqualTo("a=12");
+  }
+
+  private ConnectorStatus sync() {
+    try (Store opened = Store.open(amended(Storage.class, Storage.at(store.toString())));
+        var service = LocalService.withoutRunner(opened, () -> Jobs.accepting(opened))) {
+      return service.syncConnector(ConnectorSpec.Kind.SOURCE, "in", Resume.NONE);
+    }
+  }
+
+  private <T> T amended(Class<T> type, T real) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (proxy, method, arguments) -> {
+              try {
+                return answer(method.getName(), arguments, method.invoke(real, arguments));
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            }));
+  }
+
+  private Object answer(String method, Object[] arguments, Object real) throws IOException {
+    if (method.equals("describeEach") && writesDuringAListing) {
+      writesDuringAListing = false;
+      write(arguments[0] + "/older.jsonl", "a=1", 1);
+      write((arguments[0].equals("x") ? "y" : "x") + "/newer.jsonl", "a=2", 2);
+    }
+    return switch (method) {
+      case "beside" -> amended(Storage.class, (Storage) real);
+      case "inbox" -> ((Optional<?>) real).map(it -> amended(Inbox.class, (Inbox) it));
+      case "surelyClosed" -> List.of();
+      case "mayHaveUnseenWriters" ->
+          ((List<?>) arguments[0]).stream().filter(unseen::contains).toList();
+      default -> real;
+    };
+  }
+}
