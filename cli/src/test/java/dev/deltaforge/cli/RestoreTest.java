@@ -227,7 +227,7 @@ class RestoreTest {
   }
 
   @Test
-  void batchesWhoseEntriesAreGoneAreReplayedButNotTheirQuarantine() throws IOException {
+  void batchesWhoseEntriesAreGoneAreReplayedWithTheirQuarantine() throws IOException {
     shop.backUp();
     json("quarantine", shop.old, "a", "--id", "aside");
     for (int i = 0; i < 70; i++) {
@@ -236,10 +236,10 @@ class RestoreTest {
     json("run", shop.old);
     Folders.damage(shop.old.resolve("logs/versions"));
 
-    shop.catchUp("--batches", shop.batches).failed(2, "'aside' is a quarantine", "--skip");
-    assertCaughtUpBy("replay", "--batches", shop.batches, "--skip", "aside");
+    assertCaughtUpBy("replay", "--batches", shop.batches);
 
     assertThat(json("run", shop.restored).get("input_version").asLong()).isEqualTo(72);
+    assertThat(json("quarantined", shop.restored).findValuesAsText("id")).containsExactly("a");
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.deltaforge.lifecycle.backfill.Backfill;
 import dev.deltaforge.lifecycle.backfill.BackfillPlan;
 import dev.deltaforge.lifecycle.check.Checks;
 import dev.deltaforge.lifecycle.check.Holds;
+import dev.deltaforge.lifecycle.check.Precedent;
 import dev.deltaforge.lifecycle.costly.SavedAnswers;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.lifecycle.deploy.UndeclaredInputs;
@@ -78,8 +79,12 @@ public final class Lifecycle implements Phases {
 
   @Override
   public Optional<Long> approvedInput(Store store, Version head, JobCode job) {
-    return job.graph().checks().isEmpty()
-        ? Optional.empty()
+    Optional<Long> replayed =
+        Precedent.after(head, store)
+            .map(Precedent::inputVersion)
+            .filter(it -> it > head.inputVersion());
+    return replayed.isPresent() || job.graph().checks().isEmpty()
+        ? replayed
         : new Holds(store).approval(head, null, job.identity()::equals).map(Hold::inputVersion);
   }
 

@@ -25,20 +25,23 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Gives a copy of a store other partitions. It moves all that cannot be computed again to its new
  * partitions, and makes a full run on that, which must give the tables that the copy had.
  */
-public record RepartitionedCopy(int partitions, int threads) implements Repartitioning {
+public record RepartitionedCopy(int partitions, int threads, Optional<Duration> recordBudget)
+    implements Repartitioning {
   @Override
   public void before(Store copy) {
     boolean needsKeptVersions =
         copy.batches(copy.head().inputVersion(), copy.accepted()).stream()
             .anyMatch(it -> it.kind() == Batch.Kind.ROLLBACK || it.oldestBasis() < Long.MAX_VALUE);
     if (needsKeptVersions) {
-      try (Runner runner = new ThreadRunner(copy.storage(), threads)) {
+      try (Runner runner = runnerOn(copy)) {
         Lifecycle.engine(copy, runner).run(jobOf(copy), Mode.AUTO);
       }
     }
@@ -47,12 +50,17 @@ public record RepartitionedCopy(int partitions, int threads) implements Repartit
   @Override
   public void after(Store copy, int oldPartitions) {
     if (copy.head().number() > 0) {
-      try (Runner runner = new ThreadRunner(copy.storage(), threads)) {
+      try (Runner runner = runnerOn(copy)) {
         Run run = Run.on(copy, runner, jobOf(copy), ProgressTracker.unwatched());
         moveInput(run, oldPartitions);
         rebuild(run);
       }
     }
+  }
+
+  private Runner runnerOn(Store copy) {
+    ThreadRunner runner = new ThreadRunner(copy.storage(), threads);
+    return recordBudget.map(runner::withRecordBudget).orElse(runner);
   }
 
   /** Commits a version without the files of its tables, which no reader will see. */

@@ -234,7 +234,12 @@ record Backup(
           target.list(Folders.STATE).stream().map(name -> Folders.STATE + "/" + name).toList());
       withCopy(it -> change.after(it, store.partitions()));
       long head = copy.head().number();
-      copy.open().retentionState().update(state -> state.keepingOnly(head));
+      StoreLogs copied = copy.open();
+      try (BatchLog batches = copied.batches()) {
+        // As in a clean-up: a staged file may have markers that need a version which now expires.
+        batches.fenceBases(head);
+      }
+      copied.retentionState().update(state -> state.keepingOnly(head));
       withCopy(it -> it.clean(1));
       withCopy(check);
     } catch (DeltaForgeException e) {

@@ -117,7 +117,7 @@ record BatchHistory(Store store, StoreLogs logs) {
     return found;
   }
 
-  private <T> T archived(Function<ArchivedIds, T> read) {
+  <T> T archived(Function<ArchivedIds, T> read) {
     while (true) {
       ArchivedIds ids = logs.retentionState().get().ids();
       try {

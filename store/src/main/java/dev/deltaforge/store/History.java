@@ -10,6 +10,7 @@ import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.metadata.Refusal;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.SegmentFile;
@@ -78,6 +79,33 @@ public final class History {
   /** Returns the batches whose entries clean-up has left, oldest first. */
   public List<Batch> logged() {
     return logs.batches().stillLogged(0, store.accepted());
+  }
+
+  /** Returns what a quarantine or a release names. Formats before 7 did not archive that. */
+  public Optional<Operation> keysOf(Receipt receipt) {
+    return logs.batches()
+        .keysOf(receipt)
+        .or(
+            () ->
+                new BatchHistory(store, logs)
+                    .archived(ids -> ids.operationOf(receipt.number(), store.storage())));
+  }
+
+  /** Returns an input version that is known to be published, even without the version log. */
+  public long surelyPublished() {
+    return logs.retentionState().get().done().inputVersion();
+  }
+
+  /**
+   * Returns what a replay has saved about its original's version, which the store does not read. It
+   * is as new as this process's last look at the deployment.
+   */
+  public Optional<String> precedent() {
+    return Optional.ofNullable(logs.deployment().known().precedent());
+  }
+
+  public void savePrecedent(String precedent) {
+    logs.deployment().update(it -> it.withPrecedent(precedent));
   }
 
   /** Returns the files of the newest version, all kept input, the pending batches and the ids. */

@@ -92,6 +92,9 @@ public record PendingInput(
   /** Refuses a job that would count lines as done without a place to keep them. */
   public void checkDeclaredIn(Graph graph) {
     Set<String> undeclared = new TreeSet<>(parts.keySet());
+    // In format 6, a restore left no input for a skipped batch over several. It has no lines
+    // either.
+    undeclared.removeIf(input -> input.isEmpty() && parts.get(input).isEmpty());
     graph.storedInputs().forEach(input -> undeclared.remove(input.name()));
     if (!undeclared.isEmpty()) {
       throw new UnfitJobException(

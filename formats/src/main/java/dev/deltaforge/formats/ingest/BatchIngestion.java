@@ -204,7 +204,7 @@ record BatchIngestion(
         upload.require(new SnapshotGuard(store, input, lines));
       }
     }
-    List<Part> parts = hasRevisits(lines) ? revisits.judge(lines.parts(), upload) : lines.parts();
+    List<Part> parts = partsOf(lines);
     if (hasRevisits(lines)
         && submission.kind() == Kind.CHANGES
         && store.acceptedAs(submission.id()).isEmpty()) {
@@ -213,6 +213,11 @@ record BatchIngestion(
     // Before any file leaves the inbox.
     upload.checkNotRefused();
     return () -> batch(lines, parts, checkSchemas(files, check));
+  }
+
+  /** Returns the parts under which these lines are accepted, the first time and in a replay. */
+  List<Part> partsOf(ParsedFile lines) {
+    return hasRevisits(lines) ? revisits.judge(lines.parts(), upload) : lines.parts();
   }
 
   private Batch batch(ParsedFile lines, List<Part> parts, int version) {

@@ -56,6 +56,6 @@ record BatchReplay(Ingest ingest, Store store) {
         original.content(),
         isSnapshot,
         Instant.now(),
-        lines.parts());
+        isSnapshot ? lines.parts() : ingestion.partsOf(lines));
   }
 }

@@ -89,11 +89,9 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
     }
     long inputVersion = base.inputVersion() + batches;
     Map<String, FailedCheck> approved = approvedUpTo(inputVersion);
-    Passed before =
-        PASSED
-            .readFrom(store.state(base.number()))
-            .filter(it -> it.job.equals(base.job()))
-            .orElse(new Passed(base.job(), Map.of(), Set.of()));
+    Passed before = passedBy(base, store);
+    Optional<Precedent> precedent =
+        Precedent.after(base, store).filter(it -> it.inputVersion() <= inputVersion);
     Passed after = new Passed(job.identity(), new HashMap<>(), new HashSet<>());
     List<FailedCheck> failed = new ArrayList<>();
     List<Table> tables = result.tables(job.graph());
@@ -102,8 +100,10 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
       FailedCheck shown = approved.get(table.name());
       if (check instanceof Check.ShrinksAtMost limit) {
         RecentSizes sizes = sizesBefore(table.name(), before, shown);
-        after.sizes.put(table.name(), sizes);
-        shrinkage(table, sizes.largest(), limit.share()).ifPresent(failed::add);
+        Optional<RecentSizes> inherited =
+            precedent.filter(it -> shown == null).map(it -> it.sizes().get(table.name()));
+        after.sizes.put(table.name(), inherited.orElse(sizes));
+        shrinkage(table, inherited.orElse(sizes).largest(), limit.share()).ifPresent(failed::add);
       } else {
         after.approvedTables.add(table.name());
         if (shown == null || !shown.digest().equals(table.digest().hex())) {
@@ -111,10 +111,19 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
         }
       }
     }
-    if (!failed.isEmpty()) {
+    if (!failed.isEmpty()
+        && precedent.filter(it -> it.isRepeatedBy(inputVersion, tables)).isEmpty()) {
       throw hold(inputVersion, failed);
     }
     return result.withState(PASSED.savedIn(result.state(), after));
+  }
+
+  /** Returns what a version's checks have left for those of the next. */
+  static Passed passedBy(Version version, Store store) {
+    return PASSED
+        .readFrom(store.state(version.number()))
+        .filter(it -> it.job.equals(version.job()))
+        .orElse(new Passed(version.job(), Map.of(), Set.of()));
   }
 
   /** Returns by table what an operator has approved of a result with this input. */

@@ -76,7 +76,7 @@ record DeploymentWriter(Store store, CandidateJob job) {
   private Optional<Deployment> tryToReplace(Deployment recorded, Consumer<Version> check) {
     Version head = CutoverFence.decide(store, recorded);
     check.accept(head);
-    Deployment last = recorded.asOf(head);
+    Deployment last = recorded.asOf(head, store);
     Optional<byte[]> seen = store.schemas();
     boolean mayHaveRecords = mayHaveRecords(seen);
     Optional<byte[]> schemas =
@@ -102,7 +102,8 @@ record DeploymentWriter(Store store, CandidateJob job) {
     if (mayHaveRecords(seen)) {
       Version head = store.head();
       var unused =
-          schemaChange(last.asOf(head), head, new SchemaRetirement(store, true)).applyTo(seen);
+          schemaChange(last.asOf(head, store), head, new SchemaRetirement(store, true))
+              .applyTo(seen);
     }
   }
 

@@ -386,7 +386,7 @@ public record Deployments(Store store) {
             || newest.rollout().earlier().isEmpty()
             || newest.isDeploymentOf(peekJobOfHead())
         ? newest
-        : newest.asOf(store.head());
+        : newest.asOf(store.head(), store);
   }
 
   private String peekJobOfHead() {
@@ -494,11 +494,12 @@ public record Deployments(Store store) {
         .orElse(seen);
   }
 
-  private static List<DeploymentReport> reports(Deployment newest, Version head) {
+  private List<DeploymentReport> reports(Deployment newest, Version head) {
     Rollout rollout = newest.rollout();
     boolean cutOver = rollout.phase() != Phase.LIVE && head.job().equals(rollout.job());
     List<Deployment> all =
-        (cutOver ? newest.withLive(rollout.number(), head.job()) : newest.asOf(head)).andEarlier();
+        (cutOver ? newest.withLive(rollout.number(), head.job()) : newest.asOf(head, store))
+            .andEarlier();
     return IntStream.range(0, all.size())
         .mapToObj(
             i ->

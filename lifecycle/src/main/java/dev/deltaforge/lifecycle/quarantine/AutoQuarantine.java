@@ -219,6 +219,11 @@ public final class AutoQuarantine {
     return receipt.content().startsWith(FOR_VERSION);
   }
 
+  /** Returns whether this job's run had an automatic quarantine accepted. */
+  public static boolean isOfJob(Receipt receipt, String identity) {
+    return receipt.content().endsWith(" " + identity);
+  }
+
   /** Returns what a batch of the log is to any run but the one that had it accepted. */
   public static Batch seenByOthers(Batch batch) {
     return isAutomatic(batch)

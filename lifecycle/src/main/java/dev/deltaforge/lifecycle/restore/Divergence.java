@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 
 /**
  * The batches that two stores have accepted since their histories parted. Automatic quarantines are
- * left out, since each store's runs make their own.
+ * left out, since any run may make some, and a replay repeats only those that counted.
  *
  * @param related whether one is a copy of the other. Other stores hash the same lines differently,
  *     so that only their ids can be compared
@@ -59,16 +59,18 @@ public record Divergence(List<Receipt> ofOld, List<Receipt> ofRestored, boolean 
 
   private boolean repeats(Receipt repeat, Receipt original) {
     return repeat.id().equals(original.id())
-        && (!related
-            || repeat.content().equals(SKIPPED)
-            || effectOf(repeat).equals(effectOf(original)));
+        && (!related || isSkipped(repeat) || effectOf(repeat).equals(effectOf(original)));
   }
 
-  /** Two versions with one input version have the same input. */
+  /** A rollback names its version by numbers, and each store has its own. */
   private static String effectOf(Receipt receipt) {
     return RollbackTarget.of(receipt)
-        .map(target -> "rollback to " + target.inputVersion())
+        .map(target -> "rollback")
         .orElse(receipt.input() + " " + ContentNotes.without(receipt.content()));
+  }
+
+  static boolean isSkipped(Receipt receipt) {
+    return receipt.content().equals(SKIPPED);
   }
 
   static boolean isAutomatic(Receipt receipt) {
@@ -77,10 +79,12 @@ public record Divergence(List<Receipt> ofOld, List<Receipt> ofRestored, boolean 
 
   private static List<Receipt> since(Store store, Store other) {
     return store.history().notSharedWith(other).stream()
-        .filter(receipt -> !isAutomatic(receipt))
-        .filter(
-            it ->
-                !(it.content().equals(SourceMove.ALONE) && it.id().startsWith(SourceMove.RESTORED)))
+        .filter(receipt -> !isAutomatic(receipt) && !isRestoredPosition(receipt))
         .toList();
+  }
+
+  static boolean isRestoredPosition(Receipt receipt) {
+    return receipt.content().equals(SourceMove.ALONE)
+        && receipt.id().startsWith(SourceMove.RESTORED);
   }
 }

@@ -3,8 +3,10 @@ package dev.deltaforge.lifecycle.restore;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.input.Bases;
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
@@ -82,7 +84,7 @@ record MarkedBodies(Store old, Store backup, Batch batch) {
     try {
       sources.add(source.get());
     } catch (DeltaForgeException lost) {
-      // The other source may do.
+      requireLoss(lost);
     }
   }
 
@@ -91,7 +93,15 @@ record MarkedBodies(Store old, Store backup, Batch batch) {
       source.append(marker, body);
       return true;
     } catch (DeltaForgeException lost) {
+      requireLoss(lost);
       return false;
+    }
+  }
+
+  /** The other source may have what one has lost. Any other failure says nothing about a body. */
+  private static void requireLoss(DeltaForgeException failure) {
+    if (failure.code() != ErrorCode.EXPIRED && failure.code() != ErrorCode.NOT_FOUND) {
+      Damage.require(failure);
     }
   }
 }

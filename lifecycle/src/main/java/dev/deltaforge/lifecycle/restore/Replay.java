@@ -1,29 +1,30 @@
 package dev.deltaforge.lifecycle.restore;
 
-import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.lifecycle.Lifecycle;
-import dev.deltaforge.lifecycle.check.Holds;
+import dev.deltaforge.lifecycle.check.Precedent;
 import dev.deltaforge.lifecycle.deploy.DeploymentCatchUp;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
-import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
-import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import dev.deltaforge.store.RollbackTarget;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.model.JointContent;
+import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.BlockCache;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.Set;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,21 +32,26 @@ import org.slf4j.LoggerFactory;
  * Carries out a {@link ReplayPlan} on a copy of the backup. Each step is one commit under the
  * batch's id, so a replay that is killed can go on.
  *
+ * <p>A replay repeats the old store's decisions, and makes none. It quarantines only what that
+ * store did. It publishes only an input that the old store had {@link Published}, and only where a
+ * rollback or a change of job needs a version. A {@link Precedent} tells the checks what passed.
+ *
  * <p>The deployments are copied first, and all at once. Their places among the batches decided only
  * in which schema version each batch was read, and each receipt records that version.
  */
-record Replay(Store backup, Store old, Store restored, Function<String, Optional<String>> files) {
+record Replay(
+    Store backup, Store old, Published published, Store restored, Restore.Options options) {
   private static final Logger LOG = LoggerFactory.getLogger(Replay.class);
 
   void run(List<ReplayPlan.Step> steps) {
     DeploymentCatchUp deployments = new DeploymentCatchUp(old, restored);
+    NavigableSet<Long> targets = new TreeSet<>();
+    steps.stream()
+        .filter(it -> it.way() == ReplayPlan.Way.ROLLED_BACK)
+        .forEach(it -> targets.add(targetOf(it.receipt())));
     // Any run but the one that makes a rollback's version takes all the backup's batches.
-    boolean isUnused =
-        restored.mayBeUnusedBackup() || restored.head().inputVersion() < backup.accepted();
-    if (isUnused) {
-      steps.stream()
-          .filter(it -> it.way() == ReplayPlan.Way.ROLLED_BACK)
-          .forEach(it -> publishTargetOf(it.receipt()));
+    if (restored.mayBeUnusedBackup() || restored.head().inputVersion() < backup.accepted()) {
+      publishEach(targets.headSet(backup.accepted()), deployments);
       deployments.copy(backup);
     } else if (deployments.missing().isPresent()
         || !(steps.isEmpty() || deployments.haveSameSchemas())) {
@@ -55,18 +61,17 @@ record Replay(Store backup, Store old, Store restored, Function<String, Optional
           "%s has published a version, and its deployments are no longer those of %s. Nothing was changed. Restore to another place."
               .formatted(restored.storage().location(), old.storage().location()));
     }
-    long published = publishedByOldStore();
     try (Ingest ingest = Jobs.ingest(restored, Restore.THREADS)) {
-      steps.stream()
-          .filter(it -> it.receipt().number() <= published)
-          .forEach(it -> take(it, ingest));
-      // The backup's job may need a field that later batches lack, so it must not publish again.
-      if (isUnused) {
-        deployments.jobToMakeLive().ifPresent(this::makeLive);
+      for (ReplayPlan.Step step : steps) {
+        if (step.way() == ReplayPlan.Way.ROLLED_BACK) {
+          publishEach(targets.headSet(step.receipt().number()), deployments);
+        }
+        take(step, ingest);
       }
-      steps.stream()
-          .filter(it -> it.receipt().number() > published)
-          .forEach(it -> take(it, ingest));
+    }
+    long end = savePrecedent(published.inputVersion());
+    if (end > 0 || restored.head().number() > 0) {
+      deployments.jobToMakeLive().ifPresent(job -> makeLive(job, end));
     }
   }
 
@@ -75,30 +80,38 @@ record Replay(Store backup, Store old, Store restored, Function<String, Optional
     switch (step.way()) {
       case EMPTY -> acceptEmpty(receipt, receipt.content());
       case SKIPPED -> acceptEmpty(receipt, Divergence.SKIPPED);
-      case COPIED ->
+      case COPIED, REPEATED ->
           restored
               .history()
               .copyFrom(old, step.logged(), new MarkedBodies(old, backup, step.logged())::fill);
-      case RESENT -> ingest.replay(receipt, files.apply(receipt.id()).orElseThrow());
+      case RESENT -> ingest.replay(receipt, options.filesOf().apply(receipt.id()).orElseThrow());
       case ROLLED_BACK -> restored.rollBack(receipt.id(), versionFor(receipt), true);
     }
   }
 
-  /** The old store may have published only some of the batches that the backup has pending. */
-  private void publishTargetOf(Receipt rollback) {
-    long wanted = RollbackTarget.of(rollback).orElseThrow().inputVersion();
-    if (restored.head().inputVersion() < wanted) {
-      publish(new Deployments(restored).publisher().orElseThrow(), wanted);
+  private static long targetOf(Receipt rollback) {
+    return RollbackTarget.of(rollback).orElseThrow().inputVersion();
+  }
+
+  /** Makes the versions that rollbacks return to, and takes their input versions out of the set. */
+  private void publishEach(Set<Long> targets, DeploymentCatchUp deployments) {
+    for (long target : targets) {
+      if (restored.head().inputVersion() < placeOf(target)) {
+        JobCode job =
+            deployments.jobToMakeLive().or(new Deployments(restored)::publisher).orElseThrow();
+        publish(job, savePrecedent(target));
+      }
     }
+    targets.clear();
   }
 
   private long versionFor(Receipt rollback) {
-    RollbackTarget target = RollbackTarget.of(rollback).orElseThrow();
+    long target = placeOf(targetOf(rollback));
     long version = restored.head().number();
-    while (restored.version(version).inputVersion() > target.inputVersion()) {
+    while (restored.version(version).inputVersion() > target) {
       version = restored.numberBefore(version);
     }
-    if (restored.version(version).inputVersion() < target.inputVersion()) {
+    if (restored.version(version).inputVersion() < target) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           "%s has no version for the rollback '%s', so the replay stopped before it. Restore to another place."
@@ -107,61 +120,67 @@ record Replay(Store backup, Store old, Store restored, Function<String, Optional
     return version;
   }
 
+  /** Returns the input version at which the restored store has one of the old store's. */
+  private long placeOf(long ofOld) {
+    if (ofOld < backup.accepted()) {
+      return ofOld;
+    }
+    // The sources' positions, and runs that were made here, add batches that the old store lacks.
+    long place = backup.accepted();
+    Map<String, Long> numbers = new HashMap<>();
+    ReplayPlan.receiptsSince(backup, old)
+        .forEach(it -> { numbers.put(it.id(), it.number()); numbers.put(ReplayPlan.idOf(it), it.number()); });
+    for (Receipt own : restored.history().notSharedWith(backup)) {
+      Long number = numbers.get(own.id());
+      if (number != null && number > ofOld) {
+        break;
+      }
+      place = number == null ? place : own.number();
+    }
+    return place;
+  }
+
   private void acceptEmpty(Receipt receipt, String content) {
-    // A rollback has no input.
+    // A batch needs an input, unless its content names several. A rollback has none to give.
     String input =
-        receipt.inputNames().isEmpty()
-            ? Collections.min(new Deployments(restored).inputs())
-            : receipt.input();
+        JointContent.isJoint(content)
+            ? ""
+            : receipt.inputNames().isEmpty()
+                ? Collections.min(new Deployments(restored).inputs())
+                : receipt.byInput().get(0).input();
     restored.history().acceptPlaceholder(receipt.id(), input, content);
   }
 
-  /** A batch that was still pending there may be one on which the job fails. */
-  private long publishedByOldStore() {
+  /** Has the next run end at an input version of the old store, and returns its number here. */
+  private long savePrecedent(long ofOld) {
+    Precedent precedent = Precedent.upTo(placeOf(ofOld), restored);
+    if (precedent.inputVersion() < restored.head().inputVersion()) {
+      return restored.head().inputVersion();
+    }
+    Optional<Version> version = published.versionAt(ofOld);
+    version.map(it -> precedent.describedBy(it, old)).orElse(precedent).saveIn(restored);
+    return precedent.inputVersion();
+  }
+
+  /** What the old store's version does not settle is left to the operator, as for any run. */
+  private void makeLive(JobCode job, long inputVersion) {
     try {
-      return old.head().inputVersion();
+      publish(job, inputVersion);
     } catch (DeltaForgeException e) {
-      LOG.debug("The old store's versions are lost, so all its batches count as published.", e);
-      return Long.MAX_VALUE;
-    }
-  }
-
-  /**
-   * A new job's first run quarantines nothing. So the replay does, up to as many records as the old
-   * store's runs have since the backup.
-   */
-  private void makeLive(JobCode job) {
-    while (true) {
-      try {
-        publish(job, restored.accepted());
-        return;
-      } catch (PoisonRecordException e) {
-        if (e.records().isEmpty()
-            || quarantinesOf(restored) + e.records().size() > quarantinesOf(old)) {
-          throw e;
-        }
-        e.records().forEach(this::quarantine);
+      if (e.code() != ErrorCode.CHECK_FAILED && !(e instanceof PoisonRecordException)) {
+        throw e;
       }
+      LOG.warn(
+          "All batches are replayed, but they stay pending until a run succeeds. {}",
+          e.getMessage());
     }
-  }
-
-  private long quarantinesOf(Store store) {
-    return store.history().notSharedWith(backup).stream().filter(Divergence::isAutomatic).count();
-  }
-
-  private void quarantine(FailedRecord record) {
-    try (Upload upload = restored.upload()) {
-      upload.accept(AutoQuarantine.quarantineOf(record, Divergence.QUARANTINED));
-    }
-    LOG.warn("Quarantined the record {} of '{}'.", record.key(), record.input());
   }
 
   private void publish(JobCode job, long inputVersion) {
     try (ThreadRunner runner =
         new ThreadRunner(restored.storage(), Restore.THREADS, BlockCache.NONE)) {
-      Engine engine = Lifecycle.engine(restored, runner, PoisonPolicy.FAIL);
-      // The old store has published this input, so it passed the checks there or was approved.
-      new Holds(restored).approving(() -> engine.runUpTo(job, inputVersion));
+      options.recordBudget().ifPresent(runner::withRecordBudget);
+      Lifecycle.engine(restored, runner).runUpTo(job, inputVersion);
     }
   }
 }

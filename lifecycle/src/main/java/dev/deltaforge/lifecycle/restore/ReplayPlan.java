@@ -1,28 +1,36 @@
 package dev.deltaforge.lifecycle.restore;
 
 import dev.deltaforge.engine.batch.BodyReader;
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
 import dev.deltaforge.store.History;
 import dev.deltaforge.store.RollbackTarget;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.zset.SegmentReader;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Decides how each batch that a copy lacks is to be replayed, before anything is written.
  *
  * <p>A batch that a rollback has undone is replayed as an empty batch with the same receipt, and so
- * is the rollback. Neither the batch's files nor a run at the rollback's version are then needed.
- * Only a rollback that undoes batches of the backup is carried out.
+ * is the rollback. Neither the batch's files nor a run at the rollback's version are then needed. A
+ * rollback is carried out only if it undoes batches that the copy has, or if it is still pending,
+ * since a check may yet hold it.
  */
 final class ReplayPlan {
   /** How a batch gets into the restored store. */
@@ -35,25 +43,33 @@ final class ReplayPlan {
     COPIED,
     /** From its producer's files. */
     RESENT,
-    /** As a rollback, since it undoes batches of the backup. */
+    /** As a quarantine or a release of the same records. */
+    REPEATED,
+    /** As a rollback. */
     ROLLED_BACK
   }
 
   /**
    * The replay of one batch.
    *
-   * @param logged the batch, or null if clean-up has dropped its entry
+   * @param logged the batch to accept, if it is {@code COPIED} or {@code REPEATED}
    */
-  record Step(Receipt receipt, Way way, Batch logged) {}
+  record Step(Receipt receipt, Way way, Batch logged) {
+    boolean hasEffect() {
+      return way != Way.EMPTY && way != Way.SKIPPED;
+    }
+  }
 
   private final Store backup;
   private final Store old;
+  private final Published published;
   private final Restore.Options options;
   private final Map<String, Batch> logged = new HashMap<>();
 
-  ReplayPlan(Store backup, Store old, Restore.Options options) {
+  ReplayPlan(Store backup, Store old, Published published, Restore.Options options) {
     this.backup = backup;
     this.old = old;
+    this.published = published;
     this.options = options;
     old.history().logged().forEach(batch -> logged.put(batch.id(), batch));
   }
@@ -65,11 +81,9 @@ final class ReplayPlan {
    * @param copy has no batch but the backup's and those of an earlier replay
    */
   List<Step> remainingFor(Store copy) {
-    List<Step> remaining = new ArrayList<>();
-    for (Step step : steps(Divergence.between(old, backup).ofOld())) {
-      copy.receiptOf(step.receipt().id())
-          .ifPresentOrElse(done -> checkStillRight(step, done, copy), () -> remaining.add(step));
-    }
+    List<Receipt> later = receiptsSince(backup, old);
+    later.removeIf(it -> AutoQuarantine.isAutomatic(it) && (!published.counted(it) || isPublishedIn(copy, it)));
+    List<Step> remaining = steps(later, copy);
     List<String> obstacles =
         remaining.stream()
             .flatMap(
@@ -91,31 +105,115 @@ final class ReplayPlan {
     return remaining;
   }
 
-  private List<Step> steps(List<Receipt> later) {
+  /** An earlier restore may have copied the old store's versions. */
+  private static boolean isPublishedIn(Store copy, Receipt receipt) {
+    return receipt.number() <= copy.head().inputVersion() && copy.receiptOf(receipt.id()).isPresent();
+  }
+
+  /** An automatic quarantine that the backup has pending does nothing there, so it comes again. */
+  static List<Receipt> receiptsSince(Store backup, Store old) {
+    List<Receipt> later = new ArrayList<>();
+    for (Batch pending : backup.batches(backup.head().inputVersion(), backup.accepted())) {
+      if (AutoQuarantine.isAutomatic(pending)) {
+        later.add(backup.receiptOf(pending.id()).orElseThrow());
+      }
+    }
+    later.addAll(old.history().notSharedWith(backup));
+    later.removeIf(Divergence::isRestoredPosition);
+    return later;
+  }
+
+  private List<Step> steps(List<Receipt> later, Store copy) {
+    Map<String, Receipt> done = new HashMap<>();
+    later.forEach(it -> copy.receiptOf(idOf(it)).ifPresent(own -> done.put(it.id(), own)));
+    Set<String> skipped = new HashSet<>(options.skipped());
+    done.values().stream().filter(Divergence::isSkipped).map(Receipt::id).forEach(skipped::add);
+    Set<Long> needed = needed(later, skipped);
+
     List<Step> steps = new ArrayList<>();
-    long lastInEffect = Long.MAX_VALUE;
+    long lastWithEffect = backup.accepted();
+    for (Receipt receipt : later) {
+      boolean counts = needed.contains(receipt.number()) && !changesNoInput(receipt);
+      Optional<RollbackTarget> rollback = RollbackTarget.of(receipt);
+      if (rollback.isPresent() && published.has(receipt) && !skipped.contains(receipt.id())) {
+        counts &= rollback.get().inputVersion() < lastWithEffect;
+      }
+      Receipt own = done.get(receipt.id());
+      boolean hasEffect;
+      if (own != null) {
+        checkStillRight(own, counts, copy);
+        hasEffect = !History.isPlaceholder(own);
+      } else {
+        Step step = counts ? stepFor(receipt) : new Step(receipt, Way.EMPTY, null);
+        // No producer knows the id of an automatic quarantine, so none needs a placeholder.
+        if (!Divergence.isAutomatic(receipt) || step.way() == Way.REPEATED) {
+          steps.add(step);
+        }
+        hasEffect = step.hasEffect();
+      }
+      lastWithEffect = hasEffect ? Math.max(lastWithEffect, receipt.number()) : lastWithEffect;
+    }
+    return steps;
+  }
+
+  /**
+   * Returns the numbers of the pending batches, and of those that make up the published input or
+   * the input that a pending rollback returns to.
+   */
+  private Set<Long> needed(List<Receipt> later, Set<String> skipped) {
+    Set<Long> needed = new HashSet<>();
+    NavigableSet<Long> inputs = new TreeSet<>(Set.of(Long.MAX_VALUE));
     for (int i = later.size() - 1; i >= 0; i--) {
       Receipt receipt = later.get(i);
-      Optional<RollbackTarget> rollback = RollbackTarget.of(receipt);
-      Way way;
-      if (receipt.number() > lastInEffect) {
-        way = Way.EMPTY;
-      } else if (options.skipped().contains(receipt.id())) {
-        way = Way.SKIPPED;
-      } else if (History.isPlaceholder(receipt) || receipt.content().equals(SourceMove.ALONE)) {
-        // The old store was itself replayed. The numbers in such a rollback are another store's.
-        way = Way.EMPTY;
-      } else if (rollback.isPresent()) {
-        lastInEffect = rollback.get().inputVersion();
-        checkBackupReaches(lastInEffect, receipt);
-        way = lastInEffect >= backup.accepted() ? Way.EMPTY : Way.ROLLED_BACK;
-      } else {
-        way = isWholeInOldStore(receipt) ? Way.COPIED : Way.RESENT;
+      if (receipt.number() > inputs.last()) {
+        continue;
       }
-      steps.add(new Step(receipt, way, logged.get(receipt.id())));
+      needed.add(receipt.number());
+      Optional<RollbackTarget> rollback = RollbackTarget.of(receipt);
+      if (rollback.isPresent() && !changesNoInput(receipt) && !skipped.contains(receipt.id())) {
+        if (published.has(receipt)) {
+          inputs.tailSet(receipt.number()).clear();
+        }
+        inputs.add(rollback.get().inputVersion());
+      }
     }
-    Collections.reverse(steps);
-    return steps;
+    return needed;
+  }
+
+  /** The old store may itself have been replayed. A placeholder's numbers are another store's. */
+  private static boolean changesNoInput(Receipt receipt) {
+    return History.isPlaceholder(receipt) || receipt.content().equals(SourceMove.ALONE);
+  }
+
+  private Step stepFor(Receipt receipt) {
+    Optional<RollbackTarget> rollback = RollbackTarget.of(receipt);
+    if (options.skipped().contains(receipt.id())) {
+      return new Step(receipt, Way.SKIPPED, null);
+    } else if (rollback.isPresent()) {
+      checkBackupReaches(rollback.get().inputVersion(), receipt);
+      return new Step(receipt, Way.ROLLED_BACK, null);
+    } else if (History.kindOf(receipt).namesRecords()) {
+      return Damage.unlessDamaged(() -> old.history().keysOf(receipt))
+          .flatMap(keys -> keys)
+          .map(keys -> new Step(receipt, Way.REPEATED, repeatOf(receipt, keys)))
+          .orElse(new Step(receipt, Way.RESENT, null));
+    }
+    Batch batch = logged.get(receipt.id());
+    return new Step(
+        receipt, batch != null && isWholeInOldStore(batch) ? Way.COPIED : Way.RESENT, batch);
+  }
+
+  /** An automatic quarantine becomes one that counts in any run. */
+  private Batch repeatOf(Receipt receipt, Operation keys) {
+    String content = Divergence.isAutomatic(receipt) ? Divergence.QUARANTINED : receipt.content();
+    Instant received =
+        Optional.ofNullable(logged.get(receipt.id())).map(Batch::received).orElseGet(Instant::now);
+    return Batch.of(idOf(receipt), receipt.input(), content, received, keys);
+  }
+
+  /** Returns the id under which a batch is replayed. */
+  static String idOf(Receipt original) {
+    return AutoQuarantine.isAutomatic(original) ? original.id() + "-replayed" : original.id();
   }
 
   /** A backup with other partitions has only its newest version. */
@@ -131,10 +229,10 @@ final class ReplayPlan {
   }
 
   /** The old store may have accepted a rollback since an earlier replay. */
-  private void checkStillRight(Step step, Receipt done, Store copy) {
-    if (!done.content().equals(Divergence.SKIPPED)
-        && (step.way() == Way.SKIPPED
-            || History.isPlaceholder(done) != (step.way() == Way.EMPTY))) {
+  private void checkStillRight(Receipt done, boolean counts, Store copy) {
+    if (counts
+        && !Divergence.isSkipped(done)
+        && (History.isPlaceholder(done) || options.skipped().contains(done.id()))) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           """
@@ -150,7 +248,7 @@ final class ReplayPlan {
       return Optional.empty();
     }
     Batch.Kind kind = History.kindOf(receipt);
-    if (kind == Batch.Kind.QUARANTINE || kind == Batch.Kind.RELEASE) {
+    if (kind.namesRecords()) {
       return Optional.of("is a %s, and the log no longer has its keys".formatted(kind));
     }
     return options.filesOf().apply(receipt.id()).isPresent()
@@ -158,18 +256,15 @@ final class ReplayPlan {
         : Optional.of("(%s of '%s') needs its files".formatted(kind, receipt.inputNames()));
   }
 
-  private boolean isWholeInOldStore(Receipt receipt) {
-    Batch batch = logged.get(receipt.id());
-    if (batch == null) {
-      return false;
-    }
+  /** Clean-up deletes the files of a published batch. The operator is then asked for them. */
+  private boolean isWholeInOldStore(Batch batch) {
     try (SegmentReader reader = new SegmentReader(old.storage())) {
-      batch.parts().forEach(part -> BodyReader.check(reader, part));
-      new MarkedBodies(old, backup, batch).check();
-      return true;
-    } catch (DeltaForgeException lost) {
-      // Clean-up deletes the files of a published batch. The operator is asked for them.
-      return false;
+      return Damage.foundBy(
+              () -> {
+                batch.parts().forEach(part -> BodyReader.check(reader, part));
+                new MarkedBodies(old, backup, batch).check();
+              })
+          .isEmpty();
     }
   }
 }

@@ -13,6 +13,7 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.Registry;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -38,8 +39,16 @@ public record Restore(Store backup, String location) {
    *
    * @param filesOf returns by a batch's id where its producer's files are
    * @param skipped the ids of the batches to leave out
+   * @param recordBudget the CPU time for one record, if a replay has to run the job
    */
-  public record Options(Function<String, Optional<String>> filesOf, Set<String> skipped) {}
+  public record Options(
+      Function<String, Optional<String>> filesOf,
+      Set<String> skipped,
+      Optional<Duration> recordBudget) {
+    public Options(Function<String, Optional<String>> filesOf, Set<String> skipped) {
+      this(filesOf, skipped, Optional.empty());
+    }
+  }
 
   /** How a store was caught up. */
   public enum Method {
@@ -95,7 +104,9 @@ public record Restore(Store backup, String location) {
       return Method.COPY;
     }
     Jobs.checkJars(old);
-    ReplayPlan plan = new ReplayPlan(backup, old, options);
+    // Read before the batches, so that the plan has all that this version reflects.
+    Published published = Published.by(old);
+    ReplayPlan plan = new ReplayPlan(backup, old, published, options);
     Optional<List<ReplayPlan.Step>> resumed = ifRestored(plan::remainingFor);
     List<ReplayPlan.Step> steps = resumed.orElseGet(() -> plan.remainingFor(backup));
     if (resumed.isEmpty()) {
@@ -107,7 +118,7 @@ public record Restore(Store backup, String location) {
       if (!steps.isEmpty()) {
         restored.sources().beginReplayOf(old);
       }
-      new Replay(backup, old, restored, options.filesOf()).run(steps);
+      new Replay(backup, old, published, restored, options).run(steps);
       takeOverConnectors(old, restored);
     }
     return Method.REPLAY;
@@ -119,10 +130,7 @@ public record Restore(Store backup, String location) {
     long replayed =
         divergence.missing().stream().mapToLong(it -> it.number() - 1).min().orElse(accepted);
     List<String> skipped =
-        divergence.ofRestored().stream()
-            .filter(it -> it.content().equals(Divergence.SKIPPED))
-            .map(it -> it.id())
-            .toList();
+        divergence.ofRestored().stream().filter(Divergence::isSkipped).map(it -> it.id()).toList();
     restored.sources().endReplayOf(old, replayed, skipped);
     Registry before = backup.consumers().registry();
     Registry after = old.consumers().registry();

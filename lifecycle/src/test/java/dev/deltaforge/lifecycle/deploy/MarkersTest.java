@@ -11,7 +11,9 @@ import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadWait;
+import dev.deltaforge.lifecycle.BackupCheck;
 import dev.deltaforge.lifecycle.Lifecycle;
+import dev.deltaforge.lifecycle.RepartitionedCopy;
 import dev.deltaforge.lifecycle.restore.Restore;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.QuarantineRequest;
@@ -477,6 +479,23 @@ class MarkersTest {
     site.store.storage().delete(List.copyOf(site.store.state(2).files()));
 
     assertThat(replayedTo("restored")).containsExactly(line(1, "b"), line(2, "a"), line(3, "a"));
+  }
+
+  @Test
+  void aCopyWithOtherPartitionsAcceptsNoMarkerWhoseBasisItLacks() throws IOException {
+    Submission slow = Submission.fresh();
+    var staged = stage(slow, line(1, "a"));
+    site.submit(line(1, "b"));
+    site.run();
+    Path copy = folder.resolve("copy");
+    site.store.copyTo(
+        new LocalStorage(copy), BackupCheck::run, new RepartitionedCopy(11, 1, Optional.empty()));
+
+    try (Store moved = Store.open(new LocalStorage(copy));
+        Ingest ingest = Jobs.ingest(moved, 1)) {
+      assertThatThrownBy(() -> ingest.accept(slow, List.of(staged))).hasMessageContaining("again");
+      assertThat(moved.acceptedAs(slow.id())).isEmpty();
+    }
   }
 
   static LongStream seeds() {

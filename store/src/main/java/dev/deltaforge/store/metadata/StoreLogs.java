@@ -48,21 +48,28 @@ public record StoreLogs(
    * @param job its description, or null before the first
    * @param schemas those of its inputs, or null if none have been saved
    * @param holds the results that failed its checks, or null if none ever has
+   * @param precedent what the original of a replayed store had published, or null
    */
   public record Deployment(
       String job,
       @JsonInclude(JsonInclude.Include.NON_NULL) String schemas,
-      @JsonInclude(JsonInclude.Include.NON_NULL) String holds) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) String holds,
+      @JsonInclude(JsonInclude.Include.NON_NULL) String precedent) {
+    public Deployment withPrecedent(String next) {
+      return new Deployment(job, schemas, holds, next);
+    }
+
     public Deployment withJob(byte[] next) {
-      return new Deployment(Base64.getEncoder().encodeToString(next), schemas, holds);
+      return new Deployment(Base64.getEncoder().encodeToString(next), schemas, holds, precedent);
     }
 
     public Deployment withSchemas(Optional<byte[]> next) {
-      return new Deployment(job, next.map(Base64.getEncoder()::encodeToString).orElse(null), holds);
+      return new Deployment(
+          job, next.map(Base64.getEncoder()::encodeToString).orElse(null), holds, precedent);
     }
 
     public Deployment withHolds(byte[] next) {
-      return new Deployment(job, schemas, Base64.getEncoder().encodeToString(next));
+      return new Deployment(job, schemas, Base64.getEncoder().encodeToString(next), precedent);
     }
 
     public Optional<byte[]> holdBytes() {
@@ -107,7 +114,7 @@ public record StoreLogs(
     BatchLog.create(logs.log(home + BATCHES, 0));
     VersionLog.create(logs.log(home + VERSIONS, 0), now);
     Register.create(logs.log(home + RETENTION, 0), RetentionState.NEW);
-    Register.create(logs.log(home + DEPLOYMENT, 0), new Deployment(null, null, null));
+    Register.create(logs.log(home + DEPLOYMENT, 0), new Deployment(null, null, null, null));
     if (!logs.install(home)) {
       storage.delete(List.of(home));
       throw alreadyThere(storage);

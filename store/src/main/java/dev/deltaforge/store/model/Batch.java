@@ -49,6 +49,11 @@ public record Batch(
           .orElse(CHANGES);
     }
 
+    /** Returns whether it is a quarantine or a release. */
+    public boolean namesRecords() {
+      return this == QUARANTINE || this == RELEASE;
+    }
+
     @Override
     public String toString() {
       return name().toLowerCase(Locale.ROOT);

@@ -1,5 +1,6 @@
 package dev.deltaforge.cli.command.operate;
 
+import dev.deltaforge.cli.command.RecordBudgetOption;
 import dev.deltaforge.cli.command.Subcommand;
 import dev.deltaforge.lifecycle.BackupCheck;
 import dev.deltaforge.lifecycle.RepartitionedCopy;
@@ -7,6 +8,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Version;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -32,6 +34,8 @@ public final class BackupCommand extends Subcommand {
           "Give the copy N partitions. That takes a full run, and keeps no older version.")
   Integer partitions;
 
+  @Mixin RecordBudgetOption recordBudget;
+
   record Copied(long version, long inputVersion, String copy) {}
 
   @Override
@@ -41,7 +45,8 @@ public final class BackupCommand extends Subcommand {
       var change =
           new RepartitionedCopy(
               partitions == null ? store.partitions() : partitions,
-              Runtime.getRuntime().availableProcessors());
+              Runtime.getRuntime().availableProcessors(),
+              recordBudget.budget());
       Version head = store.copyTo(target, BackupCheck::run, change);
       return report(
           new Copied(head.number(), head.inputVersion(), target.location()),

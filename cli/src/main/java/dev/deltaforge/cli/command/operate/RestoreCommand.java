@@ -1,5 +1,6 @@
 package dev.deltaforge.cli.command.operate;
 
+import dev.deltaforge.cli.command.RecordBudgetOption;
 import dev.deltaforge.cli.command.Subcommand;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -56,6 +58,8 @@ public final class RestoreCommand extends Subcommand {
       description = "Leave out this batch. May be repeated.")
   List<String> skipped = new ArrayList<>();
 
+  @Mixin RecordBudgetOption recordBudget;
+
   /** The result, where {@code catchUp} is {@code copy}, {@code replay} or {@code none}. */
   record Restored(
       String store,
@@ -80,7 +84,8 @@ public final class RestoreCommand extends Subcommand {
         restore.withoutCatchUp();
       } else {
         try (Store old = openOld()) {
-          var options = new Restore.Options(filesById(), Set.copyOf(skipped));
+          var options =
+              new Restore.Options(filesById(), Set.copyOf(skipped), recordBudget.budget());
           method = restore.catchUpFrom(old, options).name().toLowerCase(Locale.ROOT);
         }
       }
