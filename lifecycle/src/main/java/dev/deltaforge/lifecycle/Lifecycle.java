@@ -12,12 +12,14 @@ import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.lifecycle.backfill.Backfill;
 import dev.deltaforge.lifecycle.backfill.BackfillPlan;
 import dev.deltaforge.lifecycle.check.Checks;
 import dev.deltaforge.lifecycle.check.Holds;
 import dev.deltaforge.lifecycle.check.Precedent;
 import dev.deltaforge.lifecycle.costly.SavedAnswers;
+import dev.deltaforge.lifecycle.deploy.BundleSweep;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.lifecycle.deploy.UndeclaredInputs;
 import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
@@ -29,6 +31,7 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -40,7 +43,7 @@ public final class Lifecycle implements Phases {
   private final PoisonPolicy poison;
   private final boolean quarantinesAutomatically;
 
-  private Lifecycle(PoisonPolicy poison) {
+  Lifecycle(PoisonPolicy poison) {
     this.poison = poison;
     quarantinesAutomatically = poison.quarantines();
   }
@@ -96,6 +99,11 @@ public final class Lifecycle implements Phases {
   @Override
   public void checkCodeIn(Store store) {
     Jobs.checkJars(store);
+  }
+
+  @Override
+  public List<DamagedFileException> damageInOlderCode(Store store) {
+    return BundleSweep.damageInOlderBundles(store);
   }
 
   private static boolean hasBatchesOfUndeclaredInputs(Start start) {

@@ -1,6 +1,5 @@
 package dev.deltaforge.store;
 
-import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.clean.ReservedSpace;
@@ -17,18 +16,13 @@ import dev.deltaforge.store.metadata.CopiedLogs;
 import dev.deltaforge.store.metadata.FullVersions;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.StoreLogs;
-import dev.deltaforge.store.model.Batch;
-import dev.deltaforge.store.model.Part;
-import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.Version;
 import java.nio.charset.StandardCharsets;
 import java.time.Clock;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -56,10 +50,6 @@ record Backup(
   private static final String UNFINISHED = "backup-under-way";
 
   private static final List<String> FILES_OF_VERSIONS = List.of(Folders.INPUT, Folders.STATE);
-
-  /** How far the store's logs have come. */
-  private record Position(
-      long accepted, long version, RetentionState retentionState, Optional<String> deployment) {}
 
   /**
    * First copies without a pin, so that a store which nobody writes to, such as a backup, is only
@@ -105,7 +95,7 @@ record Backup(
     try (BatchLog unused = earlier.batches()) {
       Store restored = new Store(target, earlier, clock);
       new RestoreFence(restored).raise();
-      return restored.history().neededFiles();
+      return restored.inventory().files();
     }
   }
 
@@ -146,7 +136,7 @@ record Backup(
       store.kept().require(pin.version());
       requireSameFullVersions();
       copy.changeRetention(copied -> halt.endedIn(pin.endedIn(copied)));
-      publish(head, copier);
+      publish(copier);
       return head;
     }
   }
@@ -156,16 +146,16 @@ record Backup(
    * deployment, or a commit to the retention log. So if none of these happened, the copy is whole.
    */
   private Optional<Version> copyAtRest(FolderCopier copier) {
-    Position start = position();
+    List<Long> start = logs.position();
     try {
-      Optional<Version> head = copyLogsOnce(copier, () -> position().equals(start));
+      Optional<Version> head = copyLogsOnce(copier, () -> logs.position().equals(start));
       for (String folder : FILES_OF_VERSIONS) {
         if (head.isPresent()) {
           copier.update(folder, folder);
-          head = head.filter(copied -> position().equals(start));
+          head = head.filter(copied -> logs.position().equals(start));
         }
       }
-      head.ifPresent(copied -> publish(copied, copier));
+      head.ifPresent(copied -> publish(copier));
       return head;
     } catch (DeltaForgeException e) {
       if (e.code() != ErrorCode.EXPIRED) {
@@ -190,17 +180,12 @@ record Backup(
     }
   }
 
-  private Position position() {
-    return new Position(
-        store.accepted(), store.head().number(), logs.retentionState().get(), deployment());
-  }
-
   private Optional<String> deployment() {
     return store.deployment().map(json -> new String(json, StandardCharsets.UTF_8));
   }
 
-  private void publish(Version head, FolderCopier copier) {
-    checkCopy(head);
+  private void publish(FolderCopier copier) {
+    withCopy(it -> it.inventory().requirePresent());
     StoreCheck.run(target, copy.open());
     withCopy(check);
     repartitioning.ifPresent(this::repartition);
@@ -261,41 +246,6 @@ record Backup(
     return TakenFiles.isTaken(path)
         ? kind == Kind.LINK
         : kind == Kind.FILE && store.storage().isUnfinished(path);
-  }
-
-  /**
-   * Requires the files that cannot be computed again: kept input, pending batches, and the input of
-   * the version that a pending rollback returns to.
-   */
-  private void checkCopy(Version head) {
-    List<Batch> pending = copy.batchesAfter(head.inputVersion());
-    Set<String> kept = new HashSet<>(store.state(head.number()).files());
-    PendingRollback.of(pending)
-        .toVersion()
-        .ifPresent(version -> kept.addAll(store.state(version).files()));
-    Map<String, Long> leastBytes = new TreeMap<>();
-    for (String file : kept) {
-      if (!Folders.isDerived(file)) {
-        leastBytes.put(file, 0L);
-      }
-    }
-    for (Batch batch : pending) {
-      for (Part part : batch.parts()) {
-        leastBytes.merge(part.index().file(), part.index().rootOffset(), Math::max);
-        leastBytes.merge(part.bodies().file(), part.bodies().rootOffset(), Math::max);
-        Part.Original original = part.original();
-        if (original != null) {
-          leastBytes.merge(original.file(), original.start() + original.size(), Math::max);
-        }
-      }
-    }
-    leastBytes.forEach(
-        (file, bytes) -> {
-          if (target.size(file).orElse(-1) < bytes) {
-            throw new DamagedFileException(
-                file, "it is missing or cut short, so no backup was made");
-          }
-        });
   }
 
   private Pin pinOldest() {
@@ -382,6 +332,7 @@ record Backup(
           && copyHasTheMarks()) {
         // Only now, since the longer a failed try takes, the more the next one has to catch up.
         copier.update(Folders.UPLOADS, Folders.UPLOADS);
+        copier.update(Folders.REFETCH, Folders.REFETCH);
         return Optional.of(head).filter(copied -> nothingWasDeleted.getAsBoolean());
       }
     }

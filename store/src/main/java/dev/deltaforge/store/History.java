@@ -12,13 +12,11 @@ import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Part;
-import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.SegmentFile;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -108,23 +106,6 @@ public final class History {
     logs.deployment().update(it -> it.withPrecedent(precedent));
   }
 
-  /** Returns the files of the newest version, all kept input, the pending batches and the ids. */
-  public Set<String> neededFiles() {
-    Version head = store.head();
-    Set<String> files = new HashSet<>(store.state(head.number()).files());
-    for (long old = store.kept().oldest(); old < head.number(); old = store.numberAfter(old)) {
-      try {
-        store.state(old).files().stream().filter(it -> !Folders.isDerived(it)).forEach(files::add);
-      } catch (DamagedFileException lost) {
-        // Nobody can read this version, and the check of a copy says so.
-      }
-    }
-    store.batches(head.inputVersion(), store.accepted()).forEach(it -> files.addAll(filesOf(it)));
-    files.addAll(logs.batches().head().filesOfMarks());
-    logs.retentionState().get().ids().allSegments().forEach(it -> files.add(it.file()));
-    return files;
-  }
-
   /**
    * Accepts a batch of the store that this is a copy of, with its files. It gets a receipt of its
    * own, since the batches before it may differ.
@@ -170,8 +151,12 @@ public final class History {
     return BatchHistory.kindOf(receipt);
   }
 
-  /** Makes the refusals of the store that this is a copy of final here too. */
-  public void copyRefusalsFrom(Store original) {
+  /**
+   * Has repeats answered as in the store that this is a copy of: its refusals, and URLs to fetch.
+   */
+  public void copyAnswersFrom(Store original) {
+    new FolderCopier(original.storage(), store.storage(), path -> false)
+        .update(Folders.REFETCH, Folders.REFETCH);
     Set<Refusal> lacking = original.history().refusals();
     lacking.removeAll(refusals());
     lacking.forEach(logs.batches()::refuse);
@@ -186,18 +171,6 @@ public final class History {
 
   private NavigableMap<Long, Receipt> receipts(long after, long upTo) {
     return new BatchHistory(store, logs).receipts(after, upTo);
-  }
-
-  private static Set<String> filesOf(Batch batch) {
-    Set<String> files = new HashSet<>();
-    for (Part part : batch.parts()) {
-      files.add(part.index().file());
-      files.add(part.bodies().file());
-      if (part.original() != null) {
-        files.add(part.original().file());
-      }
-    }
-    return files;
   }
 
   /** A file from the inbox gets a plain name, or clean-up would return it as never accepted. */

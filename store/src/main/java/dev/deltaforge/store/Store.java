@@ -405,9 +405,19 @@ public final class Store implements AutoCloseable {
     return logs.batches().between(after, upTo);
   }
 
+  /** Returns what the store needs now. */
+  public Inventory inventory() {
+    return atHead(head -> new Inventory(this, logs, head));
+  }
+
+  /** Returns the confirmed last slot of each log. While those stay, the store has not changed. */
+  public List<Long> position() {
+    return logs.position();
+  }
+
   /** Reads the logs and all batch ids from the storage, and throws if anything is damaged. */
   public void checkLogs() {
-    StoreCheck.run(storage, StoreLogs.open(storage));
+    StoreCheck.run(storage, logs.reopened(storage));
   }
 
   /** Returns the confirmed newest version. */
@@ -546,8 +556,12 @@ public final class Store implements AutoCloseable {
 
   /** As {@link #clean(RetentionOptions)}, but versions after {@code upTo} displace none. */
   public CleanUp clean(RetentionOptions options, long upTo) {
-    Supplier<CleanUp> cleaner =
-        () -> new Cleaner(storage, logs, drafts, clock).clean(options, upTo);
+    return unlessBeingRestored(
+        () -> new Cleaner(storage, logs, drafts, clock).clean(options, upTo));
+  }
+
+  /** Runs any part of a clean-up, but not while a repeated restore copies files to this store. */
+  public CleanUp unlessBeingRestored(Supplier<CleanUp> cleaner) {
     if (!isPastRestores && mayBeUnusedBackup() && wasRestored()) {
       return new RestoreFence(this).clean(cleaner);
     }

@@ -1,11 +1,13 @@
 package dev.deltaforge.engine.run;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -52,4 +54,9 @@ public interface Phases {
 
   /** Throws if code that the store needs to go on is damaged. */
   default void checkCodeIn(Store store) {}
+
+  /** Reads the code that is kept for older versions, and returns what is damaged. */
+  default List<DamagedFileException> damageInOlderCode(Store store) {
+    return List.of();
+  }
 }

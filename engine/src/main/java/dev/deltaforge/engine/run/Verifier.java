@@ -5,21 +5,25 @@ import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.scan.VersionScan;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Verification;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.Digest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Checks a version against a from-scratch run over its kept input, and its files against their
- * digests. It also reads all else that the store needs to go on: see {@link RestoreCheck}.
+ * digests. It also reads all else that the store needs to go on: see {@link InventoryCheck}.
  */
 public record Verifier(Store store, Run run, Phases phases) {
   public Verification verify(long number) {
@@ -55,8 +59,28 @@ public record Verifier(Store store, Run run, Phases phases) {
 
   private List<String> allDamage(Version version, State state) {
     List<String> damage = new ArrayList<>(damageIn(version, state));
-    damage.addAll(new RestoreCheck(store, run, phases).damage());
+    Damage.foundBy(() -> damage.addAll(damageInTheRest()))
+        .ifPresent(found -> damage.add(found.getMessage()));
     return damage;
+  }
+
+  /**
+   * Clean-up may delete a file while it is read, so only those count that are needed afterwards.
+   */
+  private List<String> damageInTheRest() {
+    List<DamagedFileException> found =
+        store.atHead(
+            head -> {
+              InventoryCheck check = new InventoryCheck(store, phases, ReadTask.on(run));
+              return Stream.concat(check.inPendingWork().stream(), check.inSources().stream())
+                  .toList();
+            });
+    Set<String> needed =
+        found.isEmpty() ? Set.of() : store.atHead(head -> store.inventory().files());
+    return found.stream()
+        .filter(it -> needed.contains(it.path()) || it.path().endsWith(Folders.MANIFEST))
+        .map(Throwable::getMessage)
+        .toList();
   }
 
   private Verification verify(Version version, State state) {

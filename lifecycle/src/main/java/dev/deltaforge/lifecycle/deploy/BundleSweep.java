@@ -1,10 +1,12 @@
 package dev.deltaforge.lifecycle.deploy;
 
 import dev.deltaforge.engine.job.BundleFile;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
 import dev.deltaforge.protocol.CleanUp;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.model.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,10 +29,41 @@ public final class BundleSweep {
     if (garbage(store, Deployment.peek(store)).isEmpty()) {
       return done;
     }
-    List<String> garbage = garbage(store, Deployment.of(store));
-    store.storage().delete(garbage);
-    return new CleanUp(
-        done.oldestKept(), done.versionsExpired(), done.pathsDeleted() + garbage.size());
+    return store.unlessBeingRestored(
+        () -> {
+          List<String> garbage = garbage(store, Deployment.of(store));
+          store.storage().delete(garbage);
+          return new CleanUp(
+              done.oldestKept(), done.versionsExpired(), done.pathsDeleted() + garbage.size());
+        });
+  }
+
+  /**
+   * Reads the bundles of the retired jobs that made a kept version, and returns what is damaged.
+   */
+  public static List<DamagedFileException> damageInOlderBundles(Store store) {
+    List<Deployment> newestFirst =
+        Deployment.of(store).map(Deployment::andEarlier).orElse(List.of());
+    // If a job was deployed several times, only the last of those is sure to have its files.
+    List<String> paths =
+        store.kept().history(Integer.MAX_VALUE).stream()
+            .map(Version::job)
+            .distinct()
+            .flatMap(
+                job -> newestFirst.stream().filter(it -> job.equals(it.rollout().job())).limit(1))
+            .filter(it -> it.rollout().phase() == Phase.RETIRED)
+            .flatMap(it -> it.bundle().paths())
+            .distinct()
+            .toList();
+    List<DamagedFileException> damage = new ArrayList<>();
+    for (String path : paths) {
+      try {
+        BundleFile.at(path).check(store.storage());
+      } catch (DamagedFileException e) {
+        damage.add(e);
+      }
+    }
+    return damage;
   }
 
   /** Returns the files that a deployment may share if it directly follows {@code newest}. */

@@ -1,5 +1,7 @@
 package dev.deltaforge.lifecycle.restore;
 
+import dev.deltaforge.errors.Damage;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.BackupCheck;
@@ -12,13 +14,12 @@ import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.Registry;
-import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ public record Restore(Store backup, String location) {
   static final int THREADS = Runtime.getRuntime().availableProcessors();
 
   private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
+  private static final int MOST_CHECKS = 100;
   private static final String NO_CATCH_UP = Folders.LOGS + "/no-catch-up";
 
   /**
@@ -80,7 +82,7 @@ public record Restore(Store backup, String location) {
     Store old = damaged.withFilesFrom(backup, backedUp(Folders.JOBS, Folders.IDS), folder -> false);
     Method method = copyOrReplay(old, damaged, options);
     try (Store restored = Store.open(Storage.at(location))) {
-      restored.history().copyRefusalsFrom(old);
+      restored.history().copyAnswersFrom(old);
       restored.storage().delete(List.of(NO_CATCH_UP));
     }
     return method;
@@ -98,7 +100,7 @@ public record Restore(Store backup, String location) {
             : Optional.empty();
     if (whole.isPresent()) {
       // The check took long, so the restored store is looked at again.
-      if (ifRestored(restored -> isUnused(restored, old) && isBehind(restored, old)).orElse(true)) {
+      if (ifRestored(restored -> isUnused(restored, old)).orElse(true)) {
         copy(whole.get());
       }
       return Method.COPY;
@@ -176,23 +178,19 @@ public record Restore(Store backup, String location) {
     return divergence.ofRestored().isEmpty() && restored.mayBeUnusedBackup();
   }
 
-  private static boolean isBehind(Store restored, Store old) {
-    return restored.accepted() < old.accepted()
-        || !restored.head().id().equals(old.head().id())
-        || new DeploymentCatchUp(old, restored).missing().isPresent();
-  }
-
   /** Returns the old store with the backup's files laid over it, if that is whole. */
   private Optional<Store> repaired(Store old) {
     try {
       try {
-        return Optional.of(checked(old, folder -> false));
+        return Optional.of(checked(old, Set.of()));
       } catch (DeltaForgeException e) {
-        Store withoutState = checked(old, Folders.STATE::equals);
+        Damage.require(e);
+        Store withoutState = checked(old, Set.of(Folders.STATE));
         LOG.warn("{} The restored store has no tables until `run --mode full`.", e.getMessage());
         return Optional.of(withoutState);
       }
     } catch (DeltaForgeException e) {
+      Damage.require(e);
       LOG.warn(
           "The backup cannot make the old store whole, so its batches are replayed. {}",
           e.getMessage());
@@ -201,25 +199,65 @@ public record Restore(Store backup, String location) {
   }
 
   /** The old store may still be served, and what its clean-up takes meanwhile is no damage. */
-  private Store checked(Store old, Predicate<String> hidden) {
-    while (true) {
+  private Store checked(Store old, Set<String> leftOut) {
+    for (int checks = 0; checks < MOST_CHECKS; checks++) {
       long head = old.head().number();
       long oldest = old.kept().oldest();
       try {
-        // The manifests that list the files may themselves have to come from the backup.
-        Set<String> needed = old.withFilesFrom(backup, Set.of(), hidden).history().neededFiles();
-        needed.addAll(backedUp(Folders.JOBS));
-        Store whole = old.withFilesFrom(backup, needed, hidden);
-        whole.checkLogs();
-        BackupCheck.ofRestore(whole, whole);
-        return whole;
+        return overlaid(old, leftOut);
       } catch (DeltaForgeException e) {
         if (old.head().number() == head && old.kept().oldest() == oldest) {
           throw e;
+        } else if (e instanceof DamagedFileException damage && isStillNeeded(damage.path(), old)) {
+          throw e;
         }
-        LOG.warn("The old store has moved on, so it is checked again. Pause its producers.");
+        LOG.warn("The old store has moved on, so it is checked again.");
       }
     }
+    throw new DeltaForgeException(
+        ErrorCode.UNAVAILABLE,
+        "%s changes faster than it can be checked, so nothing was restored. Pause its producers, and repeat the command."
+            .formatted(old.storage().location()));
+  }
+
+  private boolean isStillNeeded(String file, Store old) {
+    return neededBy(old, Set.of()).contains(file);
+  }
+
+  /** A file that is damaged in the backup is tried again from the old store. */
+  private Store overlaid(Store old, Set<String> leftOut) {
+    Set<String> hidden = new HashSet<>(leftOut);
+    while (true) {
+      Store whole = null;
+      BackupCheck.Findings found;
+      try {
+        whole = old.withFilesFrom(backup, neededBy(old, hidden), hidden::contains);
+        found = BackupCheck.findingsIn(whole, whole);
+      } catch (DamagedFileException e) {
+        found = new BackupCheck.Findings(List.of(e), List.of());
+      }
+      List<String> inBoth =
+          Stream.concat(found.fatal().stream(), found.partial().stream())
+              .map(DamagedFileException::path)
+              .filter(
+                  it ->
+                      !it.startsWith(Folders.LOGS)
+                          && backup.storage().size(it).isPresent()
+                          && old.storage().size(it).isPresent())
+              .toList();
+      if (!hidden.addAll(inBoth)) {
+        found.requireRestorable();
+        return whole;
+      }
+    }
+  }
+
+  /** The manifests that list the files may themselves have to come from the backup. */
+  private Set<String> neededBy(Store old, Set<String> hidden) {
+    Store view = old.withFilesFrom(backup, Set.of(), hidden::contains);
+    Set<String> needed = view.atHead(head -> view.inventory().files());
+    needed.addAll(backedUp(Folders.JOBS));
+    return needed;
   }
 
   private List<String> backedUp(String... folders) {
@@ -230,22 +268,19 @@ public record Restore(Store backup, String location) {
 
   private void copy(Store source) {
     try (Storage target = Storage.at(location)) {
-      Optional<List<Object>> before = ifRestored(Restore::position);
+      Optional<List<Long>> before = ifRestored(Store::position);
       source.restoreTo(
           target,
           backup,
           copy -> {
             BackupCheck.ofRestore(copy, source);
-            if (!ifRestored(Restore::position).equals(before)) {
+            if (!ifRestored(Store::position).equals(before)) {
               throw refusal(
-                  "%s was used during the restore. Restore to another place.".formatted(location));
+                  "%s was used during the restore. Leave it alone, and repeat the command."
+                      .formatted(location));
             }
           });
     }
-  }
-
-  private static List<Object> position(Store store) {
-    return List.of(store.accepted(), store.head().id(), store.deployment().map(ByteBuffer::wrap));
   }
 
   private <T> Optional<T> ifRestored(Function<Store, T> look) {

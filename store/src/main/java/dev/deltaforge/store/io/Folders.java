@@ -30,6 +30,9 @@ public final class Folders {
   /** The ids of the batches whose log entries are gone. */
   public static final String IDS = "ids";
 
+  /** For repeats, the URLs that recent batches left to fetch again. No log names these files. */
+  public static final String REFETCH = "refetch";
+
   /** The jars of jobs. Never cleaned. */
   public static final String JOBS = "jobs";
 

@@ -30,7 +30,7 @@ public final class OverlayStorage implements Storage {
    * Lays a backup over a store.
    *
    * @param needed the files that may come from the backup, besides the manifests that list them
-   * @param hidden the folders that are listed as empty
+   * @param hidden the folders that are listed as empty, and the files that the backup has damaged
    */
   public OverlayStorage(
       Storage store, Storage backup, Collection<String> needed, Predicate<String> hidden) {
@@ -51,6 +51,7 @@ public final class OverlayStorage implements Storage {
     boolean isInBackup =
         (path.endsWith(Folders.MANIFEST)
                 || neededIn(Folders.parentOf(path)).contains(Folders.nameOf(path)))
+            && !hidden.test(path)
             && backup.status(path).isPresent()
             && backup.size(path).orElse(0) >= store.size(path).orElse(0);
     return isInBackup ? backup : store;

@@ -17,7 +17,6 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.BlockCache;
-import dev.deltaforge.zset.Segment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -264,16 +263,7 @@ public final class BatchLog implements AutoCloseable {
    * whoever made it, may have caught an upload half written, and honours the original's receipts.
    */
   private boolean isWholeIn(Set<String> uploads, Batch batch) {
-    Map<String, Long> ends = new HashMap<>();
-    for (Part part : batch.parts()) {
-      for (Segment segment : List.of(part.index(), part.bodies())) {
-        ends.merge(segment.file(), segment.rootOffset() + segment.rootSize(), Math::max);
-      }
-      Part.Original original = part.original();
-      if (original != null) {
-        ends.merge(original.file(), original.start() + original.size(), Math::max);
-      }
-    }
+    Map<String, Long> ends = Part.endsOfFiles(batch.parts());
     List<String> files =
         ends.keySet().stream().filter(it -> uploads.contains(uploadOf(it))).toList();
     return !storage

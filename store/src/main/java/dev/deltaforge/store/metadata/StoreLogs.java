@@ -85,6 +85,20 @@ public record StoreLogs(
     }
   }
 
+  /** Returns the confirmed last slot of each log. */
+  public List<Long> position() {
+    return List.of(
+        batches.entries().lastKey(),
+        versions.head().number(),
+        retentionState.number(),
+        deployment.number());
+  }
+
+  /** Returns whether no process of this release has written to these logs. */
+  public boolean hasEarlierFormat() {
+    return deployment.hasEarlierFormat();
+  }
+
   /** Has {@code listener} hear when any process adds to the log of batches. */
   public Watch watchBatches(Storage storage, Runnable listener) {
     return storage.watch(home + BATCHES, listener);
@@ -131,6 +145,11 @@ public record StoreLogs(
               .formatted(storage.location()));
     }
     return open(storage, home.get());
+  }
+
+  /** Returns a second view of the same logs, which has read nothing yet. */
+  public StoreLogs reopened(Storage storage) {
+    return open(storage, home);
   }
 
   /** Opens the logs under a prefix, which need not be installed. */

@@ -6,6 +6,9 @@ import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.zset.Segment;
 import java.io.Serializable;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
@@ -95,5 +98,20 @@ public record Part(
 
   public long lines() {
     return index.entries();
+  }
+
+  /** Returns by path how long each file of these parts must be. */
+  public static Map<String, Long> endsOfFiles(List<Part> parts) {
+    Map<String, Long> ends = new HashMap<>();
+    for (Part part : parts) {
+      for (Segment segment : List.of(part.index(), part.bodies())) {
+        ends.merge(segment.file(), segment.rootOffset() + segment.rootSize(), Math::max);
+      }
+      Original original = part.original();
+      if (original != null) {
+        ends.merge(original.file(), original.start() + original.size(), Math::max);
+      }
+    }
+    return ends;
   }
 }
