@@ -85,7 +85,7 @@ record Backup(
             .filter(
                 name -> name.matches("(\\.new|logs)-.*") && !installed.equals(Optional.of(name)))
             .toList());
-    FolderCopier copier = makeFolders(installed.map(home -> fenceEarlierCopy()));
+    FolderCopier copier = makeFolders(installed.map(home -> fenceEarlierCopy()), /* ownsTarget= */ false);
     return copyAtRest(copier).orElseGet(() -> copyPinned(copier));
   }
 
@@ -110,13 +110,13 @@ record Backup(
       target.delete(List.of(UNFINISHED));
       throw notEmpty();
     }
-    return makeFolders(Optional.empty());
+    return makeFolders(Optional.empty(), /* ownsTarget= */ true);
   }
 
-  private FolderCopier makeFolders(Optional<Set<String>> inUse) {
+  private FolderCopier makeFolders(Optional<Set<String>> inUse, boolean ownsTarget) {
     Folders.DATA.forEach(target::prepare);
     copy.begin();
-    return new FolderCopier(store.storage(), target, this::isLeftOut, inUse);
+    return new FolderCopier(store.storage(), target, this::isLeftOut, inUse, ownsTarget);
   }
 
   private DeltaForgeException notEmpty() {

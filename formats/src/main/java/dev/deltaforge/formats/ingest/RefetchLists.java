@@ -1,5 +1,6 @@
 package dev.deltaforge.formats.ingest;
 
+import dev.deltaforge.store.io.Folders;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -22,7 +23,7 @@ import java.util.UUID;
  * been published. Each try saves its own list, and a repeat gets all of them.
  */
 record RefetchLists(Storage storage, String batchId) {
-  private static final String FOLDER = "refetch";
+  private static final String FOLDER = Folders.REFETCH;
 
   // Release 0.3.0 also saved a hash of the paths.
   @JsonIgnoreProperties("paths_hash")

@@ -27,9 +27,11 @@ import org.slf4j.LoggerFactory;
  * @param leftOut is asked about each file or folder of the source just before it would be copied
  * @param inUse the files on which a store in the target depends, if there is one. They are never
  *     written again, and nothing is deleted from that store's data folders
+ * @param ownsTarget whether no other process can make the target a store meanwhile. Otherwise the
+ *     data files that the source lacks may be that store's, and stay
  */
 public record FolderCopier(
-    Storage source, Storage target, Predicate<String> leftOut, Optional<Set<String>> inUse) {
+    Storage source, Storage target, Predicate<String> leftOut, Optional<Set<String>> inUse, boolean ownsTarget) {
   private static final Logger LOG = LoggerFactory.getLogger(FolderCopier.class);
   private static final int TRIES = 4;
   private static final int CHUNK_BYTES = 4 << 20;
@@ -38,7 +40,7 @@ public record FolderCopier(
   private static final String DELETING = "delete-under-way-";
 
   public FolderCopier(Storage source, Storage target, Predicate<String> leftOut) {
-    this(source, target, leftOut, Optional.empty());
+    this(source, target, leftOut, Optional.empty(), true);
   }
 
   /** Refuses a target in which an earlier copy's delete of a data file may yet arrive. */
@@ -73,7 +75,7 @@ public record FolderCopier(
       return false;
     }
     target.prepare(to);
-    if (!isData(to) || (inUse.isEmpty() && !target.hasLateRequests())) {
+    if (!isData(to) || (ownsTarget && !target.hasLateRequests())) {
       target.delete(
           target.list(to).stream()
               .filter(it -> !names.contains(it))
