@@ -33,7 +33,9 @@ public final class BackupCheck {
     }
   }
 
-  /** Checks a fresh backup. Any damage fails it, unless its source is a backup too. */
+  /**
+   * Checks a fresh backup. Damage to older versions fails it too, unless its source is a backup.
+   */
   public static void run(Store copy) {
     Damage.foundBy(() -> check(copy, copy, copy.mayBeUnusedBackup()))
         .ifPresent(
@@ -74,7 +76,8 @@ public final class BackupCheck {
     Findings found = findingsIn(copy, source);
     found.requireRestorable();
     for (DamagedFileException damage : found.partial) {
-      if (!toleratesPartial) {
+      // Lost marks stop only their source, and must not leave the records without a backup.
+      if (!toleratesPartial && !damage.path().startsWith(Folders.IDS + "/")) {
         throw damage;
       }
       LOG.warn(

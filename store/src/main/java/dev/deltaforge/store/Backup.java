@@ -85,7 +85,8 @@ record Backup(
             .filter(
                 name -> name.matches("(\\.new|logs)-.*") && !installed.equals(Optional.of(name)))
             .toList());
-    FolderCopier copier = makeFolders(installed.map(home -> fenceEarlierCopy()), /* ownsTarget= */ false);
+    FolderCopier copier =
+        makeFolders(installed.map(home -> fenceEarlierCopy()), /* ownsTarget= */ false);
     return copyAtRest(copier).orElseGet(() -> copyPinned(copier));
   }
 

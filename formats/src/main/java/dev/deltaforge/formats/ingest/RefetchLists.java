@@ -1,6 +1,5 @@
 package dev.deltaforge.formats.ingest;
 
-import dev.deltaforge.store.io.Folders;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Submitted.Refetch;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import java.time.LocalDate;
 import java.time.ZoneOffset;

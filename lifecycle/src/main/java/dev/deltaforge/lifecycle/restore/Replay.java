@@ -129,7 +129,11 @@ record Replay(
     long place = backup.accepted();
     Map<String, Long> numbers = new HashMap<>();
     ReplayPlan.receiptsSince(backup, old)
-        .forEach(it -> { numbers.put(it.id(), it.number()); numbers.put(ReplayPlan.idOf(it), it.number()); });
+        .forEach(
+            it -> {
+              numbers.put(it.id(), it.number());
+              numbers.put(ReplayPlan.idOf(it), it.number());
+            });
     for (Receipt own : restored.history().notSharedWith(backup)) {
       Long number = numbers.get(own.id());
       if (number != null && number > ofOld) {

@@ -82,7 +82,9 @@ final class ReplayPlan {
    */
   List<Step> remainingFor(Store copy) {
     List<Receipt> later = receiptsSince(backup, old);
-    later.removeIf(it -> AutoQuarantine.isAutomatic(it) && (!published.counted(it) || isPublishedIn(copy, it)));
+    later.removeIf(
+        it ->
+            AutoQuarantine.isAutomatic(it) && (!published.counted(it) || isPublishedIn(copy, it)));
     List<Step> remaining = steps(later, copy);
     List<String> obstacles =
         remaining.stream()
@@ -107,7 +109,8 @@ final class ReplayPlan {
 
   /** An earlier restore may have copied the old store's versions. */
   private static boolean isPublishedIn(Store copy, Receipt receipt) {
-    return receipt.number() <= copy.head().inputVersion() && copy.receiptOf(receipt.id()).isPresent();
+    return receipt.number() <= copy.head().inputVersion()
+        && copy.receiptOf(receipt.id()).isPresent();
   }
 
   /** An automatic quarantine that the backup has pending does nothing there, so it comes again. */

@@ -31,7 +31,11 @@ import org.slf4j.LoggerFactory;
  *     data files that the source lacks may be that store's, and stay
  */
 public record FolderCopier(
-    Storage source, Storage target, Predicate<String> leftOut, Optional<Set<String>> inUse, boolean ownsTarget) {
+    Storage source,
+    Storage target,
+    Predicate<String> leftOut,
+    Optional<Set<String>> inUse,
+    boolean ownsTarget) {
   private static final Logger LOG = LoggerFactory.getLogger(FolderCopier.class);
   private static final int TRIES = 4;
   private static final int CHUNK_BYTES = 4 << 20;
