@@ -81,8 +81,7 @@ final class EventConverter {
     }
     return event.provesFullIdentity()
         || (settings.takesNulls() && event.changesKey())
-        || ((event.before().type().isKnown() || settings.takesNulls() || event.changesKey())
-            && hadValueBesideKey(event));
+        || ((event.before().type().isKnown() || settings.takesNulls()) && hadValueBesideKey(event));
   }
 
   private boolean hadValueBesideKey(ChangeEvent event) throws IOException {

@@ -16,14 +16,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A table of PostgreSQL reaches a job through Debezium, Kafka Connect and a broker. */
 @Tag("long")
@@ -57,6 +62,8 @@ class DebeziumIT {
       Optional<Map<String, String>> tags) {}
 
   record Scored(long id, Optional<String> note, Optional<List<Double>> scores) {}
+
+  record Counted(long id, long n, Optional<String> note) {}
 
   record Scalars(
       long id,
@@ -130,6 +137,82 @@ class DebeziumIT {
         database.sql("TRUNCATE items");
         assertThatThrownBy(() -> compareAt(19, Resume.NONE)).hasMessageContaining("truncates");
       }
+    }
+  }
+
+  /** Debezium makes up the old values of the required columns, unless the identity is full. */
+  @ParameterizedTest
+  @CsvSource({
+    "FULL,true,debezium",
+    "FULL,false,debezium",
+    "DEFAULT,true,debezium",
+    "DEFAULT,false,debezium",
+    "FULL,false,debezium-flattened"
+  })
+  void ordinaryChangesNeverStopTheSource(
+      String identity,
+      boolean schemas,
+      String format,
+      @TempDir Path databaseHome,
+      @TempDir Path kafkaHome,
+      @TempDir Path connectHome)
+      throws Exception {
+    try (var postgres = new PostgresServer(databaseHome);
+        var broker = new KafkaBroker(kafkaHome);
+        var store = new Library(folder);
+        var connect = new Connect(connectHome)) {
+      database = postgres;
+      kafka = broker;
+      library = store;
+      library.deploy(
+          "items",
+          (pipeline, books) ->
+              pipeline.output(
+                  "items", pipeline.input(Input.of("items", Counted.class, "id")), "id"));
+      Map<String, String> options =
+          new HashMap<>(
+              identity.equals("FULL")
+                  ? Map.of("nulls", "take", "deferrable", "false")
+                  : Map.of("binary.handling.mode", "bytes", "decimal.handling.mode", "precise"));
+      options.putAll(Map.of("format", format, "replace.null.with.default", "false"));
+      add(kafka.create(TOPIC, 3), options);
+      // Without schemas or the full identity, a delete of row 0 cannot be trusted.
+      int firstId = schemas || identity.equals("FULL") ? 0 : 1;
+      database.sql(
+          """
+          CREATE TYPE mood AS ENUM ('good');
+          CREATE TABLE items (id bigint PRIMARY KEY, n bigint NOT NULL, note text DEFAULT 'none',
+            state text NOT NULL DEFAULT 'new', price numeric(9, 2) NOT NULL, ratio numeric NOT NULL,
+            day date NOT NULL, at timestamp NOT NULL, zoned timestamptz NOT NULL, clock timetz NOT NULL,
+            span interval NOT NULL, uid uuid NOT NULL, doc jsonb NOT NULL, blob bytea NOT NULL,
+            flag boolean NOT NULL, score float8 NOT NULL, ints int[] NOT NULL, mood mood NOT NULL);
+          ALTER TABLE items REPLICA IDENTITY %s;
+          CREATE FUNCTION put(i int) RETURNS void LANGUAGE sql AS $$
+            INSERT INTO items VALUES (i, i, DEFAULT, DEFAULT, 1.5, 1.5, now(), now(), now(), now(),
+              '1 day', md5('')::uuid, '[1]', 'x', true, 1.5, '{1}', 'good') ON CONFLICT DO NOTHING $$;
+          SELECT put(i) FROM generate_series(%d, 5) i"""
+              .formatted(identity, firstId));
+      connect.snapshot(
+          "first",
+          "value.converter=org.apache.kafka.connect.json.JsonConverter",
+          "value.converter.replace.null.with.default=false",
+          "value.converter.schemas.enable=" + schemas,
+          "transforms=" + (format.equals("debezium") ? "" : "flat"),
+          "transforms.flat.type=io.debezium.transforms.ExtractNewRecordState",
+          "transforms.flat.replace.null.with.default=false",
+          "transforms.flat.delete.tombstone.handling.mode=rewrite");
+      awaitTheTable();
+
+      var random = new Random(1);
+      for (int transaction = 0; transaction < 60; transaction++) {
+        var statements = new StringBuilder();
+        for (int i = 0; i < 12; i++) {
+          statements.append(anyStatement(random, firstId)).append(';');
+        }
+        database.sql(statements.toString());
+      }
+      database.sql("SELECT put(i) FROM generate_series(100, 120) i");
+      awaitTheTable();
     }
   }
 
@@ -300,6 +383,29 @@ class DebeziumIT {
       }
       each.assertAll();
     }
+  }
+
+  private static String anyStatement(Random random, int firstId) {
+    int id = random.nextInt(firstId, 6);
+    int other = random.nextInt(firstId, 6);
+    return switch (random.nextInt(5)) {
+      case 0 -> "DELETE FROM items WHERE id = " + id;
+      case 1 -> "UPDATE items SET n = n + 1, note = NULL WHERE id = " + id;
+      case 2 ->
+          "UPDATE items SET id = %d WHERE id = %d AND %1$d NOT IN (SELECT id FROM items)"
+              .formatted(other, id);
+      default -> "SELECT put(%d)".formatted(id);
+    };
+  }
+
+  /** Fails if the source stops, and runs into the test's timeout if the rows stay different. */
+  private void awaitTheTable() throws Exception {
+    var table = Set.copyOf(database.rows("(SELECT id, n, note FROM items)"));
+    do {
+      Thread.sleep(200);
+      syncAt(0, Resume.NONE);
+      library.service.run(Mode.AUTO, status -> {});
+    } while (!table.equals(Set.copyOf(library.export().getOrDefault("items", List.of()))));
   }
 
   private void add(String url, Map<String, String> options) {
