@@ -4,7 +4,9 @@ import dev.deltaforge.kafka.PayloadReader.Payload;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /**
  * Finds two rows that have one key for a while, as a deferrable key of PostgreSQL allows within a
@@ -15,6 +17,7 @@ import java.util.UUID;
  */
 final class SharedKeys {
   private static final String MOVES = "moves in ";
+  private static final String UNKNOWN = "?";
 
   private final Marks marks;
   private final Map<String, String> inserts = new HashMap<>();
@@ -23,7 +26,8 @@ final class SharedKeys {
    * An event's part in its transaction.
    *
    * @param place its position in the database's log
-   * @param row a hash of a create's new row or another event's old row, or empty if it has none
+   * @param row a hash of each column of a create's new row or another event's old row, or empty if
+   *     it has none
    */
   record Step(
       String transaction, long place, String key, boolean creates, boolean moves, String row) {
@@ -45,7 +49,25 @@ final class SharedKeys {
           UUID.nameUUIDFromBytes(key).toString(),
           creates,
           event.changesKey(),
-          row == null ? "" : Long.toString(row.value().checksum(), 36));
+          row == null ? "" : hashesOf(row, creates || event.provesFullIdentity()));
+    }
+
+    private static String hashesOf(Payload row, boolean isWhole) throws IOException {
+      var hashes = new StringJoiner(",");
+      for (Map.Entry<String, JsonSpan> it : row.value().fields().entrySet()) {
+        boolean isReal = isWhole || !row.type().child(it.getKey()).mayBeFiller(it.getValue());
+        hashes.add(isReal ? Long.toString(it.getValue().checksum(), 36) : UNKNOWN);
+      }
+      return hashes.toString();
+    }
+
+    /** Rows from before and after a change of the table's columns are not compared. */
+    private boolean differsFrom(String otherRow) {
+      String[] own = row.split(",", -1);
+      String[] other = otherRow.split(",", -1);
+      return own.length == other.length
+          && IntStream.range(0, own.length)
+              .anyMatch(i -> !own[i].equals(UNKNOWN) && !own[i].equals(other[i]));
     }
   }
 
@@ -80,6 +102,6 @@ final class SharedKeys {
     // After a crash Debezium sends earlier events again. Equal rows that are shifted look just like
     // one row that moves twice.
     return step.place > Long.parseLong(placeAndRow[0])
-        && (!step.row.equals(placeAndRow[1]) || (wasMoved && step.moves));
+        && (step.differsFrom(placeAndRow[1]) || (wasMoved && step.moves));
   }
 }

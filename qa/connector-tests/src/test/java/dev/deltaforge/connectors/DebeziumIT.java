@@ -172,7 +172,7 @@ class DebeziumIT {
       Map<String, String> options =
           new HashMap<>(
               identity.equals("FULL")
-                  ? Map.of("nulls", "take", "deferrable", "false")
+                  ? Map.of("nulls", "take")
                   : Map.of("binary.handling.mode", "bytes", "decimal.handling.mode", "precise"));
       options.putAll(Map.of("format", format, "replace.null.with.default", "false"));
       add(kafka.create(TOPIC, 3), options);
@@ -207,7 +207,7 @@ class DebeziumIT {
       for (int transaction = 0; transaction < 60; transaction++) {
         var statements = new StringBuilder();
         for (int i = 0; i < 12; i++) {
-          statements.append(anyStatement(random, firstId)).append(';');
+          statements.append(anyStatement(random, firstId, /* changesKey= */ i == 6)).append(';');
         }
         database.sql(statements.toString());
       }
@@ -385,13 +385,13 @@ class DebeziumIT {
     }
   }
 
-  private static String anyStatement(Random random, int firstId) {
+  private static String anyStatement(Random random, int firstId, boolean changesKey) {
     int id = random.nextInt(firstId, 6);
     int other = random.nextInt(firstId, 6);
-    return switch (random.nextInt(5)) {
+    return switch (changesKey ? 4 : random.nextInt(4)) {
       case 0 -> "DELETE FROM items WHERE id = " + id;
       case 1 -> "UPDATE items SET n = n + 1, note = NULL WHERE id = " + id;
-      case 2 ->
+      case 4 ->
           "UPDATE items SET id = %d WHERE id = %d AND %1$d NOT IN (SELECT id FROM items)"
               .formatted(other, id);
       default -> "SELECT put(%d)".formatted(id);
