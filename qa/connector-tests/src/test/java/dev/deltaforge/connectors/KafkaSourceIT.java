@@ -3,9 +3,6 @@ package dev.deltaforge.connectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.deltaforge.api.Job;
-import dev.deltaforge.api.Pipeline;
-import dev.deltaforge.api.input.Input;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Resume;
@@ -15,7 +12,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -120,16 +116,17 @@ class KafkaSourceIT {
 
   @Test
   void aWaitingDeploymentLeavesTheLiveJobItsColumns() throws Exception {
+    String withText = "String id, java.util.Optional<String> text";
     String event = "{\"op\": \"c\", \"after\": %s}";
-    library.deploy(WithText.class);
+    library.deployBooksOf(withText);
     add(Map.of("format", "debezium"));
     send(0, "a", event.formatted(book("a", "1")));
     assertThat(synced(Resume.NONE)).isEqualTo("a=1");
 
-    library.deploy(WithoutText.class);
+    library.deployBooksOf("String id");
     send(0, "b", event.formatted(book("b", "2")));
     library.service.syncConnector(ConnectorSpec.Kind.SOURCE, "in", Resume.NONE);
-    library.deploy(WithText.class);
+    library.deployBooksOf(withText);
     assertThat(published()).isEqualTo("a=1 b=2");
   }
 
@@ -385,24 +382,6 @@ class KafkaSourceIT {
                 assertThatThrownBy(() -> add(Map.of(name, value))).hasMessageContaining(name));
     url = "kafka://" + kafka.address();
     assertThatThrownBy(() -> add(Map.of())).hasMessageContaining("HOST:PORT/TOPIC");
-  }
-
-  public static final class WithText implements Job {
-    record Book(String id, Optional<String> text) {}
-
-    @Override
-    public void define(Pipeline pipeline) {
-      pipeline.output("books", pipeline.input(Input.of("books", Book.class, "id")), "id");
-    }
-  }
-
-  public static final class WithoutText implements Job {
-    record Book(String id) {}
-
-    @Override
-    public void define(Pipeline pipeline) {
-      pipeline.output("books", pipeline.input(Input.of("books", Book.class, "id")), "id");
-    }
   }
 
   private void add(Map<String, String> options) {

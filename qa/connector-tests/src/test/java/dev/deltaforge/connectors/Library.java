@@ -4,7 +4,6 @@ import static dev.deltaforge.protocol.json.Json.WIRE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Rows;
 import dev.deltaforge.api.input.Input;
@@ -14,6 +13,7 @@ import dev.deltaforge.connect.deliver.Sinks;
 import dev.deltaforge.connect.intake.Sources;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.faults.product.Shell;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
@@ -84,9 +84,24 @@ final class Library implements AutoCloseable {
                 tables.accept(pipeline, pipeline.input(Input.of("books", Book.class, "id"))));
   }
 
-  /** Deploys a job as the command does, so that the one before it stays live until a cutover. */
-  void deploy(Class<? extends Job> type) {
-    job = Jobs.deploy(store, type.getName(), List.of());
+  /** Deploys a job that copies books of these fields. The one before it is live until a cutover. */
+  void deployBooksOf(String fields) throws IOException {
+    Path classes = Files.createTempDirectory(folder, "job");
+    String code =
+        """
+        import dev.deltaforge.api.*;
+        import dev.deltaforge.api.input.Input;
+        public class Books implements Job {
+          record Book(%s) {}
+          public void define(Pipeline it) {
+            it.output("books", it.input(Input.of("books", Book.class, "id")), "id");
+          }
+        }""";
+    Path source = Files.writeString(folder.resolve("Books.java"), code.formatted(fields));
+    Path jar = Path.of(classes + ".jar");
+    Shell.run("javac", "-cp", "../../api/target/classes", "-d", classes, source);
+    Shell.run("jar", "cfM", jar, "-C", classes, ".");
+    job = Jobs.deploy(store, "Books", List.of(jar));
   }
 
   /** Takes ids, each followed by its text, or by null to delete it. */
