@@ -29,6 +29,8 @@ A refused reload used to stay ordered, and `--skip-changed` then continued it. O
 
 A source that stops commits its places, which makes a version with no change. Sparing that commit for a lone file was tried, and undone: a newer file can arrive before the correction.
 
+`RandomSourcesTest` found a needless stop at seed 23: an archived copy that a reload had taken counted as undone when the reload was rolled back.
+
 ## What remains
 
 - A writer that the server cannot see, and that pauses for a minute at a line end, looks like one that has finished.

@@ -156,6 +156,16 @@ class FolderOrderTest extends SourceCase {
   }
 
   @Test
+  void aCopyThatAReloadTookIsNotTakenAgainWhenThatIsRolledBack() throws IOException {
+    take("1.jsonl", "a=1");
+    take("2.jsonl", "a=2");
+    Files.move(drop.resolve("1.jsonl"), drop.resolve("archived.jsonl"));
+    synced(store, "--reload");
+    json("rollback", store, "--to", 2);
+    assertThat(synced(store, "--replay")).isEqualTo("a=2");
+  }
+
+  @Test
   void theMarksOfFormat6GoOnAndGiveTheirFilesPlaces() throws IOException {
     seconds = 100;
     take("new.jsonl", "a=1");

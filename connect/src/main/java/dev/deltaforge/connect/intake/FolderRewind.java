@@ -84,7 +84,9 @@ final class FolderRewind {
 
   private void check(String path, Optional<Found> file) {
     FileMark mark = undone(path).orElseThrow();
-    if (wasSkipped(mark)) {
+    if (stoodInForAKeptFile(mark)) {
+      marks.set(path, new FileMark(mark.stamp(), Fate.COPY, mark.place(), mark.checksum()).text());
+    } else if (wasSkipped(mark)) {
       marks.set(path, new FileMark(mark.stamp(), Fate.OUT, mark.place(), mark.checksum()).text());
       if (marks.everOf(path).stream().anyMatch(it -> it.gaveRecords() && !wasSkipped(it))) {
         miss(path + " as it was before its skipped change");
@@ -101,6 +103,13 @@ final class FolderRewind {
     if (mark.fate() == Fate.EDITED && !intake.reloads()) {
       miss(path + " as it was before its skipped change");
     }
+  }
+
+  /** A copy that was taken in a file's place is a mere copy again once that file's mark is back. */
+  private boolean stoodInForAKeptFile(FileMark mark) {
+    return contents.withBytes(mark.checksum()).stream()
+        .flatMap(it -> marks.of(it.path()).stream())
+        .anyMatch(it -> it.gaveRecords() && it.place().equals(mark.place()));
   }
 
   private boolean wasSkipped(FileMark mark) {
