@@ -1,8 +1,11 @@
 package dev.deltaforge.cli;
 
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -477,6 +480,71 @@ class RestoreTest {
     assertThat(hasCleaned).isTrue();
     assertThat(run("get", shop.restored, "large").lines())
         .isEqualTo(run("get", shop.old, "large").lines());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"copy", "replay"})
+  void aRepeatBringsAConsumerThatCameWithoutABatch(String method) throws IOException {
+    shop.backUp();
+    shop.publish("later", "d");
+    if (method.equals("replay")) {
+      loseTheInput();
+    }
+    assertCaughtUpBy(method, "--batches", shop.batches);
+    json("consumers", shop.old, "--save", "follower=1");
+
+    assertCaughtUpBy(method);
+
+    assertThat(json("consumers", shop.restored).toString()).contains("follower");
+  }
+
+  @Test
+  void aFileThatIsDamagedInTheBackupComesFromTheOldStore() throws IOException {
+    shop.backUp();
+    Folders.damage(shop.backup.resolve("input"));
+
+    assertCaughtUpBy("copy");
+
+    run("verify", shop.restored).succeeded();
+  }
+
+  @Test
+  void anOutageOfTheOldStoreIsNotTakenForDamage() {
+    shop.backUp();
+    var disk = new LocalStorage(shop.old);
+    var hasFailed = new AtomicBoolean();
+    InvocationHandler failing = (proxy, method, arguments) -> {
+          if (method.getName().equals("list") && arguments[0].equals("state") && !hasFailed.getAndSet(true)) {
+            throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "Too many open files");
+          }
+          return method.invoke(disk, arguments);
+        };
+
+    try (Store old = Store.open(Intercepted.storage(failing));
+        Store backup = Store.open(new LocalStorage(shop.backup))) {
+      var options = new Restore.Options(id -> Optional.empty(), Set.of());
+      assertThatThrownBy(() -> new Restore(backup, shop.restored.toString()).catchUpFrom(old, options)).hasMessage("Too many open files");
+    }
+  }
+
+  @Test
+  void aRestoreThatSleptThroughItsRepeatDeletesNoBatch() throws IOException {
+    shop.backUp();
+    var disk = new LocalStorage(shop.backup);
+    var hasSlept = new AtomicBoolean();
+    InvocationHandler sleeping = (proxy, method, arguments) -> {
+          if (method.getName().equals("list") && arguments[0].equals("uploads") && !hasSlept.getAndSet(true)) {
+            json("restore", shop.backup, shop.restored, "--no-catch-up");
+            shop.submit(shop.restored, "own", "z");
+          }
+          return method.invoke(disk, arguments);
+        };
+
+    try (Store backup = Store.open(Intercepted.storage(sleeping))) {
+      assertThatThrownBy(new Restore(backup, shop.restored.toString())::withoutCatchUp).isInstanceOf(DeltaForgeException.class);
+    }
+
+    assertThat(colours()).contains("z=");
   }
 
   private void goOnInEveryWay() throws IOException {

@@ -128,6 +128,13 @@ record Backup(
   }
 
   Version copyPinned(FolderCopier copier) {
+    if (logs.hasEarlierFormat()) {
+      throw new DeltaForgeException(ErrorCode.BAD_USAGE,
+          """
+          An earlier release is writing to %s, and a pin by this one would shut it out. So the copy to \
+          %s was given up. Use that release's command, or stop its servers first."""
+              .formatted(store.storage().location(), target.location()));
+    }
     Pin pin = pinOldest();
     try (RenewingPin unused = new RenewingPin(pin)) {
       Pin halt = pin.halting();

@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Folders;
@@ -141,6 +142,19 @@ public final class History {
     String upload = Folders.UPLOADS + "/" + store.uploadNumber() + PLACEHOLDER;
     Batch empty = new Batch(id, input, content, false, Instant.now(), List.of());
     logs.batches().accept(upload, empty, Precondition.NONE, Attempt.ONLY);
+  }
+
+  /** Keeps what the original was told to keep: by its rule, and for its consumers of shared versions. */
+  public void copyRetentionFrom(Store original) {
+    RetentionState theirs = original.history().logs.retentionState().get();
+    if (theirs.policy() != null || logs.retentionState().get().policy() != null) {
+      logs.retentionState().update(own -> own.withPolicy(theirs.policyOrDefault()));
+    }
+    theirs.registryOrEmpty().consumers().forEach((name, at) -> {
+      if (store.kept().has(at.version(), at.versionId())) {
+        store.consumers().update(own -> own.withConsumer(name, at));
+      }
+    });
   }
 
   public static boolean isPlaceholder(Receipt receipt) {

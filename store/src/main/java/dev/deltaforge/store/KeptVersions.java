@@ -151,6 +151,10 @@ public final class KeptVersions {
   /** As {@link #reading}, for a read so long that the version is pinned meanwhile. */
   public <T> T whilePinned(long version, Supplier<T> read) {
     requirePublished(version);
+    if (logs.hasEarlierFormat()) {
+      // A pin is a commit, and would shut out the release that still serves this store.
+      return reading(version, read);
+    }
     Pin pin = new Pin(logs.retentionState(), releaser, clock, version, Pin.Scope.VERSION);
     try (RenewingPin unused = new RenewingPin(pin)) {
       return reading(version, read);

@@ -55,9 +55,14 @@ public final class EntryFile implements AutoCloseable {
 
   /** Returns the bytes of a file. {@code writer} tells it from any other with that number. */
   public static byte[] encode(long number, long writer, byte[] summary, byte[] body) {
+    return encode(FORMAT, number, writer, summary, body);
+  }
+
+  /** As the other {@code encode}, for sections that the release of this format can read too. */
+  public static byte[] encode(int format, long number, long writer, byte[] summary, byte[] body) {
 
     ByteBuffer header = ByteBuffer.allocate(HEADER);
-    header.putInt(MAGIC).putInt(FORMAT).putLong(number).putLong(writer);
+    header.putInt(MAGIC).putInt(format).putLong(number).putLong(writer);
     header.putInt(summary.length).putInt(body.length);
     ByteBuffer out = ByteBuffer.allocate(HEADER + summary.length + body.length + 3 * CHECKSUM);
     for (byte[] section : new byte[][] {header.array(), summary, body}) {

@@ -34,7 +34,10 @@ public final class CopiedLogs {
   /** Each log comes before any that it speaks of. */
   private static final List<String> IN_ORDER = List.of(RETENTION, VERSIONS, BATCHES, DEPLOYMENT);
 
-  private final Storage target;
+  /** Earlier releases refuse a charter with this field. Their copies differ by their numbers. */
+private static final int FIRST_WITH_LINEAGE = 6;
+
+private final Storage target;
   private final LogStore logs;
   private String home;
 
@@ -204,12 +207,14 @@ public final class CopiedLogs {
   private void seal(Instant now, UnaryOperator<byte[]> summary) {
     Map<String, Long> heads = new TreeMap<>();
     IN_ORDER.forEach(name -> heads.put(name, log(name).head()));
-    Origin origin =
-        new Origin(heads, open().versions().numbersOfCopy(now), StoreIdentity.random().text());
+    // The backup before an upgrade is the way back, so it keeps the format of its logs.
+    int format = IN_ORDER.stream().mapToInt(name -> log(name).read(heads.get(name), EntryFile::format).orElseThrow()).max().orElseThrow();
+    String identity = format >= FIRST_WITH_LINEAGE ? StoreIdentity.random().text() : null;
+    Origin origin = new Origin(heads, open().versions().numbersOfCopy(now), identity);
     String charter = home + LogStore.CHARTER;
     byte[] sealed;
     try (EntryFile metadata = new EntryFile(target, logs.charter(home), 0)) {
-      sealed = EntryFile.encode(0, 0, summary.apply(metadata.summary()), SavedJson.write(origin));
+      sealed = EntryFile.encode(format, 0, 0, summary.apply(metadata.summary()), SavedJson.write(origin));
     }
     if (isSealed) {
       logs.replaceCharter(home, sealed);
