@@ -1,7 +1,5 @@
 package dev.deltaforge.cli;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +9,8 @@ import static org.assertj.core.api.Assertions.fail;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.lifecycle.restore.Restore;
@@ -513,8 +513,11 @@ class RestoreTest {
     shop.backUp();
     var disk = new LocalStorage(shop.old);
     var hasFailed = new AtomicBoolean();
-    InvocationHandler failing = (proxy, method, arguments) -> {
-          if (method.getName().equals("list") && arguments[0].equals("state") && !hasFailed.getAndSet(true)) {
+    InvocationHandler failing =
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("list")
+              && arguments[0].equals("state")
+              && !hasFailed.getAndSet(true)) {
             throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "Too many open files");
           }
           return method.invoke(disk, arguments);
@@ -523,7 +526,9 @@ class RestoreTest {
     try (Store old = Store.open(Intercepted.storage(failing));
         Store backup = Store.open(new LocalStorage(shop.backup))) {
       var options = new Restore.Options(id -> Optional.empty(), Set.of());
-      assertThatThrownBy(() -> new Restore(backup, shop.restored.toString()).catchUpFrom(old, options)).hasMessage("Too many open files");
+      assertThatThrownBy(
+              () -> new Restore(backup, shop.restored.toString()).catchUpFrom(old, options))
+          .hasMessage("Too many open files");
     }
   }
 
@@ -532,8 +537,11 @@ class RestoreTest {
     shop.backUp();
     var disk = new LocalStorage(shop.backup);
     var hasSlept = new AtomicBoolean();
-    InvocationHandler sleeping = (proxy, method, arguments) -> {
-          if (method.getName().equals("list") && arguments[0].equals("uploads") && !hasSlept.getAndSet(true)) {
+    InvocationHandler sleeping =
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("list")
+              && arguments[0].equals("uploads")
+              && !hasSlept.getAndSet(true)) {
             json("restore", shop.backup, shop.restored, "--no-catch-up");
             shop.submit(shop.restored, "own", "z");
           }
@@ -541,7 +549,8 @@ class RestoreTest {
         };
 
     try (Store backup = Store.open(Intercepted.storage(sleeping))) {
-      assertThatThrownBy(new Restore(backup, shop.restored.toString())::withoutCatchUp).isInstanceOf(DeltaForgeException.class);
+      assertThatThrownBy(new Restore(backup, shop.restored.toString())::withoutCatchUp)
+          .isInstanceOf(DeltaForgeException.class);
     }
 
     assertThat(colours()).contains("z=");

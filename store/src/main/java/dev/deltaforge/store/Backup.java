@@ -129,7 +129,8 @@ record Backup(
 
   Version copyPinned(FolderCopier copier) {
     if (logs.hasEarlierFormat()) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE,
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
           """
           An earlier release is writing to %s, and a pin by this one would shut it out. So the copy to \
           %s was given up. Use that release's command, or stop its servers first."""

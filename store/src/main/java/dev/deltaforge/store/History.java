@@ -1,6 +1,5 @@
 package dev.deltaforge.store;
 
-import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Folders;
@@ -9,6 +8,7 @@ import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.metadata.Refusal;
+import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
@@ -144,17 +144,24 @@ public final class History {
     logs.batches().accept(upload, empty, Precondition.NONE, Attempt.ONLY);
   }
 
-  /** Keeps what the original was told to keep: by its rule, and for its consumers of shared versions. */
+  /**
+   * Keeps what the original was told to keep: by its rule, and for its consumers of shared
+   * versions.
+   */
   public void copyRetentionFrom(Store original) {
     RetentionState theirs = original.history().logs.retentionState().get();
     if (theirs.policy() != null || logs.retentionState().get().policy() != null) {
       logs.retentionState().update(own -> own.withPolicy(theirs.policyOrDefault()));
     }
-    theirs.registryOrEmpty().consumers().forEach((name, at) -> {
-      if (store.kept().has(at.version(), at.versionId())) {
-        store.consumers().update(own -> own.withConsumer(name, at));
-      }
-    });
+    theirs
+        .registryOrEmpty()
+        .consumers()
+        .forEach(
+            (name, at) -> {
+              if (store.kept().has(at.version(), at.versionId())) {
+                store.consumers().update(own -> own.withConsumer(name, at));
+              }
+            });
   }
 
   public static boolean isPlaceholder(Receipt receipt) {

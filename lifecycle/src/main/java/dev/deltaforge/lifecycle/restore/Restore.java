@@ -122,7 +122,7 @@ public record Restore(Store backup, String location) {
       }
       new Replay(backup, old, published, restored, options).run(steps);
       takeOverConnectors(old, restored);
-restored.history().copyRetentionFrom(old);
+      restored.history().copyRetentionFrom(old);
     }
     return Method.REPLAY;
   }

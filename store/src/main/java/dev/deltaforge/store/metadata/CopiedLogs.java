@@ -35,9 +35,9 @@ public final class CopiedLogs {
   private static final List<String> IN_ORDER = List.of(RETENTION, VERSIONS, BATCHES, DEPLOYMENT);
 
   /** Earlier releases refuse a charter with this field. Their copies differ by their numbers. */
-private static final int FIRST_WITH_LINEAGE = 6;
+  private static final int FIRST_WITH_LINEAGE = 6;
 
-private final Storage target;
+  private final Storage target;
   private final LogStore logs;
   private String home;
 
@@ -208,13 +208,19 @@ private final Storage target;
     Map<String, Long> heads = new TreeMap<>();
     IN_ORDER.forEach(name -> heads.put(name, log(name).head()));
     // The backup before an upgrade is the way back, so it keeps the format of its logs.
-    int format = IN_ORDER.stream().mapToInt(name -> log(name).read(heads.get(name), EntryFile::format).orElseThrow()).max().orElseThrow();
+    int format =
+        IN_ORDER.stream()
+            .mapToInt(name -> log(name).read(heads.get(name), EntryFile::format).orElseThrow())
+            .max()
+            .orElseThrow();
     String identity = format >= FIRST_WITH_LINEAGE ? StoreIdentity.random().text() : null;
     Origin origin = new Origin(heads, open().versions().numbersOfCopy(now), identity);
     String charter = home + LogStore.CHARTER;
     byte[] sealed;
     try (EntryFile metadata = new EntryFile(target, logs.charter(home), 0)) {
-      sealed = EntryFile.encode(format, 0, 0, summary.apply(metadata.summary()), SavedJson.write(origin));
+      sealed =
+          EntryFile.encode(
+              format, 0, 0, summary.apply(metadata.summary()), SavedJson.write(origin));
     }
     if (isSealed) {
       logs.replaceCharter(home, sealed);
