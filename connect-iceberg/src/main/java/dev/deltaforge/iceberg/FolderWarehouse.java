@@ -101,7 +101,15 @@ final class FolderWarehouse implements Warehouse {
       if (number > 0 && !Arrays.equals(hint(table), bytesOf(number))) {
         writeHint(table, number);
       }
+    } else if (hint(table) != null) {
+      // A user's commit wrote it, and the file that it names will be deleted.
+      storage.delete(List.of(table + HINT));
     }
+  }
+
+  @Override
+  public boolean noticesNewTags() {
+    return true;
   }
 
   @Override

@@ -121,7 +121,7 @@ final class IcebergSink implements Sink {
   @Override
   public void begin(Step step) {
     // Nothing is made if any name is taken.
-    step.tables().forEach(table -> find(nameOf(table)));
+    step.tables().forEach(table -> requireFreeNames(nameOf(table), step.version()));
     boolean followsAFailure = note(CHECKPOINT).isPresent() && note(DECISION).isEmpty();
     if (step.before() == null) {
       prepare(
@@ -250,6 +250,9 @@ final class IcebergSink implements Sink {
       String name = due.get(i).table();
       drafts.get(i).ifPresent(draft -> publish(name, draft));
     }
+    if (!warehouse.noticesNewTags()) {
+      due.forEach(part -> expire(part.table()));
+    }
     decision.parts().stream()
         .map(Decision.Part::table)
         .filter(name -> load(name).filter(this::isOwn).isPresent())
@@ -261,6 +264,9 @@ final class IcebergSink implements Sink {
     Draft draft = draft(part.table(), decision.step());
     try {
       new SnapshotWriter(draft, decision, part).write(settings.versions());
+      if (warehouse.noticesNewTags()) {
+        draft.keepOnly(settings.versions());
+      }
       return Optional.of(draft);
     } catch (DamagedFileException
         | IllegalArgumentException
@@ -270,6 +276,33 @@ final class IcebergSink implements Sink {
       // The storage reports an outage otherwise. These come from bytes that cannot be decoded.
       LOG.warn("The Iceberg table {} is damaged, and will be loaded again.", part.table(), e);
       return Optional.empty();
+    }
+  }
+
+  /**
+   * A catalog removes a snapshot on no condition, and its tags with it. So this reads the table
+   * just before it asks. After a failure, the next step expires those snapshots.
+   */
+  private void expire(String name) {
+    try {
+      seen.remove(name);
+      Draft draft = draft(name, Draft.stepOf(get(name)));
+      draft.keepOnly(settings.versions());
+      if (draft.current().snapshots().size() < get(name).snapshots().size()) {
+        publish(name, draft);
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("Could not expire the old snapshots of the Iceberg table {}.", name, e);
+    }
+  }
+
+  private void requireFreeNames(String table, long version) {
+    String tag = SnapshotWriter.tagOf(version);
+    if (find(table).filter(it -> SnapshotWriter.isForeign(it, tag)).isPresent()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The table %s has a tag or branch '%s' that this sink did not make, and leaves alone. Give it another name, or the sink leaves out version %d once there is a later one."
+              .formatted(table, tag, version));
     }
   }
 

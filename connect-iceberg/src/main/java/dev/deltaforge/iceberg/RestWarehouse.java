@@ -89,6 +89,11 @@ final class RestWarehouse implements Warehouse {
   }
 
   @Override
+  public boolean noticesNewTags() {
+    return false;
+  }
+
+  @Override
   public void close() throws IOException {
     catalog.close();
   }

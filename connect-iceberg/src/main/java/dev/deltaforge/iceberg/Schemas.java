@@ -3,9 +3,12 @@ package dev.deltaforge.iceberg;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.formats.export.ParquetSink;
+import java.util.List;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.HashSet;
+import java.util.Set;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
@@ -16,16 +19,45 @@ import org.apache.parquet.schema.MessageType;
 
 /** A table's shape as an Iceberg schema, with the column types of a Parquet export. */
 final class Schemas {
+  /** Gives out each id once, though a column that a user renamed has had two names. */
+  private static final class Ids {
+    private final Set<Integer> taken = new HashSet<>();
+    private int last;
+
+    Ids(int last) {
+      this.last = last;
+    }
+
+    int take(List<Types.NestedField> earlier) {
+      for (Types.NestedField field : earlier) {
+        if (taken.add(field.fieldId())) {
+          return field.fieldId();
+        }
+      }
+      return ++last;
+    }
+  }
+
   private Schemas() {}
 
   /** Returns a schema whose fields are numbered after {@code lastId}. */
   static Schema of(Shape.Struct shape, int lastId) {
-    return new Schema(typeOf(shape, new AtomicInteger(lastId)).asStructType().fields());
+    return new Schema(typeOf(shape, List.of(), new Ids(lastId)).asStructType().fields());
   }
 
-  /** Returns the table's schema if it fits the shape, and else one that shares no field with it. */
+  /**
+   * Returns the table's schema for a shape. A field keeps the id that it has had under the same
+   * name and type, since some readers bind a filter on an older snapshot to the newest schema.
+   */
   static Schema next(Shape.Struct shape, TableMetadata table) {
-    return fits(shape, table) ? table.schema() : of(shape, table.lastColumnId());
+    if (fits(shape, table)) {
+      return table.schema();
+    }
+    List<Type> earlier =
+        Stream.concat(Stream.of(table.schema()), table.schemas().stream())
+            .<Type>map(Schema::asStruct)
+            .toList();
+    return new Schema(typeOf(shape, earlier, new Ids(table.lastColumnId())).asStructType().fields());
   }
 
   static boolean fits(Shape.Struct shape, TableMetadata table) {
@@ -55,31 +87,42 @@ final class Schemas {
     return group.withNewFields(columns);
   }
 
-  private static Types.NestedField field(String name, Shape shape, AtomicInteger ids) {
-    int id = ids.incrementAndGet();
+  private static Types.NestedField field(String name, Shape shape, List<Type> parents, Ids ids) {
     Shape value = SinkTable.typeOf(shape);
     if (value instanceof Shape.Struct struct && struct.fields().isEmpty()) {
-      return Types.NestedField.optional(id, name, Types.BooleanType.get());
+      return field(name, new Shape.Maybe(Shape.Scalar.BOOLEAN), parents, ids);
     }
+    List<Types.NestedField> earlier =
+        parents.stream()
+            .flatMap(parent -> parent.asNestedType().fields().stream())
+            .filter(it -> it.name().equals(name) && isOfKind(it.type(), value))
+            .toList();
+    int id = ids.take(earlier);
+    Type type = typeOf(value, earlier.stream().filter(it -> it.fieldId() == id).map(Types.NestedField::type).toList(), ids);
     return SinkTable.isOptional(shape)
-        ? Types.NestedField.optional(id, name, typeOf(value, ids))
-        : Types.NestedField.required(id, name, typeOf(value, ids));
+        ? Types.NestedField.optional(id, name, type)
+        : Types.NestedField.required(id, name, type);
   }
 
-  private static Type typeOf(Shape shape, AtomicInteger ids) {
+  private static boolean isOfKind(Type type, Shape shape) {
+    Type wanted = typeOf(shape, List.of(), new Ids(0));
+    return type.isNestedType() ? type.typeId() == wanted.typeId() : type.equals(wanted);
+  }
+
+  private static Type typeOf(Shape shape, List<Type> earlier, Ids ids) {
     if (shape instanceof Shape.Struct struct) {
       return Types.StructType.of(
-          struct.fields().stream().map(it -> field(it.name(), it.shape(), ids)).toList());
+          struct.fields().stream().map(it -> field(it.name(), it.shape(), earlier, ids)).toList());
     } else if (shape instanceof Shape.SetOf set) {
-      return typeOf(new Shape.Many(set.element()), ids);
+      return typeOf(new Shape.Many(set.element()), earlier, ids);
     } else if (shape instanceof Shape.Many many) {
-      Types.NestedField element = field("element", many.element(), ids);
+      Types.NestedField element = field("element", many.element(), earlier, ids);
       return element.isOptional()
           ? Types.ListType.ofOptional(element.fieldId(), element.type())
           : Types.ListType.ofRequired(element.fieldId(), element.type());
     } else if (shape instanceof Shape.MapOf map) {
-      Types.NestedField key = field("key", map.key(), ids);
-      Types.NestedField value = field("value", map.value(), ids);
+      Types.NestedField key = field("key", map.key(), earlier, ids);
+      Types.NestedField value = field("value", map.value(), earlier, ids);
       return value.isOptional()
           ? Types.MapType.ofOptional(key.fieldId(), value.fieldId(), key.type(), value.type())
           : Types.MapType.ofRequired(key.fieldId(), value.fieldId(), key.type(), value.type());

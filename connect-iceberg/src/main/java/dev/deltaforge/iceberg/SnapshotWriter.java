@@ -23,7 +23,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.deletes.BaseDVFileWriter;
 import org.apache.iceberg.io.OutputFileFactory;
 
-/** Turns one table's part of a decision into a tagged snapshot, and expires the oldest ones. */
+/** Turns one table's part of a decision into a tagged snapshot, and removes the oldest tags. */
 final class SnapshotWriter {
   /** In a snapshot's summary. */
   static final String VERSION = "deltaforge.version";
@@ -40,11 +40,22 @@ final class SnapshotWriter {
     this.part = part;
   }
 
+  static String tagOf(long version) {
+    return "v" + version;
+  }
+
+  /** Returns whether a user has made a tag or a branch of this name. */
+  static boolean isForeign(TableMetadata table, String name) {
+    SnapshotRef ref = table.ref(name);
+    return ref != null
+        && !(ref.isTag()
+            && name.equals("v" + table.snapshot(ref.snapshotId()).summary().get(VERSION)));
+  }
+
   void write(int versionsKept) throws IOException {
     if (part.shape() == null) {
       draft.replaceRows(Stream.empty(), Map.of());
-      keepTags(0);
-      draft.keepOnly(1);
+      keepTags(decision.sameHistory() ? versionsKept : 0);
       return;
     }
     Map<String, String> summary =
@@ -52,17 +63,22 @@ final class SnapshotWriter {
     if (part.replaces()) {
       if (!Schemas.fits(part.shape(), draft.current())) {
         Schema schema = Schemas.next(part.shape(), draft.current());
-        draft.edit(it -> it.setCurrentSchema(schema, schema.highestFieldId()));
+        int lastId = Math.max(schema.highestFieldId(), draft.current().lastColumnId());
+        draft.edit(it -> it.setCurrentSchema(schema, lastId));
       }
       draft.replaceRows(added(), summary);
     } else {
       changeRows(summary);
     }
-    keepTags(decision.sameHistory() ? versionsKept - 1 : 0);
     SnapshotRef tag =
         SnapshotRef.tagBuilder(draft.current().currentSnapshot().snapshotId()).build();
-    draft.edit(it -> it.setRef("v" + decision.version(), tag));
-    draft.keepOnly(versionsKept);
+    String name = tagOf(decision.version());
+    int newTags = 0;
+    if (!isForeign(draft.current(), name)) {
+      draft.edit(it -> it.setRef(name, tag));
+      newTags++;
+    }
+    keepTags(decision.sameHistory() ? versionsKept : newTags);
   }
 
   private void changeRows(Map<String, String> summary) throws IOException {
@@ -145,7 +161,7 @@ final class SnapshotWriter {
     TableMetadata table = draft.current();
     Function<String, Snapshot> snapshotOf = tag -> table.snapshot(table.ref(tag).snapshotId());
     table.refs().keySet().stream()
-        .filter(tag -> tag.equals("v" + snapshotOf.apply(tag).summary().get(VERSION)))
+        .filter(tag -> !isForeign(table, tag))
         .sorted(Comparator.comparingLong(tag -> -snapshotOf.apply(tag).sequenceNumber()))
         .skip(count)
         .forEach(tag -> draft.edit(it -> it.removeRef(tag)));

@@ -20,6 +20,9 @@ interface Warehouse extends AutoCloseable {
    */
   TableMetadata commit(String table, TableMetadata base, TableMetadata next);
 
+  /** Returns whether a commit also fails if somebody has added a tag or a branch since its base. */
+  boolean noticesNewTags();
+
   /** Makes sure that all kinds of readers find the last commit, whoever made it. */
   default void announce(String table) {}
 

@@ -2,6 +2,7 @@ package dev.deltaforge.opensearch;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.connect.sink.Step;
+import java.util.HashMap;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -10,15 +11,24 @@ import java.util.Optional;
 /** Keeps a sink's checkpoint as the only document of an index. */
 record CheckpointDocument(SearchCluster cluster, String index) {
   private static final String FIELD = "checkpoint";
+  private static final String INDEXES = "indexes";
 
-  Optional<String> read() throws IOException {
-    return document().map(CheckpointDocument::textOf);
+  /**
+   * What the document holds.
+   *
+   * @param indexes the sink's indexes by name, each with its identity if the text describes its
+   *     rows, and else with an empty one. Null if format 6 wrote the document
+   */
+  record Saved(String text, Map<String, String> indexes) {}
+
+  Optional<Saved> read() throws IOException {
+    return document().map(it -> new Saved(textOf(it), indexesOf(it)));
   }
 
   /**
    * Replaces {@code expected}, which is null if there is none, or throws {@link Step#overtaken}.
    */
-  void replace(Step step, String expected, String next) throws IOException {
+  void replace(Step step, String expected, Saved next) throws IOException {
     Optional<JsonNode> document = document();
     if (!Objects.equals(expected, document.map(CheckpointDocument::textOf).orElse(null))) {
       throw step.overtaken();
@@ -34,7 +44,7 @@ record CheckpointDocument(SearchCluster cluster, String index) {
                         .formatted(it.get("_seq_no"), it.get("_primary_term")))
             .orElse("op_type=create");
     SearchCluster.Answer answer =
-        cluster.send("PUT", "/%s/_doc/1?%s".formatted(index, condition), Map.of(FIELD, next));
+        cluster.send("PUT", "/%s/_doc/1?%s".formatted(index, condition), Map.of(FIELD, next.text(), INDEXES, next.indexes()));
     if (answer.status() == SearchCluster.CONFLICT) {
       throw step.overtaken();
     }
@@ -59,6 +69,16 @@ record CheckpointDocument(SearchCluster cluster, String index) {
     return answer.status() == SearchCluster.NOT_FOUND
         ? Optional.empty()
         : Optional.of(cluster.bodyOf(answer));
+  }
+
+  private static Map<String, String> indexesOf(JsonNode document) {
+    JsonNode saved = document.required("_source").get(INDEXES);
+    if (saved == null) {
+      return null;
+    }
+    Map<String, String> indexes = new HashMap<>();
+    saved.properties().forEach(it -> indexes.put(it.getKey(), it.getValue().asText()));
+    return indexes;
   }
 
   private static String textOf(JsonNode document) {

@@ -4,6 +4,8 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -35,13 +37,26 @@ final class Mappings {
           "Table '%s' has a field '%s', which marks tombstones. Rename it, or leave it out."
               .formatted(table.name(), TOMBSTONE));
     }
-    cluster
-        .ask("GET", "/" + index + "/_mapping", null)
-        .path(index)
-        .at("/mappings/properties")
-        .fieldNames()
-        .forEachRemaining(properties::remove);
-    cluster.ask("PUT", "/" + index + "/_mapping", Map.of("properties", properties));
+    JsonNode mapping = SearchCluster.JSON.valueToTree(Map.of("properties", properties));
+    leaveOut(
+        mapping, cluster.ask("GET", "/" + index + "/_mapping", null).path(index).path("mappings"));
+    cluster.ask("PUT", "/" + index + "/_mapping", mapping);
+  }
+
+  /** Removes from an object's mapping each leaf that is mapped already. */
+  private static void leaveOut(JsonNode object, JsonNode mapped) {
+    var fields = (ObjectNode) object.get("properties");
+    for (var field : mapped.path("properties").properties()) {
+      String type = field.getValue().path("type").asText("object");
+      if (fields.get(field.getKey()) instanceof ObjectNode ours
+          && ours.has("properties")
+          && (type.equals("object") || type.equals("nested"))
+          && field.getValue().path("enabled").asBoolean(true)) {
+        leaveOut(ours.put("type", type), field.getValue());
+      } else {
+        fields.remove(field.getKey());
+      }
+    }
   }
 
   private static Map<String, Object> propertiesOf(Shape.Struct struct, int keyFields) {

@@ -8,6 +8,8 @@ import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.connect.sink.Step;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import java.util.HashMap;
+import dev.deltaforge.opensearch.CheckpointDocument.Saved;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,9 @@ import java.util.stream.Collectors;
  * step's number, and a deleted key keeps a tombstone. Writers use a second alias, which goes with
  * its index, so they cannot create that index again. And a new step deletes the indexes of
  * unfinished loads, so those cannot be swapped in later.
+ *
+ * <p>A snapshot takes each shard at its own moment. So the checkpoint's document has the identity
+ * of each index, which a restore changes, and a restored table is loaded again.
  */
 final class OpenSearchSink implements Sink {
   private static final String WRITERS = ".write";
@@ -36,10 +41,11 @@ final class OpenSearchSink implements Sink {
   private final String prefix;
   private final Pattern ownName;
   private final CheckpointDocument checkpoint;
+  private Saved saved = new Saved(null, Map.of());
   private List<Index> listed;
 
   /** One of this sink's indexes, and whether it is the one behind its table's alias. */
-  private record Index(String name, String alias, long generation, boolean isLive) {}
+  private record Index(String name, String alias, long generation, boolean isLive, String identity) {}
 
   OpenSearchSink(SearchCluster cluster, String owner, String prefix) {
     this.cluster = cluster;
@@ -63,15 +69,16 @@ final class OpenSearchSink implements Sink {
 
   @Override
   public Optional<String> checkpoint() throws IOException {
-    return checkpoint.read();
+    saved = checkpoint.read().orElse(new Saved(null, Map.of()));
+    return Optional.ofNullable(saved.text());
   }
 
   @Override
   public boolean has(SinkTable table) throws IOException {
-    if (listed == null) {
-      listed = ownIndexes();
-    }
-    return listed.stream().anyMatch(index -> index.isLive() && index.name().equals(indexOf(table)));
+    return listedForPlanning().stream()
+        .filter(index -> index.isLive() && index.name().equals(indexOf(table)))
+        .anyMatch(
+            it -> saved.indexes() == null || it.identity().equals(saved.indexes().get(it.name())));
   }
 
   @Override
@@ -85,8 +92,9 @@ final class OpenSearchSink implements Sink {
     for (SinkTable table : loaded) {
       refuseIfForeign(aliasOf(table));
     }
-    checkpoint.replace(step, step.before(), step.begun());
-    dropUnfinishedLoads(step);
+    var begun = new Saved(step.begun(), indexesDuring(step));
+    checkpoint.replace(step, step.before(), begun);
+    dropUnfinishedLoads(step, begun);
     for (SinkTable table : loaded) {
       cluster.ask(
           "PUT", "/" + indexOf(table), Map.of("aliases", Map.of(writersAliasOf(table), Map.of())));
@@ -101,10 +109,11 @@ final class OpenSearchSink implements Sink {
 
   @Override
   public void commit(Step step, List<Receipt> receipts) throws IOException {
+    // Listed before the check, so none is a later step's.
+    List<Index> indexes = ownIndexes();
     // An index that was made after a later step began must never be swapped in.
-    if (!checkpoint.read().equals(Optional.of(step.begun()))) {
-      throw step.overtaken();
-    }
+    Saved begun =
+        checkpoint.read().filter(it -> it.text().equals(step.begun())).orElseThrow(step::overtaken);
     if (!step.tables().isEmpty()) {
       // This also fails if an index has gone since the step was planned.
       cluster.ask(
@@ -113,15 +122,23 @@ final class OpenSearchSink implements Sink {
           null);
     }
     List<Object> actions = new ArrayList<>();
-    step.tables().stream()
-        .filter(step::loads)
-        .forEach(table -> actions.add(show(indexOf(table), aliasOf(table))));
+    List<SinkTable> loaded = step.tables().stream().filter(step::loads).toList();
+    for (SinkTable table : loaded) {
+      refuseIfForeign(aliasOf(table));
+      actions.add(show(indexOf(table), aliasOf(table)));
+    }
     Set<String> wanted = step.tables().stream().map(this::indexOf).collect(Collectors.toSet());
-    ownIndexes().stream()
-        .filter(index -> index.generation() < step.number() && !wanted.contains(index.name()))
-        .forEach(index -> actions.add(remove(index)));
+    Map<String, String> identities = new HashMap<>(begun.indexes());
+    identities.keySet().retainAll(wanted);
+    for (Index index : indexes) {
+      if (!wanted.contains(index.name()) && belongs(index, step, begun)) {
+        actions.add(remove(index));
+      } else if (index.generation() == step.number()) {
+        identities.replace(index.name(), index.identity());
+      }
+    }
     applyAtOnce(actions);
-    checkpoint.replace(step, step.begun(), step.after());
+    checkpoint.replace(step, step.begun(), new Saved(step.after(), identities));
   }
 
   @Override
@@ -129,10 +146,35 @@ final class OpenSearchSink implements Sink {
     cluster.close();
   }
 
+  /**
+   * Vouches only for the indexes that the step keeps. The others may be deleted by a request that
+   * arrives late, so no later step may keep them.
+   */
+  private Map<String, String> indexesDuring(Step step) throws IOException {
+    Map<String, String> indexes = new HashMap<>();
+    if (saved.indexes() != null) {
+      saved.indexes().keySet().forEach(name -> indexes.put(name, ""));
+      indexes.keySet().retainAll(listedForPlanning().stream().map(Index::name).toList());
+    }
+    for (SinkTable table : step.tables()) {
+      indexes.put(indexOf(table), "");
+      listedForPlanning().stream()
+          .filter(index -> !step.loads(table) && index.name().equals(indexOf(table)))
+          .forEach(index -> indexes.put(index.name(), index.identity()));
+    }
+    return indexes;
+  }
+
+  /** The owner may also have a sink whose prefix begins with this one's, or the other way round. */
+  private boolean belongs(Index index, Step step, Saved begun) {
+    return begun.indexes().containsKey(index.name())
+        || step.tables().stream().map(this::aliasOf).anyMatch(index.alias()::equals);
+  }
+
   /** Names the live indexes too, so that the request fails if a load has just replaced one. */
-  private void dropUnfinishedLoads(Step step) throws IOException {
+  private void dropUnfinishedLoads(Step step, Saved begun) throws IOException {
     List<Index> earlier =
-        ownIndexes().stream().filter(index -> index.generation() < step.number()).toList();
+        ownIndexes().stream().filter(index -> index.generation() < step.number() && belongs(index, step, begun)).toList();
     if (!earlier.stream().allMatch(Index::isLive)) {
       applyAtOnce(
           earlier.stream()
@@ -147,10 +189,11 @@ final class OpenSearchSink implements Sink {
     }
   }
 
+  /** An alias can have only one write index, so of two sinks that want it, one is refused. */
   private static Object show(String index, String alias) {
     Object noTombstones =
         Map.of("bool", Map.of("must_not", Map.of("term", Map.of(Mappings.TOMBSTONE, true))));
-    return Map.of("add", Map.of("index", index, "alias", alias, "filter", noTombstones));
+    return Map.of("add", Map.of("index", index, "alias", alias, "filter", noTombstones, "is_write_index", true));
   }
 
   private static Object remove(Index index) {
@@ -162,7 +205,7 @@ final class OpenSearchSink implements Sink {
         cluster
             .ask("GET", "/" + alias + "/_alias?ignore_unavailable=true&expand_wildcards=all", null)
             .properties()) {
-      if (ifOwn(index).isEmpty()) {
+      if (ifOwn(index, "").isEmpty()) {
         throw new DeltaForgeException(
             ErrorCode.BAD_USAGE,
             "In OpenSearch, '%s' names the index '%s', which this sink did not make. It was left as it is. Delete it, or add the sink with --option prefix=TEXT."
@@ -171,16 +214,30 @@ final class OpenSearchSink implements Sink {
     }
   }
 
+  private List<Index> listedForPlanning() throws IOException {
+    if (listed == null) {
+      listed = ownIndexes();
+    }
+    return listed;
+  }
+
   private List<Index> ownIndexes() throws IOException {
-    return cluster
-        .ask("GET", "/%s*.%s.*/_alias".formatted(prefix, owner), null)
-        .propertyStream()
-        .flatMap(index -> ifOwn(index).stream())
+    JsonNode all = cluster.ask("GET", "/%s*.%s*?flat_settings=true".formatted(prefix, owner), null);
+    // The checkpoint's index may have been restored alone.
+    String ofCheckpoint = identityOf(all.path(checkpoint.index()));
+    return all.propertyStream()
+        .flatMap(it -> ifOwn(it, identityOf(it.getValue()) + " " + ofCheckpoint).stream())
         .toList();
   }
 
+  /** A restore into a closed index keeps its UUID, but starts another history. */
+  private static String identityOf(JsonNode index) {
+    JsonNode settings = index.path("settings");
+    return settings.path("index.uuid").asText() + settings.path("index.history.uuid").asText();
+  }
+
   /** A user's copy, such as "restored_" and our name, lacks the writers' alias of its own name. */
-  private Optional<Index> ifOwn(Map.Entry<String, JsonNode> index) {
+  private Optional<Index> ifOwn(Map.Entry<String, JsonNode> index, String identity) {
     Matcher name = ownName.matcher(index.getKey());
     JsonNode aliases = index.getValue().path("aliases");
     return name.matches() && aliases.has(name.group() + WRITERS)
@@ -189,7 +246,7 @@ final class OpenSearchSink implements Sink {
                 name.group(),
                 name.group(1),
                 Long.parseLong(name.group(2)),
-                aliases.has(name.group(1))))
+                aliases.has(name.group(1)), identity))
         : Optional.empty();
   }
 

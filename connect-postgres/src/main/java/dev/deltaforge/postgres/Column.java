@@ -34,6 +34,11 @@ record Column(String name, String type, boolean isOptional) {
     return !isOptional && !LOOSELY_EQUAL.contains(type);
   }
 
+  /** Neither type tells 1E+2 from 100, and {@code jsonb} has no -0.0. */
+  boolean mergesValues() {
+    return type.equals("numeric") || type.equals(JSON);
+  }
+
   /** Returns an expression that any index takes, and that is equal for equal values, nulls too. */
   String indexed(String qualifier) {
     String value = qualifier + name;

@@ -71,6 +71,7 @@ final class CopyWriter implements Sink.Writer {
   public String finish() {
     send();
     database.call(copy::endCopy);
+    database.commit();
     return id;
   }
 
@@ -79,7 +80,7 @@ final class CopyWriter implements Sink.Writer {
       append(row, i, isDeleted && i >= table.keyFields() ? null : row.get(i));
       lines.append('\t');
     }
-    lines.append(id).append(isDeleted ? "\tt\n" : "\tf\n");
+    lines.append(id).append(isDeleted ? "\tt" : "\tf").append(row.hasNewKey() ? "\tt\n" : "\tf\n");
     if (lines.length() >= BUFFER_CHARS) {
       send();
     }

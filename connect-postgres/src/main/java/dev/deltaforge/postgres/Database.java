@@ -93,8 +93,24 @@ final class Database implements AutoCloseable {
           int usual = connection.getNetworkTimeout();
           connection.setNetworkTimeout(
               Runnable::run, usual == 0 ? 0 : (int) Math.min(Integer.MAX_VALUE, usual + rows));
+          return null;
+        });
+    begin();
+    work.run();
+    commit();
+  }
+
+  void begin() {
+    call(
+        () -> {
           connection.setAutoCommit(false);
-          work.run();
+          return null;
+        });
+  }
+
+  void commit() {
+    call(
+        () -> {
           connection.commit();
           connection.setAutoCommit(true);
           return null;
@@ -147,10 +163,10 @@ final class Database implements AutoCloseable {
     return schema;
   }
 
-  /** Returns the statement that sets a table's comment, for which PostgreSQL takes no parameter. */
-  String comment(String table, String text) {
-    return "COMMENT ON TABLE %s IS '%s'"
-        .formatted(table, call(() -> connection.unwrap(PGConnection.class).escapeLiteral(text)));
+  /** Returns the statement that sets an object's comment, for which PostgreSQL takes no parameter. */
+  String comment(String object, String text) {
+    return "COMMENT ON %s IS '%s'"
+        .formatted(object, call(() -> connection.unwrap(PGConnection.class).escapeLiteral(text)));
   }
 
   static String quote(String name) {

@@ -7,6 +7,7 @@ import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.connect.sink.Step;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import java.util.Objects;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,10 +23,30 @@ import java.util.stream.Collectors;
  * replaces the checkpoint and applies them all, so readers see only whole versions.
  *
  * <p>Each table that the sink makes has a comment with the sink's owner and the table's own name.
+ * Each commit also gives the checkpoint's table and the job's tables one <em>stamp</em>. So a table
+ * with another stamp was restored by itself, or belongs to a checkpoint of another prefix.
  */
 final class PostgresSink implements Sink {
   private static final String CHECKPOINT = "checkpoint";
   private static final String STAGING = "staging ";
+
+  /**
+   * The constraint whose comment is the stamp. A dump has it, and unlike the table's own comment it
+   * changes without a lock that would cancel a vacuum.
+   */
+  private static final String STAMP = "deltaforge_version";
+
+  /**
+   * A table with the owner's comment.
+   *
+   * @param role that of a job's table is its layout
+   * @param stamp null if format 6 wrote the table last
+   */
+  private record Marked(String role, boolean takesStamp, String stamp) {
+    boolean isStaging() {
+      return role.startsWith(STAGING);
+    }
+  }
 
   private final Database database;
   private final String owner;
@@ -57,13 +78,15 @@ final class PostgresSink implements Sink {
 
   @Override
   public boolean has(SinkTable table) {
-    return table.layout().equals(ownTables().get(nameOf(table)));
+    Map<String, Marked> tables = ownTables();
+    return fits(table, tables)
+        && tables.containsKey(checkpointTable)
+        && Objects.equals(tables.get(nameOf(table)).stamp(), tables.get(checkpointTable).stamp());
   }
 
   @Override
   public void begin(Step step) {
     step.tables().stream().filter(step::loads).forEach(table -> refuseIfForeign(nameOf(table)));
-    join(step);
     endSessionsBefore(step.number());
     if (step.before() != null) {
       replaceCheckpoint(step, step.before(), step.begun());
@@ -72,16 +95,17 @@ final class PostgresSink implements Sink {
     }
     ownTables()
         .forEach(
-            (name, role) -> {
-              if (role.startsWith(STAGING)
-                  && Long.parseLong(role.substring(STAGING.length())) < step.number()) {
+            (name, table) -> {
+              if (table.isStaging()
+                  && Long.parseLong(table.role().substring(STAGING.length())) < step.number()) {
                 drop(name);
               }
             });
+    prepareStamps(step);
     for (SinkTable table : step.changedTables()) {
       String staging = stagingOf(step, table);
       database.run(
-          staged(step, table).createStaging(/* isMerged= */ has(table))
+          staged(step, table).createStaging(/* isMerged= */ fits(table, ownTables()))
               + "; "
               + mark(staging, STAGING + step.number()));
     }
@@ -89,6 +113,7 @@ final class PostgresSink implements Sink {
 
   @Override
   public Writer writer(Step step, SinkTable table) {
+    database.begin();
     join(step);
     return new CopyWriter(database, database.table(stagingOf(step, table)), table);
   }
@@ -98,16 +123,20 @@ final class PostgresSink implements Sink {
     database.transaction(
         receipts.stream().mapToLong(Receipt::changes).sum(),
         () -> {
+          join(step);
+          // Rows are compared as text, so floats must print with all their digits.
           database.run(
-              "SET LOCAL jit = off; SET LOCAL idle_in_transaction_session_timeout = '60s'");
+              "SET LOCAL jit = off; SET LOCAL extra_float_digits = 3; SET LOCAL idle_in_transaction_session_timeout = '60s'");
           replaceCheckpoint(step, step.begun(), step.after());
           endSessionsBefore(step.number() + 1);
+          holdKeptTables(step);
           List<SinkTable> swapped = new ArrayList<>();
           for (SinkTable table : step.changedTables()) {
             StagedTable staged = staged(step, table);
             staged.keepOnly(
                 receipts.stream().filter(it -> it.table().equals(table.name())).toList());
-            if (!step.loads(table) || has(table)) {
+            staged.refuseKeysThatMerge(step.loads(table));
+            if (fits(table, ownTables())) {
               staged.merge(step.loads(table));
               drop(stagingOf(step, table));
             } else {
@@ -116,6 +145,7 @@ final class PostgresSink implements Sink {
             }
           }
           swap(step, swapped);
+          stamp(step);
         });
   }
 
@@ -133,21 +163,74 @@ final class PostgresSink implements Sink {
             .collect(Collectors.toSet());
     ownTables()
         .forEach(
-            (name, role) -> {
-              if (!role.equals(CHECKPOINT)
-                  && !role.startsWith(STAGING)
-                  && !staying.contains(name)) {
+            (name, table) -> {
+              // Without a stamp, a table of another name may be another prefix's.
+              boolean isOurs = table.stamp() != null || namesOf(step).contains(name);
+              if (isOurs && !name.equals(checkpointTable) && !staying.contains(name)) {
                 drop(name);
               }
             });
     for (SinkTable table : swapped) {
       database.run(
-          "ALTER TABLE %s RENAME TO %s; %s"
+          "ALTER TABLE %s RENAME TO %s; %s; %s"
               .formatted(
                   database.table(stagingOf(step, table)),
                   Database.quote(nameOf(table)),
-                  mark(nameOf(table), table.layout())));
+                  mark(nameOf(table), table.layout()),
+                  addStampHolder(nameOf(table))));
     }
+  }
+
+  /** Locks one table at a time, and briefly, since readers wait behind that lock. */
+  private void prepareStamps(Step step) {
+    Map<String, Marked> tables = ownTables();
+    for (String name : namesOf(step)) {
+      if (tables.containsKey(name) && !tables.get(name).takesStamp()) {
+        database.run("SELECT set_config('lock_timeout', '5s', true); " + addStampHolder(name));
+      }
+    }
+  }
+
+  private String addStampHolder(String name) {
+    return "ALTER TABLE %1$s DROP CONSTRAINT IF EXISTS %2$s, ADD CONSTRAINT %2$s CHECK (true) NOT VALID"
+        .formatted(database.table(name), STAMP);
+  }
+
+  /** A table that was restored since the step was planned must not get the step's stamp. */
+  private void holdKeptTables(Step step) {
+    for (SinkTable table : step.tables()) {
+      if (!step.loads(table)) {
+        database.run("LOCK TABLE %s IN ACCESS SHARE MODE".formatted(database.table(nameOf(table))));
+        if (!has(table)) {
+          throw new DeltaForgeException(
+              ErrorCode.UNAVAILABLE,
+              "The table %s was replaced while the sink wrote to it. The next try loads it again."
+                  .formatted(database.table(nameOf(table))));
+        }
+      }
+    }
+  }
+
+  private void stamp(Step step) {
+    String stamp =
+        "%s, step %d: version %d, %s"
+            .formatted(checkpointTable, step.number(), step.version(), step.versionId());
+    database.run(
+        namesOf(step).stream()
+            .map(it -> database.comment("CONSTRAINT " + STAMP + " ON " + database.table(it), stamp))
+            .collect(Collectors.joining("; ")));
+  }
+
+  /** Returns the tables that the sink has after a step. */
+  private List<String> namesOf(Step step) {
+    List<String> names = new ArrayList<>(List.of(checkpointTable));
+    step.tables().forEach(table -> names.add(nameOf(table)));
+    return names;
+  }
+
+  private boolean fits(SinkTable table, Map<String, Marked> tables) {
+    Marked found = tables.get(nameOf(table));
+    return found != null && found.role().equals(table.layout());
   }
 
   private void createCheckpoint(Step step) {
@@ -173,8 +256,9 @@ final class PostgresSink implements Sink {
     }
   }
 
+  /** Names the session only for the open transaction, after which a pool may hand it on. */
   private void join(Step step) {
-    database.run("SELECT set_config('application_name', ?, false)", sessionName(step.number()));
+    database.run("SELECT set_config('application_name', ?, true)", sessionName(step.number()));
   }
 
   /** A process that froze in an earlier step would keep its locks until it woke. */
@@ -207,28 +291,30 @@ final class PostgresSink implements Sink {
     }
   }
 
-  /**
-   * Returns the role of each of this sink's tables, by name. That of a job's table is its layout.
-   */
-  private Map<String, String> ownTables() {
-    Map<String, String> roles = new HashMap<>();
+  /** Returns the owner's tables by name, but for those that another checkpoint has stamped. */
+  private Map<String, Marked> ownTables() {
+    Map<String, Marked> tables = new HashMap<>();
     for (List<String> row :
         database.run(
             """
-        SELECT relname, description FROM pg_class c
+        SELECT relname, description, k.oid, obj_description(k.oid, 'pg_constraint') FROM pg_class c
         JOIN pg_description d ON objoid = c.oid AND classoid = c.tableoid AND objsubid = 0
+        LEFT JOIN pg_constraint k ON conrelid = c.oid AND conname = ?
         WHERE relnamespace = to_regnamespace(?)""",
+            STAMP,
             Database.quote(database.schema()))) {
       String mark = markOf(row.get(0));
-      if (row.get(1).startsWith(mark)) {
-        roles.put(row.get(0), row.get(1).substring(mark.length()));
+      String stamp = row.get(3);
+      if (row.get(1).startsWith(mark) && (stamp == null || stamp.startsWith(checkpointTable))) {
+        tables.put(
+            row.get(0), new Marked(row.get(1).substring(mark.length()), row.get(2) != null, stamp));
       }
     }
-    return roles;
+    return tables;
   }
 
   private String mark(String name, String role) {
-    return database.comment(database.table(name), markOf(name) + role);
+    return database.comment("TABLE " + database.table(name), markOf(name) + role);
   }
 
   private String markOf(String name) {

@@ -7,7 +7,6 @@ import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -22,8 +21,10 @@ import java.util.stream.Collectors;
 final class StagedTable {
   private static final String WRITER = "\"deltaforge writer\"";
   private static final String DELETED = "\"deltaforge deleted\"";
+  private static final String NEW = "\"deltaforge new\"";
 
   private final Database database;
+  private final String name;
   private final List<Column> columns;
   private final List<Column> key;
   private final String staging;
@@ -34,6 +35,7 @@ final class StagedTable {
     this.database = database;
     this.staging = staging;
     this.live = live;
+    name = table.name();
     columns = Column.of(table);
     key = columns.subList(0, table.keyFields());
   }
@@ -49,8 +51,8 @@ final class StagedTable {
                     + " "
                     + it.type()
                     + (key.contains(it) && it.type().equals(Column.TEXT) ? " COLLATE \"C\"" : ""));
-    return "CREATE %s TABLE %s (%s, %s bigint, %s boolean)"
-        .formatted(isMerged ? "UNLOGGED" : "", staging, fields, WRITER, DELETED);
+    return "CREATE %s TABLE %s (%s, %s bigint, %s boolean, %s boolean)"
+        .formatted(isMerged ? "UNLOGGED" : "", staging, fields, WRITER, DELETED, NEW);
   }
 
   /** Removes the rows of writers that do not count, and checks that the others are all there. */
@@ -76,6 +78,32 @@ final class StagedTable {
     }
   }
 
+  /**
+   * Throws if two keys of the version are one to PostgreSQL. Either both are staged, or a new one
+   * meets a live row that stays.
+   */
+  void refuseKeysThatMerge(boolean isWhole) {
+    if (key.stream().noneMatch(Column::mergesValues)) {
+      return;
+    }
+    planFor(isWhole);
+    String keys =
+        "SELECT ROW(%s)::text FROM %s s".formatted(list(key, it -> "s." + it.name()), staging);
+    String query = "(%s WHERE NOT %s GROUP BY 1 HAVING count(*) > 1)".formatted(keys, DELETED);
+    if (!isWhole) {
+      query +=
+          " UNION ALL (%1$s JOIN %2$s t ON %3$s WHERE %4$s EXCEPT %1$s WHERE %5$s)"
+              .formatted(keys, live, sameHashedKey(), NEW, DELETED);
+    }
+    List<List<String>> found = database.run(query + " LIMIT 1");
+    if (!found.isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "Two keys of table '%s' are both %.300s to PostgreSQL, which cannot tell 1E+2 from 100, or a nested -0.0 from 0.0. It keeps its version until the job spells such keys in one way. If somebody else added that row, use `sink sync --reload`."
+              .formatted(name, found.get(0).get(0)));
+    }
+  }
+
   /** Makes the staging table fit to take the live one's place. */
   void complete() {
     String required =
@@ -84,8 +112,8 @@ final class StagedTable {
             .map(it -> ", ALTER " + it.name() + " SET NOT NULL")
             .collect(joining());
     database.run(
-        "ALTER TABLE %s SET LOGGED, DROP %s, DROP %s%s"
-            .formatted(staging, WRITER, DELETED, required));
+        "ALTER TABLE %s SET LOGGED, DROP %s, DROP %s, DROP %s%s"
+            .formatted(staging, WRITER, DELETED, NEW, required));
     boolean isIndexed =
         key.isEmpty()
             || (key.stream().allMatch(Column::fitsPrimaryKey)
@@ -104,19 +132,32 @@ final class StagedTable {
    * @param isWhole whether the keys that are not staged must go
    */
   void merge(boolean isWhole) {
-    // A change must cost one lookup for each key, whatever the planner thinks of a scan.
-    database.run(
-        "SET LOCAL enable_hashjoin = %1$s; SET LOCAL enable_mergejoin = %1$s; SET LOCAL enable_seqscan = %1$s; SET LOCAL enable_nestloop = %2$s"
-            .formatted(isWhole, !isWhole));
-    Optional<String> primaryKey =
-        database.value(
-            "SELECT conname FROM pg_constraint WHERE conrelid = to_regclass(?) AND contype = 'p'",
-            live);
-    boolean isPlain = primaryKey.isPresent() && database.runUnlessTooLong(mergeOn(sameKey()));
-    if (!isPlain) {
-      if (primaryKey.isPresent()) {
+    planFor(isWhole);
+    // A user may have added a primary key on other columns, or on ones that are loosely equal.
+    List<List<String>> primaryKey =
         database.run(
-            "ALTER TABLE %s DROP CONSTRAINT %s".formatted(live, Database.quote(primaryKey.get())));
+            """
+            SELECT conname, attname FROM pg_constraint
+            JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+            WHERE conrelid = to_regclass(?) AND contype = 'p'""",
+            live);
+    boolean seemsPlain =
+        !primaryKey.isEmpty() && !key.isEmpty() && key.stream().allMatch(Column::fitsPrimaryKey);
+    boolean isUnique =
+        seemsPlain
+            && primaryKey.stream()
+                .map(row -> Database.quote(row.get(1)))
+                .collect(Collectors.toSet())
+                .equals(key.stream().map(Column::name).collect(Collectors.toSet()));
+    if (isWhole && !isUnique) {
+      deleteRepeats();
+    }
+    boolean isPlain = seemsPlain && database.runUnlessTooLong(mergeOn(sameKey()));
+    if (!isPlain) {
+      if (isUnique) {
+        database.run(
+            "ALTER TABLE %s DROP CONSTRAINT %s"
+                .formatted(live, Database.quote(primaryKey.get(0).get(0))));
         indexHashes(live);
       }
       database.run(mergeOn(sameHashedKey()));
@@ -128,12 +169,29 @@ final class StagedTable {
     }
   }
 
+  /** A change must cost one lookup for each key, whatever the planner thinks of a scan. */
+  private void planFor(boolean isWhole) {
+    database.run(
+        "SET LOCAL enable_hashjoin = %1$s; SET LOCAL enable_mergejoin = %1$s; SET LOCAL enable_seqscan = %1$s; SET LOCAL enable_nestloop = %2$s"
+            .formatted(isWhole, !isWhole));
+  }
+
+  private void deleteRepeats() {
+    database.run(
+        """
+        DELETE FROM %1$s WHERE ctid IN (SELECT place FROM
+          (SELECT ctid, row_number() OVER (PARTITION BY ROW(%2$s)::text COLLATE "C") FROM %1$s)
+          AS numbered (place, number) WHERE number > 1)"""
+            .formatted(live, list(key, Column::name)));
+  }
+
+  /** Deletes come first, since a key that is spelled anew may match the row that it replaces. */
   private String mergeOn(String condition) {
     return """
-        MERGE INTO %s t USING %s s ON %s
-        WHEN MATCHED AND s.%s THEN DELETE
-        WHEN MATCHED AND NOT %s THEN UPDATE SET %s
-        WHEN NOT MATCHED AND NOT s.%s THEN INSERT (%s) VALUES (%s)"""
+        DELETE FROM %1$s t USING %2$s s WHERE s.%4$s AND %3$s;
+        MERGE INTO %1$s t USING (SELECT * FROM %2$s WHERE NOT %4$s) s ON %3$s
+        WHEN MATCHED AND NOT %5$s THEN UPDATE SET %6$s
+        WHEN NOT MATCHED THEN INSERT (%7$s) VALUES (%8$s)"""
         .formatted(
             live,
             staging,
@@ -141,7 +199,6 @@ final class StagedTable {
             DELETED,
             sameText(columns),
             list(columns, it -> it.name() + " = s." + it.name()),
-            DELETED,
             list(columns, Column::name),
             list(columns, it -> "s." + it.name()));
   }

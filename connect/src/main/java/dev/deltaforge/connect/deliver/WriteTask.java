@@ -80,6 +80,11 @@ record WriteTask(
     }
 
     @Override
+    public void insert(byte[] bytes) throws Exception {
+      writerOfNextRow().upsert(row.onNewKey(bytes));
+    }
+
+    @Override
     public void delete(byte[] bytes) throws Exception {
       writerOfNextRow().delete(row.on(bytes));
     }

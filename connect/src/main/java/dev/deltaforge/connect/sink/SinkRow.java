@@ -26,6 +26,7 @@ public final class SinkRow {
   private final ByteArrayOutputStream text = new ByteArrayOutputStream();
   private final JsonGenerator generator;
   private byte[] bytes;
+  private boolean hasNewKey;
 
   public SinkRow(SinkTable table) throws IOException {
     shape = table.shape();
@@ -38,7 +39,20 @@ public final class SinkRow {
   /** Moves to a row as the store encodes it. A sink does not call this. */
   public SinkRow on(byte[] encoded) {
     bytes = encoded;
+    hasNewKey = false;
     return this;
+  }
+
+  /** Moves to the row of a new key. A sink does not call this. */
+  public SinkRow onNewKey(byte[] encoded) {
+    bytes = encoded;
+    hasNewKey = true;
+    return this;
+  }
+
+  /** Returns whether the key had no row in the version that this change starts from. */
+  public boolean hasNewKey() {
+    return hasNewKey;
   }
 
   /**

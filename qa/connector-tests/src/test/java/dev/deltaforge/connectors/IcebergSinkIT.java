@@ -1,8 +1,10 @@
 package dev.deltaforge.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -47,6 +49,56 @@ class IcebergSinkIT extends SinkContract<IcebergCatalog> {
   @Override
   JsonNode asKept(JsonNode row) {
     return TargetServer.parse(row.toString().replace("\"price\":1.50", "\"price\":1.5"));
+  }
+
+  @Test
+  void aUsersTagWithTheNameOfAVersionStays() throws Exception {
+    add(Map.of(), Map.of("versions", "1"));
+    library.publish("a", "red");
+    sync(false);
+    var books = server.table(name + "books");
+    books.manageSnapshots().createTag("v2", books.currentSnapshot().snapshotId()).commit();
+
+    library.publish("a", "grey");
+    assertThatThrownBy(() -> sync(false)).hasMessageContaining("'v2'");
+    library.publish("a", "blue");
+    syncAndCompare();
+
+    assertThat(server.rows(name + "books", "v2").toString()).contains("red");
+  }
+
+  @Test
+  void aTagThatIsMadeDuringAStepStays() throws Exception {
+    add(Map.of(), Map.of("versions", "1"));
+    library.publish("a", "red");
+    sync(false);
+    long first = server.table(name + "words").currentSnapshot().snapshotId();
+    library.publish("a", "grey");
+    Gate.Hold hold = gate.holdAfter(messagesUntilRowsAreSent());
+    CompletableFuture<?> step = CompletableFuture.runAsync(() -> sync(false));
+    hold.reached().join();
+
+    server.table(name + "words").manageSnapshots().createTag("audit", first).commit();
+    hold.isDelivered().complete(true);
+    step.join();
+
+    assertThat(server.rows(name + "words", "audit").toString()).contains("red");
+  }
+
+  @Test
+  void fieldsKeepTheirIdsAndADroppedTableItsTags() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    var before = server.table(name + "books").schema().columns();
+    library.deploy("sized", (pipeline, books) ->
+        pipeline.output("books", books.map(Sized.class, SinkContract::sized), "id"));
+    library.publish("b", "hen");
+
+    sync(false);
+
+    assertThat(server.table(name + "books").schema().columns()).hasSize(3).containsAll(before);
+    assertThat(tags("words")).containsExactly(1L);
   }
 
   @Test

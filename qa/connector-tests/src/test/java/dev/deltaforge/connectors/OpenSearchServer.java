@@ -30,6 +30,7 @@ final class OpenSearchServer extends TargetServer {
     Settings settings =
         Settings.builder()
             .put("path.home", arguments[0])
+            .put("path.repo", arguments[0] + "/snapshots")
             .put("http.port", arguments[1])
             .put("transport.port", 0)
             .put("network.host", "127.0.0.1")

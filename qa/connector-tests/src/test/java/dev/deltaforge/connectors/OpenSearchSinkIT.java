@@ -29,6 +29,43 @@ class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
   }
 
   @Test
+  void anIndexThatIsRestoredFromASnapshotIsLoadedAgain() throws Exception {
+    add();
+    server.ask("PUT", "/_snapshot/all", "{\"type\":\"fs\",\"settings\":{\"location\":\"all\"}}");
+    for (boolean closes : new boolean[] {false, true}) {
+      library.publish("a", "red");
+      sync(false);
+      String index = server.tables(name + "books").get(0);
+      String chosen = "{\"indices\":\"%s\"}".formatted(index);
+      server.ask("PUT", "/_snapshot/all/" + closes + "?wait_for_completion=true", chosen);
+      library.publish("a", "grey");
+      sync(false);
+
+      server.ask(closes ? "POST" : "DELETE", "/" + index + (closes ? "/_close" : ""), "");
+      server.ask("POST", "/_snapshot/all/" + closes + "/_restore?wait_for_completion=true", chosen);
+
+      syncAndCompare();
+    }
+  }
+
+  @Test
+  void aTemplateForOneNestedFieldLeavesItsSiblingsMapped() throws Exception {
+    server.ask(
+        "PUT",
+        "/_template/nested",
+        """
+        {"index_patterns": ["%styped.*"],
+         "mappings": {"properties": {"list": {"properties": {"id": {"type": "keyword"}}}}}}"""
+            .formatted(name));
+    publishEveryType(library);
+    add();
+    library.publish("a", "2027-01-31");
+    sync(false);
+    library.publish("b", "no date");
+    syncAndCompare();
+  }
+
+  @Test
   void takesEveryType() throws Exception {
     publishEveryType(library);
     add();

@@ -28,6 +28,74 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @Test
+  void aKeyMayBeSpelledAnewButTwoSpellingsAreRefused() throws Exception {
+    deployPrices();
+    library.publish("a", "100");
+    sync(false);
+    library.publish("a", "1E+2");
+    sync(false);
+    assertThat(server.sql("SELECT id FROM " + name + "prices")).containsExactly("a");
+
+    library.publish("b", "100");
+
+    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("'prices'", "(100)");
+    assertThatThrownBy(() -> sync(true)).hasMessageContainingAll("'prices'", "(100)");
+  }
+
+  @Test
+  void aUsersPrimaryKeyAndRepeatedRowsLeaveNothingStale() throws Exception {
+    deployPrices();
+    library.publish("a", "none", "b", "1");
+    sync(false);
+    server.sql(
+        "INSERT INTO %1$sprices TABLE %1$sprices; ALTER TABLE %1$sprices ADD n serial PRIMARY KEY".formatted(name));
+    library.publish("a", null);
+
+    sync(false);
+    assertThat(server.sql("SELECT id FROM " + name + "prices")).containsExactly("b", "b");
+    sync(true);
+    assertThat(server.sql("SELECT id FROM " + name + "prices")).containsExactly("b");
+  }
+
+  @Test
+  void aTableThatIsRestoredAloneIsLoadedAgain() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    server.client("pg_dump", "--clean", "-t", name + "books", "-f", folder.resolve("dump"));
+    library.publish("a", "grey");
+    sync(false);
+
+    server.client("psql", "-f", folder.resolve("dump"));
+
+    syncAndCompare();
+  }
+
+  @Test
+  void aFloatChangesThoughTheDatabasePrintsFewDigits() throws Exception {
+    record Place(String id, float latitude) {}
+    library.deploy("places", (pipeline, books) ->
+        pipeline.output("places", books.map(Place.class, it -> new Place(it.id(), Float.parseFloat(it.text()))), "id"));
+    add();
+    server.sql("ALTER DATABASE postgres SET extra_float_digits = 0");
+    try {
+      library.publish("a", "59.91391");
+      sync(false);
+      library.publish("a", "59.91394");
+      sync(false);
+    } finally {
+      server.sql("ALTER DATABASE postgres RESET extra_float_digits");
+    }
+    assertThat(server.sql("SELECT latitude FROM " + name + "places")).containsExactly("59.91394");
+  }
+
+  private void deployPrices() {
+    library.deploy("prices", (pipeline, books) ->
+        pipeline.output("prices", books.map(Priced.class, SinkContract::priced), "price"));
+    add();
+  }
+
+  @Test
   void eachTypeGetsItsOwnColumnType() throws Exception {
     publishEveryType(library);
     add();

@@ -110,6 +110,21 @@ abstract class SinkContract<S extends TargetServer> {
   }
 
   @Test
+  void aSinkWithAnotherPrefixLeavesTheEarlierTablesAlone() throws Exception {
+    library.publish("a", "red");
+    library.service.addConnector(
+        new ConnectorSpec(ConnectorSpec.Kind.SINK, name, server.url(gate.port()), List.of(), Map.of(), Map.of("prefix", name + "live_")), null);
+    sync(false);
+    library.service.removeConnector(ConnectorSpec.Kind.SINK, name);
+
+    add();
+    sync(false);
+
+    compare();
+    assertThat(server.rows(name + "live_books")).hasSize(1);
+  }
+
+  @Test
   void followsUpsertsDeletesAndRollbacksOfAwkwardText() throws Exception {
     String injection = "'); DROP TABLE %sbooks; -- \\. \\N \"\t\r\n ? $1 é😀".formatted(name);
     add();
@@ -431,11 +446,11 @@ abstract class SinkContract<S extends TargetServer> {
     return Stream.generate(() -> UUID.randomUUID().toString()).limit(uuids).collect(joining());
   }
 
-  private static Sized sized(Book book) {
+  static Sized sized(Book book) {
     return new Sized(book.id(), book.text().length(), book.text());
   }
 
-  private static Priced priced(Book book) {
+  static Priced priced(Book book) {
     return new Priced(
         Optional.of(book.text()).filter(text -> !text.equals("none")).map(BigDecimal::new),
         book.id());

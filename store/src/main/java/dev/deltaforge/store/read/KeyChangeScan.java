@@ -91,6 +91,8 @@ final class KeyChangeScan<E extends Exception> {
       throw notUnique("%d rows have the key %.300s".formatted(rows, keyText()));
     } else if (rows == 0) {
       receiver.delete(oldRow.bytes());
+    } else if (removed == 0) {
+      receiver.insert(newRow.bytes());
     } else if (removed != 1
         || added != 1
         || !Arrays.equals(oldRow.bytes(), 0, oldRow.length(), newRow.bytes(), 0, newRow.length())) {

@@ -38,6 +38,11 @@ public record KeyChanges(
   public interface Receiver<E extends Exception> {
     void upsert(byte[] row) throws E;
 
+    /** Is given the row of a key that had none. */
+    default void insert(byte[] row) throws E {
+      upsert(row);
+    }
+
     /** Is given a row that the key had. */
     void delete(byte[] row) throws E;
   }
