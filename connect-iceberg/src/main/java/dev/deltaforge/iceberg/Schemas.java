@@ -3,12 +3,12 @@ package dev.deltaforge.iceberg;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.formats.export.ParquetSink;
-import java.util.List;
-import java.util.stream.Stream;
 import java.util.ArrayList;
-import java.util.UUID;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
@@ -57,7 +57,8 @@ final class Schemas {
         Stream.concat(Stream.of(table.schema()), table.schemas().stream())
             .<Type>map(Schema::asStruct)
             .toList();
-    return new Schema(typeOf(shape, earlier, new Ids(table.lastColumnId())).asStructType().fields());
+    return new Schema(
+        typeOf(shape, earlier, new Ids(table.lastColumnId())).asStructType().fields());
   }
 
   static boolean fits(Shape.Struct shape, TableMetadata table) {
@@ -98,7 +99,11 @@ final class Schemas {
             .filter(it -> it.name().equals(name) && isOfKind(it.type(), value))
             .toList();
     int id = ids.take(earlier);
-    Type type = typeOf(value, earlier.stream().filter(it -> it.fieldId() == id).map(Types.NestedField::type).toList(), ids);
+    Type type =
+        typeOf(
+            value,
+            earlier.stream().filter(it -> it.fieldId() == id).map(Types.NestedField::type).toList(),
+            ids);
     return SinkTable.isOptional(shape)
         ? Types.NestedField.optional(id, name, type)
         : Types.NestedField.required(id, name, type);

@@ -2,8 +2,8 @@ package dev.deltaforge.opensearch;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.connect.sink.Step;
-import java.util.HashMap;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -44,7 +44,10 @@ record CheckpointDocument(SearchCluster cluster, String index) {
                         .formatted(it.get("_seq_no"), it.get("_primary_term")))
             .orElse("op_type=create");
     SearchCluster.Answer answer =
-        cluster.send("PUT", "/%s/_doc/1?%s".formatted(index, condition), Map.of(FIELD, next.text(), INDEXES, next.indexes()));
+        cluster.send(
+            "PUT",
+            "/%s/_doc/1?%s".formatted(index, condition),
+            Map.of(FIELD, next.text(), INDEXES, next.indexes()));
     if (answer.status() == SearchCluster.CONFLICT) {
       throw step.overtaken();
     }

@@ -8,10 +8,10 @@ import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.connect.sink.Step;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import java.util.HashMap;
 import dev.deltaforge.opensearch.CheckpointDocument.Saved;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -45,7 +45,8 @@ final class OpenSearchSink implements Sink {
   private List<Index> listed;
 
   /** One of this sink's indexes, and whether it is the one behind its table's alias. */
-  private record Index(String name, String alias, long generation, boolean isLive, String identity) {}
+  private record Index(
+      String name, String alias, long generation, boolean isLive, String identity) {}
 
   OpenSearchSink(SearchCluster cluster, String owner, String prefix) {
     this.cluster = cluster;
@@ -174,7 +175,9 @@ final class OpenSearchSink implements Sink {
   /** Names the live indexes too, so that the request fails if a load has just replaced one. */
   private void dropUnfinishedLoads(Step step, Saved begun) throws IOException {
     List<Index> earlier =
-        ownIndexes().stream().filter(index -> index.generation() < step.number() && belongs(index, step, begun)).toList();
+        ownIndexes().stream()
+            .filter(index -> index.generation() < step.number() && belongs(index, step, begun))
+            .toList();
     if (!earlier.stream().allMatch(Index::isLive)) {
       applyAtOnce(
           earlier.stream()
@@ -193,7 +196,9 @@ final class OpenSearchSink implements Sink {
   private static Object show(String index, String alias) {
     Object noTombstones =
         Map.of("bool", Map.of("must_not", Map.of("term", Map.of(Mappings.TOMBSTONE, true))));
-    return Map.of("add", Map.of("index", index, "alias", alias, "filter", noTombstones, "is_write_index", true));
+    return Map.of(
+        "add",
+        Map.of("index", index, "alias", alias, "filter", noTombstones, "is_write_index", true));
   }
 
   private static Object remove(Index index) {
@@ -246,7 +251,8 @@ final class OpenSearchSink implements Sink {
                 name.group(),
                 name.group(1),
                 Long.parseLong(name.group(2)),
-                aliases.has(name.group(1)), identity))
+                aliases.has(name.group(1)),
+                identity))
         : Optional.empty();
   }
 

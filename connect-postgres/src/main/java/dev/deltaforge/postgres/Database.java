@@ -163,7 +163,9 @@ final class Database implements AutoCloseable {
     return schema;
   }
 
-  /** Returns the statement that sets an object's comment, for which PostgreSQL takes no parameter. */
+  /**
+   * Returns the statement that sets an object's comment, for which PostgreSQL takes no parameter.
+   */
   String comment(String object, String text) {
     return "COMMENT ON %s IS '%s'"
         .formatted(object, call(() -> connection.unwrap(PGConnection.class).escapeLiteral(text)));

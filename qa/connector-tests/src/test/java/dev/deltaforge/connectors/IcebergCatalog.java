@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Schema;
@@ -185,7 +184,10 @@ final class IcebergCatalog extends TargetServer {
   }
 
   private static boolean isEmptied(Table table) {
-    return table.refs().keySet().equals(Set.of("main"))
-        && table.currentSnapshot().allManifests(table.io()).isEmpty();
+    var snapshot = table.currentSnapshot();
+    return snapshot != null
+        && snapshot.summary().get("total-records").equals("0")
+        && table.refs().values().stream()
+            .noneMatch(ref -> ref.isTag() && ref.snapshotId() == snapshot.snapshotId());
   }
 }

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -91,8 +91,10 @@ class IcebergSinkIT extends SinkContract<IcebergCatalog> {
     library.publish("a", "red");
     sync(false);
     var before = server.table(name + "books").schema().columns();
-    library.deploy("sized", (pipeline, books) ->
-        pipeline.output("books", books.map(Sized.class, SinkContract::sized), "id"));
+    library.deploy(
+        "sized",
+        (pipeline, books) ->
+            pipeline.output("books", books.map(Sized.class, SinkContract::sized), "id"));
     library.publish("b", "hen");
 
     sync(false);

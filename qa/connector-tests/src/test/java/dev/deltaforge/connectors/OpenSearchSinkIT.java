@@ -1,8 +1,10 @@
 package dev.deltaforge.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
@@ -26,6 +28,24 @@ class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
   @Override
   void whileAStepIsUnfinished() throws Exception {
     assertThat(server.rows(name + "books")).isNotEmpty();
+  }
+
+  @Test
+  void anAliasThatIsTakenDuringALoadIsNotShared() throws Exception {
+    add();
+    library.publish("a", "red");
+    Gate.Hold hold = gate.holdAfter(0);
+    CompletableFuture<?> load = CompletableFuture.runAsync(() -> sync(false));
+    for (hold.reached().join(); server.tables(name + "books").isEmpty(); hold.reached().join()) {
+      Gate.Hold earlier = hold;
+      hold = gate.holdAfter(0);
+      earlier.isDelivered().complete(true);
+    }
+
+    server.ask("PUT", "/" + name + "rival", "{\"aliases\":{\"%sbooks\":{}}}".formatted(name));
+    hold.isDelivered().complete(true);
+
+    assertThatThrownBy(load::join).hasMessageContaining("did not make");
   }
 
   @Test

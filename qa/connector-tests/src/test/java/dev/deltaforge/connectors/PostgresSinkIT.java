@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class PostgresSinkIT extends SinkContract<PostgresServer> {
@@ -25,6 +26,25 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     String unmatched =
         "SELECT 1 FROM %1$sbooks FULL JOIN %1$swords ON text = word WHERE text IS NULL OR word IS NULL";
     assertThat(server.sql(unmatched.formatted(name))).isEmpty();
+  }
+
+  @Test
+  void aSessionHasTheStepsNameOnlyWithinATransaction() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    library.publish("a", "grey");
+    Gate.Hold hold = gate.holdAfter(messagesUntilRowsAreSent());
+    CompletableFuture<?> step = CompletableFuture.runAsync(() -> sync(false));
+    hold.reached().join();
+
+    var named =
+        server.sql(
+            "SELECT pid FROM pg_stat_activity WHERE state = 'idle' AND application_name ~ '^deltaforge'");
+    hold.isDelivered().complete(true);
+    step.join();
+
+    assertThat(named).isEmpty();
   }
 
   @Test
@@ -48,7 +68,8 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     library.publish("a", "none", "b", "1");
     sync(false);
     server.sql(
-        "INSERT INTO %1$sprices TABLE %1$sprices; ALTER TABLE %1$sprices ADD n serial PRIMARY KEY".formatted(name));
+        "INSERT INTO %1$sprices TABLE %1$sprices; ALTER TABLE %1$sprices ADD n serial PRIMARY KEY"
+            .formatted(name));
     library.publish("a", null);
 
     sync(false);
@@ -74,8 +95,13 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   @Test
   void aFloatChangesThoughTheDatabasePrintsFewDigits() throws Exception {
     record Place(String id, float latitude) {}
-    library.deploy("places", (pipeline, books) ->
-        pipeline.output("places", books.map(Place.class, it -> new Place(it.id(), Float.parseFloat(it.text()))), "id"));
+    library.deploy(
+        "places",
+        (pipeline, books) ->
+            pipeline.output(
+                "places",
+                books.map(Place.class, it -> new Place(it.id(), Float.parseFloat(it.text()))),
+                "id"));
     add();
     server.sql("ALTER DATABASE postgres SET extra_float_digits = 0");
     try {
@@ -90,8 +116,10 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   private void deployPrices() {
-    library.deploy("prices", (pipeline, books) ->
-        pipeline.output("prices", books.map(Priced.class, SinkContract::priced), "price"));
+    library.deploy(
+        "prices",
+        (pipeline, books) ->
+            pipeline.output("prices", books.map(Priced.class, SinkContract::priced), "price"));
     add();
   }
 

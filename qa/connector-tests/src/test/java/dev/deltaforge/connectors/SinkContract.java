@@ -113,7 +113,14 @@ abstract class SinkContract<S extends TargetServer> {
   void aSinkWithAnotherPrefixLeavesTheEarlierTablesAlone() throws Exception {
     library.publish("a", "red");
     library.service.addConnector(
-        new ConnectorSpec(ConnectorSpec.Kind.SINK, name, server.url(gate.port()), List.of(), Map.of(), Map.of("prefix", name + "live_")), null);
+        new ConnectorSpec(
+            ConnectorSpec.Kind.SINK,
+            name,
+            server.url(gate.port()),
+            List.of(),
+            Map.of(),
+            Map.of("prefix", name + "live_")),
+        null);
     sync(false);
     library.service.removeConnector(ConnectorSpec.Kind.SINK, name);
 
