@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -34,15 +35,23 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     library.publish("a", "red");
     sync(false);
     library.publish("a", "grey");
-    Gate.Hold hold = gate.holdAfter(messagesUntilRowsAreSent());
+    Gate.Hold hold = gate.holdAfter(0);
     CompletableFuture<?> step = CompletableFuture.runAsync(() -> sync(false));
-    hold.reached().join();
 
-    var named =
-        server.sql(
-            "SELECT pid FROM pg_stat_activity WHERE state = 'idle' AND application_name ~ '^deltaforge'");
+    var named = new ArrayList<String>();
+    while (true) {
+      CompletableFuture.anyOf(step, hold.reached()).join();
+      if (step.isDone()) {
+        break;
+      }
+      named.addAll(
+          server.sql(
+              "SELECT pid FROM pg_stat_activity WHERE state = 'idle' AND application_name ~ '^deltaforge'"));
+      Gate.Hold earlier = hold;
+      hold = gate.holdAfter(0);
+      earlier.isDelivered().complete(true);
+    }
     hold.isDelivered().complete(true);
-    step.join();
 
     assertThat(named).isEmpty();
   }
