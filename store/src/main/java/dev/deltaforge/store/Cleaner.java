@@ -264,6 +264,10 @@ final class Cleaner {
   }
 
   private void delete(List<String> garbage) {
+    if (!garbage.isEmpty()) {
+      // The listing must have been of the store whose logs have judged it.
+      logs.identityGuard().check();
+    }
     storage.delete(garbage);
     deleted += garbage.size();
   }

@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.store.log.IdentityGuard;
 import dev.deltaforge.protocol.BatchList;
 import dev.deltaforge.protocol.CleanUp;
 import dev.deltaforge.protocol.RolledBack;
@@ -135,6 +136,11 @@ public final class Store implements AutoCloseable {
   /** Returns what tells this store from all others, its own copies too. Costs nothing. */
   public StoreIdentity identity() {
     return logs.identity();
+  }
+
+  /** Returns what stops this object for good once another store lies at its place. */
+  public IdentityGuard identityGuard() {
+    return logs.identityGuard();
   }
 
   /** Returns whether a backup or a restore made this store. */

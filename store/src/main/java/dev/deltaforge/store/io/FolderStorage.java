@@ -1,5 +1,6 @@
 package dev.deltaforge.store.io;
 
+import java.util.OptionalLong;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.util.List;
@@ -28,6 +29,11 @@ public interface FolderStorage extends Storage, Inbox {
   /** Puts a whole file in the place of another, in one step. */
   default void replace(String path, byte[] content) {
     throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "This storage cannot replace " + path);
+  }
+
+  /** As {@link #stamp}, but it also differs for a later file that has got the same inode. */
+  default OptionalLong lastingStamp(String path) {
+    return stamp(path);
   }
 
   /** Marks a folder so that {@link #provenance} can tell it from its copies. This never fails. */

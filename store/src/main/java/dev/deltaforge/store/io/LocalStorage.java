@@ -1,5 +1,6 @@
 package dev.deltaforge.store.io;
 
+import java.util.function.ToLongFunction;
 import static dev.deltaforge.store.io.LocalFiles.failure;
 import static dev.deltaforge.store.io.LocalFiles.syncFolder;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
@@ -248,10 +249,23 @@ public final class LocalStorage implements FolderStorage {
 
   @Override
   public OptionalLong stamp(String path) {
+    return stamp(path, file -> Objects.hashCode(file.fileKey()));
+  }
+
+  @Override
+  public OptionalLong lastingStamp(String path) {
+    return stamp(
+        path,
+        file ->
+            ((long) Objects.hashCode(file.fileKey()) << 32)
+                ^ file.lastModifiedTime().to(TimeUnit.NANOSECONDS));
+  }
+
+  private OptionalLong stamp(String path, ToLongFunction<BasicFileAttributes> of) {
     Path file = resolve(path);
     try {
       return OptionalLong.of(
-          Objects.hashCode(Files.readAttributes(file, BasicFileAttributes.class).fileKey()));
+          of.applyAsLong(Files.readAttributes(file, BasicFileAttributes.class)));
     } catch (NoSuchFileException missing) {
       return OptionalLong.empty();
     } catch (IOException e) {

@@ -1,5 +1,10 @@
 package dev.deltaforge.store.io;
 
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.Optional;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.deltaforge.errors.DeltaForgeException;
@@ -40,6 +45,8 @@ final class Ownership {
           Folders.JOBS,
           1);
 
+  private static final Path MOUNTS = Path.of("/proc/self/mountinfo");
+  private static final Pattern OCTAL = Pattern.compile("\\\\([0-7]{3})");
   private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
 
   private final Path root;
@@ -78,9 +85,38 @@ final class Ownership {
       for (Map.Entry<String, Integer> top : LEVELS.entrySet()) {
         requireOwn(root.resolve(top.getKey()), top.getValue(), device);
       }
+      requireNoMounts();
     } catch (IOException e) {
       throw LocalFiles.failure("look at", root, e);
     }
+  }
+
+  /** A bind mount from the store's own file system has its device, and only Linux lists those. */
+  private void requireNoMounts() throws IOException {
+    if (Files.isReadable(MOUNTS)) {
+      String table = new String(Files.readAllBytes(MOUNTS), UTF_8);
+      Optional<String> mounted = mountIn(root.toRealPath().toString(), table);
+      if (mounted.isPresent()) {
+        throw refusal(root.resolve(mounted.get()), "is a mount");
+      }
+    }
+  }
+
+  /** Returns a path in the store's own folders that a table of mounts lists. */
+  static Optional<String> mountIn(String root, String mountinfo) {
+    String prefix = root.endsWith("/") ? root : root + "/";
+    return mountinfo
+        .lines()
+        .flatMap(line -> Stream.of(line.split(" ", -1)).skip(4).limit(1))
+        .map(point -> OCTAL.matcher(point).replaceAll(Ownership::unescaped))
+        .filter(point -> point.startsWith(prefix))
+        .map(point -> point.substring(prefix.length()))
+        .filter(path -> LEVELS.containsKey(path.split("/", -1)[0]))
+        .findFirst();
+  }
+
+  private static String unescaped(MatchResult octal) {
+    return Matcher.quoteReplacement(Character.toString(Integer.parseInt(octal.group(1), 8)));
   }
 
   private static void requireOwn(Path path, int levelsBelow, Object device) throws IOException {

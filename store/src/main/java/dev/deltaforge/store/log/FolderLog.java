@@ -1,5 +1,6 @@
 package dev.deltaforge.store.log;
 
+import java.util.concurrent.atomic.AtomicReference;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.store.io.FolderStorage;
@@ -15,15 +16,20 @@ import java.util.function.Function;
  * <p>Invariant: a slot is filled at most once, ever. An epoch goes whole, and only after the one
  * before it. And an epoch is born only by a rename out of the one before it, so once it is gone,
  * nobody can bring it back.
+ *
+ * <p>That holds only while the folder is the same. So each confirmation, and each try at a commit,
+ * sees that the last confirmed slot still holds its file.
  */
 final class FolderLog extends SlotLog {
   private final FolderStorage storage;
 
+  private final AtomicReference<Seen> anchor = new AtomicReference<>(new Seen(-1, 0));
+
   /** A filled slot, as it was seen. */
   record Seen(long number, long stamp) {}
 
-  FolderLog(FolderStorage storage, String folder, long leastHead) {
-    super(new Epochs(storage, folder), leastHead);
+  FolderLog(FolderStorage storage, String folder, long leastHead, IdentityGuard guard) {
+    super(new Epochs(storage, folder), leastHead, guard);
     this.storage = storage;
   }
 
@@ -42,6 +48,7 @@ final class FolderLog extends SlotLog {
   @Override
   public <T> Optional<T> read(long number, Function<EntryFile, T> reader) {
     try (EntryFile entry = new EntryFile(storage, epochs.path(number), number)) {
+      remember(number, entry.writer());
       return Optional.of(reader.apply(entry));
     } catch (DamagedFileException e) {
       if (first() > number) {
@@ -53,6 +60,7 @@ final class FolderLog extends SlotLog {
 
   @Override
   public void dropBefore(long number) {
+    checkSameLog();
     epochs.deleteBefore(number);
   }
 
@@ -63,7 +71,13 @@ final class FolderLog extends SlotLog {
         slot % Epochs.SIZE == 0
             ? startEpoch(slot, entry)
             : storage.putIfAbsent(epochs.path(slot), entry);
-    return filled && stampOf(slot).isPresent();
+    OptionalLong stamp = filled ? stampOf(slot) : OptionalLong.empty();
+    if (stamp.isPresent()) {
+      // The process may have slept since it last looked.
+      checkSameLog();
+      moveAnchor(new Seen(slot, stamp.getAsLong()));
+    }
+    return stamp.isPresent();
   }
 
   /**
@@ -75,12 +89,37 @@ final class FolderLog extends SlotLog {
     do {
       seen = storage.confirm(() -> last(known));
     } while (seen.number > known && !stampOf(seen.number).equals(OptionalLong.of(seen.stamp)));
+    if (!seen.equals(anchor.get())) {
+      checkSameLog();
+      moveAnchor(seen);
+    }
     return seen.number;
   }
 
   @Override
+  void checkSameLog() {
+    super.checkSameLog();
+    Seen known = anchor.get();
+    OptionalLong stamp = known.number < 0 ? OptionalLong.empty() : stampOf(known.number);
+    if (stamp.isEmpty()) {
+      guard.checkCheaply();
+    } else if (stamp.getAsLong() != known.stamp) {
+      // It may only have been repaired from a backup.
+      guard.check();
+      checkSameHistory();
+    }
+  }
+
+  private void moveAnchor(Seen seen) {
+    anchor.updateAndGet(known -> known.number <= seen.number ? seen : known);
+  }
+
+  @Override
   boolean seemsLast(long slot) {
-    return stampOf(slot + 1).isEmpty() && stampOf(slot).isPresent();
+    Seen known = anchor.get();
+    return known.number == slot
+        && stampOf(slot + 1).isEmpty()
+        && stampOf(slot).equals(OptionalLong.of(known.stamp));
   }
 
   /** Finds the last filled slot, and has it synced. {@code durable} is one known before, or -1. */
@@ -119,6 +158,6 @@ final class FolderLog extends SlotLog {
   }
 
   private OptionalLong stampOf(long slot) {
-    return storage.stamp(epochs.path(slot));
+    return storage.lastingStamp(epochs.path(slot));
   }
 }

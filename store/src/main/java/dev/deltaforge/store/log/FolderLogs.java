@@ -60,8 +60,8 @@ record FolderLogs(FolderStorage storage) implements LogStore {
   }
 
   @Override
-  public CommitLog log(String prefix, long leastHead) {
-    return new FolderLog(storage, prefix, leastHead);
+  public CommitLog log(String prefix, long leastHead, IdentityGuard guard) {
+    return new FolderLog(storage, prefix, leastHead, guard);
   }
 
   @Override

@@ -39,7 +39,12 @@ public interface LogStore {
   Optional<String> home();
 
   /** Opens the log at a prefix, which is known to have reached the entry {@code leastHead}. */
-  CommitLog log(String prefix, long leastHead);
+  CommitLog log(String prefix, long leastHead, IdentityGuard guard);
+
+  /** As the other {@code log}, for logs that are not installed, or for one look. */
+  default CommitLog log(String prefix, long leastHead) {
+    return log(prefix, leastHead, IdentityGuard.ofUninstalledLogs());
+  }
 
   /** Returns the path of the current charter. */
   String charter(String home);

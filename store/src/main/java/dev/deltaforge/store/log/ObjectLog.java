@@ -18,8 +18,8 @@ import java.util.stream.Stream;
 final class ObjectLog extends SlotLog {
   private final Storage objects;
 
-  ObjectLog(Storage objects, String prefix, long leastHead) {
-    super(new Epochs(objects, prefix), leastHead);
+  ObjectLog(Storage objects, String prefix, long leastHead, IdentityGuard guard) {
+    super(new Epochs(objects, prefix), leastHead, guard);
     this.objects = objects;
   }
 
@@ -87,6 +87,8 @@ final class ObjectLog extends SlotLog {
         return slot;
       }
     }
+    // Another store at this place has its logs under another prefix.
+    guard.check();
     throw epochs.noEntries();
   }
 

@@ -63,8 +63,8 @@ final class ObjectLogs implements LogStore {
   }
 
   @Override
-  public CommitLog log(String prefix, long leastHead) {
-    return new ObjectLog(objects, prefix, leastHead);
+  public CommitLog log(String prefix, long leastHead, IdentityGuard guard) {
+    return new ObjectLog(objects, prefix, leastHead, guard);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.deltaforge.store.log;
 
+import java.util.concurrent.atomic.AtomicReference;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -20,8 +21,15 @@ abstract class SlotLog implements CommitLog {
   private final CoalescedCall<Void, Long> barriers = new CoalescedCall<>(waiting -> headUnshared());
   private final AtomicLong confirmed = new AtomicLong(-1);
   private final long leastHead;
+  final IdentityGuard guard;
 
-  SlotLog(Epochs epochs, long leastHead) {
+  /** The newest entry that this process has written or read. */
+  private final AtomicReference<Witness> witness = new AtomicReference<>(new Witness(-1, 0));
+
+  private record Witness(long slot, long writer) {}
+
+  SlotLog(Epochs epochs, long leastHead, IdentityGuard guard) {
+    this.guard = guard;
     this.epochs = epochs;
     this.leastHead = leastHead;
   }
@@ -38,6 +46,25 @@ abstract class SlotLog implements CommitLog {
   /** Returns whether a confirmed entry seems to be the last, by a look that is cheap. */
   abstract boolean seemsLast(long slot);
 
+  /** Throws unless the log at this place is still the one that this process knows. */
+  void checkSameLog() {
+    guard.checkNotStopped();
+  }
+
+  final void remember(long slot, long writer) {
+    witness.updateAndGet(known -> known.slot < slot ? new Witness(slot, writer) : known);
+  }
+
+  /** An earlier state of the same store has its identity, but other entries once it has grown. */
+  final void checkSameHistory() {
+    Witness known = witness.get();
+    if (known.slot >= 0 && read(known.slot, it -> it.writer() != known.writer).orElse(false)) {
+      throw guard.stop(
+          "The log entry %s is no longer the one that was confirmed."
+              .formatted(epochs.path(known.slot)));
+    }
+  }
+
   @Override
   public long head() {
     return barriers.join(null);
@@ -45,11 +72,11 @@ abstract class SlotLog implements CommitLog {
 
   @Override
   public long headUnshared() {
+    guard.checkNotStopped();
     long known = confirmed.get();
     long last = confirmLast(known);
     if (last < known) {
-      throw new DeltaForgeException(
-          ErrorCode.DAMAGED_FILE,
+      throw guard.stop(
           "The log entry %s was confirmed and has vanished. Restore the store's directory."
               .formatted(epochs.path(known)));
     }
@@ -62,6 +89,7 @@ abstract class SlotLog implements CommitLog {
 
   @Override
   public long peek() {
+    guard.checkNotStopped();
     long known = knownHead();
     return known >= 0 && seemsLast(known) ? known : head();
   }
@@ -89,7 +117,9 @@ abstract class SlotLog implements CommitLog {
     DeltaForgeException failure = null;
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       try {
+        checkSameLog();
         if (fill(number, entry)) {
+          remember(number, writer);
           confirmed.accumulateAndGet(number, Math::max);
           return Outcome.WON;
         }

@@ -213,7 +213,7 @@ public final class CopiedLogs {
             .mapToInt(name -> log(name).read(heads.get(name), EntryFile::format).orElseThrow())
             .max()
             .orElseThrow();
-    String identity = format >= FIRST_WITH_LINEAGE ? StoreIdentity.random().text() : null;
+    String identity = format >= FIRST_WITH_LINEAGE ? StoreIdentity.ofNewBackup().text() : null;
     Origin origin = new Origin(heads, open().versions().numbersOfCopy(now), identity);
     String charter = home + LogStore.CHARTER;
     byte[] sealed;

@@ -55,7 +55,7 @@ record Origin(
             metadata,
             origin,
             provenance instanceof Provenance.Copied copy
-                ? StoreIdentity.from(metadata.id() + copy.trace())
+                ? StoreIdentity.ofPlainCopy(metadata.id() + copy.trace())
                 : origin.identity(metadata));
       }
     }

@@ -1,5 +1,8 @@
 package dev.deltaforge.store.metadata;
 
+import java.util.function.Supplier;
+import java.util.OptionalLong;
+import dev.deltaforge.store.log.IdentityGuard;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -144,7 +147,26 @@ public record StoreLogs(
           "There is no store at %s. Make one with `deltaforge init`."
               .formatted(storage.location()));
     }
-    return open(storage, home.get());
+    return openInstalled(storage, home.get());
+  }
+
+  private static StoreLogs openInstalled(Storage storage, String home) {
+    LogStore logs = LogStore.of(storage);
+    Supplier<Optional<OptionalLong>> stamp =
+        () -> storage.folders().map(it -> it.lastingStamp(logs.charter(home)));
+    Optional<OptionalLong> opened = stamp.get();
+    Function<String, Origin.Charter> charterIn = it -> new Origin.Place(storage, logs, it).read();
+    Origin.Charter charter = charterIn.apply(home);
+    var guard =
+        new IdentityGuard(
+            storage.location(),
+            () -> stamp.get().equals(opened),
+            () ->
+                logs.home()
+                    .map(charterIn)
+                    .filter(now -> !now.identity().equals(charter.identity()))
+                    .isPresent());
+    return open(storage, home, charter, guard);
   }
 
   /** Returns a second view of the same logs, which has read nothing yet. */
@@ -154,14 +176,19 @@ public record StoreLogs(
 
   /** Opens the logs under a prefix, which need not be installed. */
   static StoreLogs open(Storage storage, String home) {
-    FormatUpgrade upgrade = new FormatUpgrade(() -> open(storage, home, log -> log));
-    return upgrade.of(open(storage, home, upgrade::before));
+    Origin.Charter charter = new Origin.Place(storage, LogStore.of(storage), home).read();
+    return open(storage, home, charter, IdentityGuard.ofUninstalledLogs());
   }
 
-  private static StoreLogs open(Storage storage, String home, UnaryOperator<CommitLog> guard) {
+  private static StoreLogs open(
+      Storage storage, String home, Origin.Charter charter, IdentityGuard identity) {
+    FormatUpgrade upgrade = new FormatUpgrade(() -> open(storage, home, charter, identity, log -> log));
+    return upgrade.of(open(storage, home, charter, identity, upgrade::before));
+  }
+
+  private static StoreLogs open(Storage storage, String home, Origin.Charter charter, IdentityGuard identity, UnaryOperator<CommitLog> guard) {
     LogStore logs = LogStore.of(storage);
     Origin.Place place = new Origin.Place(storage, logs, home);
-    Origin.Charter charter = place.read();
     Map<String, Long> heads = charter.origin().heads();
     Function<String, CommitLog> log =
         name -> guard.apply(logs.log(home + name, heads.getOrDefault(name, 0L)));
@@ -176,6 +203,7 @@ public record StoreLogs(
             new Manifests(storage),
             place,
             charter,
+            identity,
             new VersionHighWaterMark(
                 storage.location(),
                 SavedJson.write(charter.metadata()),
@@ -187,6 +215,10 @@ public record StoreLogs(
 
   public StoreIdentity identity() {
     return versions.identity();
+  }
+
+  public IdentityGuard identityGuard() {
+    return versions.identityGuard();
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.deltaforge.store.metadata;
 
+import dev.deltaforge.store.log.IdentityGuard;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.deltaforge.errors.DamagedFileException;
@@ -37,6 +38,7 @@ public final class VersionLog {
   private final Manifests manifests;
   private final Cache<Long, Optional<TableDelta>> deltas;
   private final StoreIdentity identity;
+  private final IdentityGuard identityGuard;
   private final Origin.Place place;
   private final VersionHighWaterMark highWaterMark;
   private final LongSupplier oldestKept;
@@ -51,13 +53,14 @@ public final class VersionLog {
       CommitLog log,
       Manifests manifests,
       Origin.Place place,
-      Origin.Charter charter,
+      Origin.Charter charter, IdentityGuard identityGuard,
       VersionHighWaterMark highWaterMark,
       LongSupplier oldestKept) {
     this.oldestKept = oldestKept;
     this.log = log;
     this.manifests = manifests;
     this.place = place;
+    this.identityGuard = identityGuard;
     this.highWaterMark = highWaterMark;
     checked = new AtomicReference<>(new Checked(charter.origin().numbers(), 0));
     identity = charter.identity();
@@ -73,6 +76,10 @@ public final class VersionLog {
 
   StoreIdentity identity() {
     return identity;
+  }
+
+  IdentityGuard identityGuard() {
+    return identityGuard;
   }
 
   /** Returns the confirmed last version. */
@@ -163,6 +170,7 @@ public final class VersionLog {
       if (isReadyToPublish) {
         return;
       }
+      identityGuard.check();
       long used = highestUsed();
       if (mustJump(used)) {
         VersionNumbers ofCopy = numbersOfCopy(now, used);

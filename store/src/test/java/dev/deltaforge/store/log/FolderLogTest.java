@@ -58,7 +58,7 @@ class FolderLogTest extends CommitLogContract {
   }
 
   private static FolderLog logOn(Storage storage) {
-    return new FolderLog(storage.folders().orElseThrow(), "log", 0);
+    return new FolderLog(storage.folders().orElseThrow(), "log", 0, IdentityGuard.ofUninstalledLogs());
   }
 
   private static Disk diskWithAnUnsyncedEntry() {

@@ -78,6 +78,6 @@ class ObjectLogTest extends CommitLogContract {
   }
 
   private static CommitLog logOn(Storage storage) {
-    return new ObjectLog(storage, "log", 0);
+    return new ObjectLog(storage, "log", 0, IdentityGuard.ofUninstalledLogs());
   }
 }

@@ -89,11 +89,12 @@ public final class IngestCommand extends Subcommand {
   private Optional<Store> awaitNextStore(Store store, IngestServer server, CountDownLatch stop)
       throws InterruptedException {
     while (!stop.await(server.isRejected() ? 5 : 1, TimeUnit.SECONDS)) {
-      if (server.isOutdated() || server.isRejected()) {
+      boolean isOutdated = server.isOutdated() || store.identityGuard().isStopped();
+      if (isOutdated || server.isRejected()) {
         Storage storage = Storage.at(location);
         try {
           Store now = Store.open(storage);
-          if (server.isOutdated() || !now.identity().equals(store.identity())) {
+          if (isOutdated || !now.identity().equals(store.identity())) {
             return Optional.of(now);
           }
         } catch (DeltaForgeException e) {

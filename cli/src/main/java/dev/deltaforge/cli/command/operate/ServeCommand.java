@@ -1,5 +1,7 @@
 package dev.deltaforge.cli.command.operate;
 
+import java.util.concurrent.TimeUnit;
+import dev.deltaforge.store.log.IdentityGuard;
 import dev.deltaforge.cli.command.KeepOption;
 import dev.deltaforge.cli.command.PoisonOptions;
 import dev.deltaforge.cli.command.RecordBudgetOption;
@@ -161,10 +163,20 @@ public final class ServeCommand extends Subcommand {
       report(
           Map.of("url", server.url()), () -> "Serving %s at %s".formatted(location, server.url()));
 
-      stop.await();
+      awaitEnd(stop, store.identityGuard());
       standby.ifPresent(Standby::close);
     }
+    store.identityGuard().checkNotStopped();
     return DONE;
+  }
+
+  /** The server's own looks at the logs notice a store that has been replaced. */
+  private static void awaitEnd(CountDownLatch stop, IdentityGuard guard)
+      throws InterruptedException {
+    boolean ends = false;
+    while (!ends) {
+      ends = stop.await(1, TimeUnit.SECONDS) || guard.isStopped();
+    }
   }
 
   /** Not a shutdown hook, which would race with those by which Spark and HDFS shut down. */
