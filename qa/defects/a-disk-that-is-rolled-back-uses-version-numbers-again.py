@@ -21,8 +21,9 @@ def publish(*ids):
 
 def is_misled(then):
     sh(f"umount disk && cp snapshot.img disk.img && mount -o loop disk.img disk && {then}")
-    publish("b", "c"), publish("d"), publish("e")
-    changes = attempt("changes", STORE, "notes", "--from", str(seen))
+    publish("b", "c"), publish("d")
+    newest = publish("e")
+    changes = attempt("changes", STORE, "notes", "--from", str(seen), "--to", str(newest))
     return changes.returncode == 0 and '"id":"d"' not in changes.stdout.replace(" ", "")
 
 

@@ -1,5 +1,6 @@
 package dev.deltaforge.cli;
 
+import dev.deltaforge.store.model.StoreIdentity;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.deploy.DeploymentCatchUp;
@@ -46,7 +47,29 @@ public final class LeftBehind {
       LOG.warn("Not all of {} can be compared. {}", locations[1], e.getMessage());
     }
     lacking.forEach(it -> LOG.error("{} lacks {} of {}.", locations[0], it, locations[1]));
+    if (lacking.isEmpty()) {
+      takeOver(locations[0], locations[1]);
+    }
     System.exit(lacking.isEmpty() ? 0 : FOUND);
+  }
+
+  /** The launcher's fence stands for a seal, but only of the store that it has fenced. */
+  static void takeOver(String restoredLocation, String oldLocation) {
+    try (Store restored = Store.open(Storage.at(restoredLocation))) {
+      restored
+          .succession()
+          .followed()
+          .filter(it -> it.location().equals(oldLocation) || isAt(it.identity(), oldLocation))
+          .ifPresent(fenced -> restored.succession().stopFollowing());
+    }
+  }
+
+  private static boolean isAt(StoreIdentity identity, String location) {
+    try (Store store = Store.open(Storage.at(location))) {
+      return store.identity().equals(identity);
+    } catch (DeltaForgeException unreadable) {
+      return false;
+    }
   }
 
   /** Describes what is lacking as it is found, so that one damaged log does not hide the other. */

@@ -67,6 +67,7 @@ class LeftBehindTest {
     for (String id : List.of("one", "two", "three")) {
       shop.submit(shop.old, id, "a");
     }
+    LeftBehind.takeOver(shop.restored.toString(), shop.old.toString());
     shop.submit(shop.restored, "two", "a");
     shop.submit(shop.restored, "one", "a");
     shop.submit(shop.restored, "three", "b");
@@ -125,6 +126,7 @@ class LeftBehindTest {
 
     assertThat(lacking(shop.restored, stray.old)).containsExactly("batch 'retried'");
     assertThat(lacking(shop.old, stray.old)).as("a store that is no copy").isEmpty();
+    LeftBehind.takeOver(shop.restored.toString(), shop.old.toString());
     shop.submit(shop.restored, "retried", "a");
     assertThat(lacking(shop.restored, stray.old)).isEmpty();
   }

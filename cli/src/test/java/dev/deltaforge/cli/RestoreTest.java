@@ -255,6 +255,7 @@ class RestoreTest {
     assertCaughtUpBy("replay", "--skip", "more");
 
     run("submit", shop.restored, dump, "--id", "dump", "--snapshot").failed(2, "refusal is final");
+    shop.rehearse();
     json("submit", shop.restored, dump, "--id", "another", "--snapshot");
   }
 
@@ -320,6 +321,7 @@ class RestoreTest {
         catchesUp ? shop.catchUp() : run("restore", shop.backup, shop.restored, "--no-catch-up");
 
     restore.succeeded();
+    shop.rehearse();
     shop.submit(shop.restored, "later", "z");
     assertThat(colours()).contains("a=", "z=");
     json("clean", shop.restored, "--keep", 1);
@@ -332,6 +334,7 @@ class RestoreTest {
     Path second = folder.resolve("second-backup");
     json("backup", shop.old, second);
     assertCaughtUpBy("copy");
+    shop.rehearse();
     shop.submit(shop.restored, "own", "a");
     shop.submit(shop.old, "late", "a");
 
@@ -423,6 +426,7 @@ class RestoreTest {
 
     assertCaughtUpBy("copy");
 
+    shop.rehearse();
     json("submit", shop.restored, dump, "--id", "another", "--snapshot", "--confirm");
     run("submit", shop.restored, dump, "--id", "dump", "--snapshot").failed(2, "refusal is final");
   }

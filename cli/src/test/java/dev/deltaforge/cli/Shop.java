@@ -62,6 +62,11 @@ final class Shop {
     json("backup", old, backup);
   }
 
+  /** Lets the restored store take batches, and leaves the old one at work. */
+  void rehearse() {
+    json("restore", backup, restored, "--no-catch-up");
+  }
+
   Cli.Result catchUp(Object... options) {
     return Cli.run(
         Stream.concat(

@@ -226,7 +226,7 @@ class SourcesTest extends SourceCase {
     assertThat(sync(whole).json().at("/source/batches").asInt()).isEqualTo(3);
 
     Path partial = folder.resolve("partial");
-    json("restore", backup, partial, "--catch-up-from", store, "--skip", id);
+    json("restore", backup, partial, "--catch-up-from", store, "--skip", id, "--take-over");
     sync(partial).failed(2, "lost its position");
     assertThat(synced(partial, "--reload")).isEqualTo("a=1 b=2 c=3");
   }

@@ -78,7 +78,7 @@ public record ConnectorRegistry(Store store) {
               return (spec.kind() == ConnectorSpec.Kind.SINK
                       ? withConsumer(registry, spec.name(), limit, known == null)
                       : registry)
-                  .withConnector(key, atHome(entry));
+                  .withConnector(key, known != null ? entry : atHome(entry));
             });
     return status(spec.kind(), spec.name());
   }
@@ -136,6 +136,18 @@ public record ConnectorRegistry(Store store) {
   /** Lets a connector run on the store at this location. */
   void resume(ConnectorSpec spec) {
     change(spec, this::atHome);
+  }
+
+  /** Stops a connector in all processes, until it is synced. */
+  public void pause(ConnectorSpec spec) {
+    change(spec, entry -> withHomes(entry, Set.of()));
+  }
+
+  /** Returns whether a connector may run at one of the {@link Homes}. */
+  public boolean runsAt(ConnectorSpec spec, String home) {
+    Registry.Entry entry =
+        store.consumers().registry().connectors().get(Registry.keyOf(spec.kind(), spec.name()));
+    return entry != null && homes().include(entry.homes(), home);
   }
 
   /** Records why a connector's last try failed, or with null that it succeeded. */
@@ -215,12 +227,18 @@ public record ConnectorRegistry(Store store) {
   }
 
   private boolean isPaused(Registry.Entry entry) {
-    return !entry.homes().contains(store.storage().location());
+    return !homes().include(entry.homes(), homes().own());
   }
 
   private Registry.Entry atHome(Registry.Entry entry) {
-    Set<String> homes = new TreeSet<>(entry.homes());
-    homes.add(store.storage().location());
+    return withHomes(entry, homes().withOwn(entry.homes()));
+  }
+
+  private Homes homes() {
+    return new Homes(store);
+  }
+
+  private static Registry.Entry withHomes(Registry.Entry entry, Set<String> homes) {
     return new Registry.Entry(entry.spec(), homes, entry.failure(), entry.notices());
   }
 

@@ -16,6 +16,8 @@ public final class SyncOrder {
   /** Only catches up, which is harmless to repeat. */
   public static final SyncOrder NONE = new SyncOrder(null, null, Resume.NONE, null);
 
+  private static final SyncOrder PLAIN = new SyncOrder(null, null, Resume.NONE, null);
+
   private final Store store;
   private final String key;
   private final Resume choice;
@@ -31,7 +33,7 @@ public final class SyncOrder {
   /** Enters a choice in the store, or finds it there. Throws {@code OUTDATED} if it is too late. */
   static SyncOrder place(Store store, ConnectorSpec spec, Resume choice, long seen) {
     if (choice == Resume.NONE) {
-      return NONE;
+      return PLAIN;
     }
     String key = Registry.keyOf(spec.kind(), spec.name());
     var asked =
@@ -58,6 +60,11 @@ public final class SyncOrder {
       throw revisions.refusalOf(key);
     }
     return revisions.of(key).sync().spent() ? Resume.NONE : choice;
+  }
+
+  /** Returns whether an operator has asked for it, if only by a plain {@code sync}. */
+  public boolean isAskedFor() {
+    return this != NONE;
   }
 
   /** Returns an id that all copies of the request share, for the commit that carries it out. */

@@ -150,9 +150,9 @@ class IngestProcessTest extends ServerCase {
   }
 
   @Test
-  void aProcessOnACopyOfTheStoreGetsNothingAccepted() {
+  void aProcessOnACopyOfTheStoreGetsNothingAccepted() throws IOException {
     Server server = rig.start();
-    IngestServer astray = rig.startIngest(copyOfTheStore(), (method, arguments) -> {}, server);
+    IngestServer astray = rig.startIngest(cloneOfTheVolume(), (method, arguments) -> {}, server);
     var direct = new Client(List.of(URI.create(astray.url())), null, Duration.ZERO);
 
     assertRefused(ErrorCode.UNAVAILABLE, () -> direct.submit(BATCH, document("1", "a")))
@@ -165,7 +165,7 @@ class IngestProcessTest extends ServerCase {
   @Test
   void whatAProcessOnACopyHasParsedIsParsedAgain() throws IOException {
     Server server = rig.start();
-    Path copy = copyOfTheStore();
+    Path copy = cloneOfTheVolume();
     rig.startIngest(
         copy,
         (method, arguments) -> {
@@ -186,12 +186,8 @@ class IngestProcessTest extends ServerCase {
   @Test
   void aProcessThatOutlivesTheRollbackOfItsDiskLosesNoBody() throws IOException {
     Server before = rig.start();
-    Path snapshot = copyOfTheStore();
+    Path snapshot = cloneOfTheVolume();
     // Unlike a copy, a disk that is rolled back shows no sign of it, and uses its numbers again.
-    for (File mark :
-        snapshot.resolve("logs").toFile().listFiles((any, name) -> name.startsWith("original-"))) {
-      Files.delete(mark.toPath());
-    }
     URI process = URI.create(startIngest(before).url());
     Rig.submit(Rig.client(before), "1", LONG_WORD);
     published(before);
@@ -314,5 +310,15 @@ class IngestProcessTest extends ServerCase {
     Client client = Rig.client(server);
     client.run("auto");
     return words(client);
+  }
+
+  /** Unlike a copy, a cloned or rolled-back disk shows no sign of it, and keeps the identity. */
+  private Path cloneOfTheVolume() throws IOException {
+    Path clone = copyOfTheStore();
+    for (File mark :
+        clone.resolve("logs").toFile().listFiles((any, name) -> name.startsWith("original-"))) {
+      Files.delete(mark.toPath());
+    }
+    return clone;
   }
 }

@@ -156,6 +156,26 @@ class SinksTest extends ServerCase {
   }
 
   @Test
+  void anOriginalPausesOnceItsCopyHasTakenOverTheTarget() throws Exception {
+    Client client = Rig.client(rig.start());
+    client.addConnector(sink, null);
+    publish(client, "red");
+    client.syncConnector(SINK, "search", Resume.NONE);
+    try (Store store = Store.open(new LocalStorage(folder.resolve("store")))) {
+      store.copyTo(new LocalStorage(folder.resolve("copy")));
+    }
+    try (Store copy = Store.open(new LocalStorage(folder.resolve("copy")));
+        LocalService service = LocalService.withoutRunner(copy, () -> null)) {
+      service.syncConnector(SINK, "search", Resume.NONE);
+    }
+
+    publish(client, "grey");
+
+    await(() -> client.connectors(SINK).get(0).paused());
+    assertThat(target.tables.get("words")).containsOnlyKeys("red");
+  }
+
+  @Test
   void aDefinitionThatCannotWorkIsRefused() {
     Client client = Rig.client(rig.start());
     publish(client, "red");

@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.store.metadata.BatchGate;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.metadata.BatchEntry;
@@ -34,6 +35,12 @@ public final class Backlog {
    * reads nothing.
    */
   public void admit(String id) {
+    BatchGate gate = logs.batches().gate();
+    // The commit checks this too, but only after the upload has been written.
+    if (!gate.seemsOpen(logs.batches().known()) && logs.batches().receipt(id).isEmpty()) {
+      gate.requireUnsealed(logs.batches().known());
+      gate.requireNotFollowing();
+    }
     if (logs.batches().knownAccepted() - logs.versions().knownInputVersion() < limits.backlog()
         || logs.batches().receipt(id).isPresent()) {
       return;

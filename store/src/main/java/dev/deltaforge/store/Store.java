@@ -171,14 +171,23 @@ public final class Store implements AutoCloseable {
 
   /** Replaces the description of the current job. */
   public void deploy(byte[] job) {
+    requireUnsealed();
     logs.deployment().update(before -> before.withJob(job));
+    requireUnsealed();
+  }
+
+  /** A takeover reads the deployment after its seal, so it has each that passes this afterwards. */
+  private void requireUnsealed() {
+    logs.batches().gate().requireUnsealed(logs.batches().head());
   }
 
   /** As {@link #deploy}, but only if the store has no job yet. Returns whether it has this one. */
   public boolean deployFirst(byte[] job) {
+    requireUnsealed();
     StoreLogs.Deployment after =
         logs.deployment()
             .update(before -> before.jobBytes().isEmpty() ? before.withJob(job) : before);
+    requireUnsealed();
     return after.equals(after.withJob(job));
   }
 
@@ -196,6 +205,7 @@ public final class Store implements AutoCloseable {
       Optional<byte[]> seenSchemas,
       byte[] job,
       Optional<byte[]> schemas) {
+    requireUnsealed();
     StoreLogs.Deployment after =
         logs.deployment()
             .update(
@@ -204,6 +214,7 @@ public final class Store implements AutoCloseable {
                             && before.equals(before.withSchemas(seenSchemas))
                         ? before.withJob(job).withSchemas(schemas)
                         : before);
+    requireUnsealed();
     return after.equals(after.withJob(job));
   }
 
@@ -472,6 +483,11 @@ public final class Store implements AutoCloseable {
   /** Returns the named readers of changes, for which clean-up keeps versions. */
   public Consumers consumers() {
     return new Consumers(this, logs, clock);
+  }
+
+  /** Returns the way for a restored store to take over from the old one. */
+  public Succession succession() {
+    return new Succession(identity(), logs.batches());
   }
 
   /** Returns where the sources stand. */

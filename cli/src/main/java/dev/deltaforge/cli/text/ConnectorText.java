@@ -40,7 +40,7 @@ public final class ConnectorText {
             "  A rollback or a restore has paused it. `deltaforge source sync` resumes it, with --replay or --skip.\n");
       } else if (connector.paused()) {
         text.append(
-            "  It is paused, since this store is a copy or has moved. `deltaforge %s sync` resumes it here.\n"
+            "  It is paused, since this store is a copy or has moved, or another has taken over. `deltaforge %s sync` resumes it here.\n"
                 .formatted(spec.kind()));
       } else if (connector.failure() != null) {
         text.append(Words.indented("Its last try failed: " + connector.failure().message()));

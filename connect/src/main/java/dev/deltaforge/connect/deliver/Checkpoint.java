@@ -1,5 +1,6 @@
 package dev.deltaforge.connect.deliver;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.connect.sink.SinkTable;
@@ -15,9 +16,10 @@ import java.util.Map;
  * @param nonce tells apart two processes' tries at one step
  * @param held the version of the last step that committed
  * @param unfinished the versions of steps since then, whose rows some keys may have
+ * @param home that of the store which began the last step; null if format 6 did
  */
 record Checkpoint(
-    long step, String nonce, Mark held, List<Mark> unfinished, Map<String, Copy> tables) {
+    long step, String nonce, Mark held, List<Mark> unfinished, Map<String, Copy> tables, @JsonInclude(JsonInclude.Include.NON_NULL) String home) {
   /** A version in some history. */
   record Mark(long version, String id) {}
 
@@ -28,7 +30,7 @@ record Checkpoint(
    * Steps are counted from the time, so that they still rise after somebody deletes a checkpoint.
    */
   static Checkpoint ofEmptyTarget() {
-    return new Checkpoint(System.currentTimeMillis(), "", new Mark(0, ""), List.of(), Map.of());
+    return new Checkpoint(System.currentTimeMillis(), "", new Mark(0, ""), List.of(), Map.of(), null);
   }
 
   static Checkpoint parse(String text) {

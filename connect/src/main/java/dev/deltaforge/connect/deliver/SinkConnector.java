@@ -1,5 +1,6 @@
 package dev.deltaforge.connect.deliver;
 
+import dev.deltaforge.connect.ConnectorRegistry;
 import dev.deltaforge.connect.Connector;
 import dev.deltaforge.connect.SyncOrder;
 import dev.deltaforge.connect.sink.Sink;
@@ -59,6 +60,9 @@ final class SinkConnector implements Connector {
       checkWanted();
       try (Sink sink = address.open()) {
         var planner = new StepPlanner(store, spec, sink, passed);
+        if (planner.isAnotherStores() && !(order.isAskedFor() && store.succession().seal().isEmpty())) {
+          throw giveWay();
+        }
         passed = planner.destination().number();
         try {
           step(planner, sink, reloads);
@@ -79,6 +83,14 @@ final class SinkConnector implements Connector {
   @Override
   public void stop() {
     writer.stop();
+  }
+
+  private DeltaForgeException giveWay() {
+    new ConnectorRegistry(store).pause(spec);
+    return new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        "Another store has taken over the target of the sink '%s', so it is paused here. Unless this store is sealed, `sink sync` takes the target back."
+            .formatted(spec.name()));
   }
 
   private void step(StepPlanner planner, Sink sink, boolean reloads) throws Exception {

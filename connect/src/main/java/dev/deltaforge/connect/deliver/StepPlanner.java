@@ -1,5 +1,7 @@
 package dev.deltaforge.connect.deliver;
 
+import dev.deltaforge.connect.ConnectorRegistry;
+import dev.deltaforge.connect.Homes;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.connect.sink.Sink;
 import dev.deltaforge.connect.sink.SinkTable;
@@ -72,6 +74,15 @@ final class StepPlanner {
     return destination;
   }
 
+  /** Returns whether a copy of this store, or its original, was the last to write the target. */
+  boolean isAnotherStores() {
+    if (before.home() == null) {
+      return saved != null && store.identity().isOfCopy();
+    }
+    return !before.home().equals(new Homes(store).own())
+        && !new ConnectorRegistry(store).runsAt(spec, before.home());
+  }
+
   /** Returns the tables of a version that a sink wants, or throws if one is missing. */
   static List<Table> tablesOf(ConnectorSpec spec, Version version) {
     spec.fields().keySet().forEach(version::table);
@@ -97,13 +108,14 @@ final class StepPlanner {
     }
     if (before.held().equals(goal)
         && before.unfinished().isEmpty()
-        && before.tables().equals(copies)) {
+        && before.tables().equals(copies) && !isAnotherStores()) {
       return Optional.empty();
     }
     Set<Checkpoint.Mark> unfinished = new LinkedHashSet<>(before.unfinished());
     if (!sink.isAtomic() && unfinished.size() <= MOST_UNFINISHED) {
       unfinished.add(goal);
     }
+    String home = new Homes(store).own();
     String nonce = UUID.randomUUID().toString();
     var step =
         new Step(
@@ -114,9 +126,9 @@ final class StepPlanner {
             tables,
             feeds.stream().map(feed -> feed.table().name()).collect(Collectors.toSet()),
             saved,
-            new Checkpoint(number, nonce, before.held(), List.copyOf(unfinished), before.tables())
+            new Checkpoint(number, nonce, before.held(), List.copyOf(unfinished), before.tables(), home)
                 .text(),
-            new Checkpoint(number, "", goal, List.of(), copies).text());
+            new Checkpoint(number, "", goal, List.of(), copies, home).text());
     return Optional.of(new Plan(step, feeds, sink.writesFiles()));
   }
 

@@ -82,11 +82,12 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
           consumerOf(config.spec().name()));
     }
 
-    /** A restored store has the same id, and so takes the consumer over. */
+    /** A copy must not move its original's consumer, whose name is older than identities. */
     private String consumerOf(String source) {
+      String reader = own.identity().isOfCopy() ? own.identity().text() : own.id();
       return "%.31s-%.8s"
           .formatted(
-              source, UUID.nameUUIDFromBytes((own.id() + source).getBytes(StandardCharsets.UTF_8)));
+              source, UUID.nameUUIDFromBytes((reader + source).getBytes(StandardCharsets.UTF_8)));
     }
 
     private static Matcher parse(ConnectorSpec spec) {

@@ -51,9 +51,6 @@ public final class AutoQuarantine {
   private static final Logger LOG = LoggerFactory.getLogger(AutoQuarantine.class);
   private static final int MAX_REASON_LENGTH = 500;
 
-  /** Starts the content of an automatic quarantine, and is followed by its version and its job. */
-  private static final String FOR_VERSION = Batch.Kind.QUARANTINE + "-for-version-";
-
   /** How often a run may have quarantines accepted. */
   private static final int MOST_ROUNDS = 10;
 
@@ -211,12 +208,12 @@ public final class AutoQuarantine {
 
   /** Returns whether a run had this batch accepted, and not an operator. */
   public static boolean isAutomatic(Batch batch) {
-    return batch.kind() == Batch.Kind.QUARANTINE && batch.content().startsWith(FOR_VERSION);
+    return batch.kind() == Batch.Kind.QUARANTINE && batch.content().startsWith(Batch.AUTOMATIC_QUARANTINE);
   }
 
   /** As {@link #isAutomatic(Batch)}, also once clean-up has left only the batch's receipt. */
   public static boolean isAutomatic(Receipt receipt) {
-    return receipt.content().startsWith(FOR_VERSION);
+    return receipt.content().startsWith(Batch.AUTOMATIC_QUARANTINE);
   }
 
   /** Returns whether this job's run had an automatic quarantine accepted. */
@@ -254,7 +251,7 @@ public final class AutoQuarantine {
   }
 
   private Batch quarantineOf(FailedRecord record) {
-    return quarantineOf(record, FOR_VERSION + (head.number() + 1) + " " + start.job().identity());
+    return quarantineOf(record, Batch.AUTOMATIC_QUARANTINE + (head.number() + 1) + " " + start.job().identity());
   }
 
   /** Returns a batch with this content, which quarantines a record that has failed. */

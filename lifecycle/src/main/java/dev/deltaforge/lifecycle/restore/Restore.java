@@ -2,6 +2,7 @@ package dev.deltaforge.lifecycle.restore;
 
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
+import java.util.function.Consumer;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.BackupCheck;
@@ -68,12 +69,13 @@ public record Restore(Store backup, String location) {
   /** Restores the backup alone, and records that this is meant. */
   public void withoutCatchUp() {
     if (ifRestored(Store::id).isEmpty()) {
-      copy(backup);
+      copy(backup, copy -> {});
     } else {
       LOG.warn("{} was restored before, and keeps all that it has got since.", location);
     }
-    try (Storage target = Storage.at(location)) {
-      target.putIfAbsent(NO_CATCH_UP, new byte[0]);
+    try (Store restored = Store.open(Storage.at(location))) {
+      restored.storage().putIfAbsent(NO_CATCH_UP, new byte[0]);
+      restored.succession().stopFollowing();
     }
   }
 
@@ -82,6 +84,7 @@ public record Restore(Store backup, String location) {
     Store old = damaged.withFilesFrom(backup, backedUp(Folders.JOBS, Folders.IDS), folder -> false);
     Method method = copyOrReplay(old, damaged, options);
     try (Store restored = Store.open(Storage.at(location))) {
+      restored.succession().follow(old);
       restored.history().copyAnswersFrom(old);
       restored.storage().delete(List.of(NO_CATCH_UP));
     }
@@ -101,7 +104,7 @@ public record Restore(Store backup, String location) {
     if (whole.isPresent()) {
       // The check took long, so the restored store is looked at again.
       if (ifRestored(restored -> isUnused(restored, old)).orElse(true)) {
-        copy(whole.get());
+        copy(whole.get(), copy -> copy.succession().follow(old));
       }
       return Method.COPY;
     }
@@ -112,11 +115,12 @@ public record Restore(Store backup, String location) {
     Optional<List<ReplayPlan.Step>> resumed = ifRestored(plan::remainingFor);
     List<ReplayPlan.Step> steps = resumed.orElseGet(() -> plan.remainingFor(backup));
     if (resumed.isEmpty()) {
-      copy(backup);
+      copy(backup, copy -> copy.succession().follow(old));
     }
     // These batches were acknowledged, so none may be turned away.
     Limits limits = Limits.ofThisProcess().withBacklog(Long.MAX_VALUE);
     try (Store restored = Store.open(Storage.at(location), limits)) {
+      restored.succession().follow(old);
       if (!steps.isEmpty()) {
         restored.sources().beginReplayOf(old);
       }
@@ -267,7 +271,7 @@ public record Restore(Store backup, String location) {
         .toList();
   }
 
-  private void copy(Store source) {
+  private void copy(Store source, Consumer<Store> beforeInstall) {
     try (Storage target = Storage.at(location)) {
       Optional<List<Long>> before = ifRestored(Store::position);
       source.restoreTo(
@@ -280,6 +284,7 @@ public record Restore(Store backup, String location) {
                   "%s was used during the restore. Leave it alone, and repeat the command."
                       .formatted(location));
             }
+            beforeInstall.accept(copy);
           });
     }
   }

@@ -388,6 +388,7 @@ class CostlyVersionsTest {
               new Restore(backup, restored.toString())
                   .catchUpFrom(store, new Restore.Options(id -> Optional.empty(), later)))
           .isEqualTo(Restore.Method.REPLAY);
+      new Restore(backup, restored.toString()).withoutCatchUp();
     }
     return new WordStore(Store.open(new LocalStorage(restored)));
   }

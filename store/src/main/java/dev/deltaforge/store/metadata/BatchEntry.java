@@ -32,6 +32,7 @@ import java.util.TreeSet;
  * @param oldestBasis the oldest version that the markers of these batches need, or 0 without any
  * @param packs by the path of each pack that these batches name, how many of them do
  * @param positions where each source stands after this entry
+ * @param seal null unless this store, or the one that it is a copy of, has been sealed
  */
 // Format 5 kept its last refusals, which shut out only tries that had begun by then.
 @JsonIgnoreProperties("refusals")
@@ -45,9 +46,10 @@ public record BatchEntry(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long basisFence,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long oldestBasis,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> packs,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, SourcePosition> positions) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, SourcePosition> positions,
+ @JsonInclude(JsonInclude.Include.NON_NULL) Seal seal) {
   static final BatchEntry FIRST =
-      new BatchEntry(0, List.of(), 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of(), Map.of());
+      new BatchEntry(0, List.of(), 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of(), Map.of(), null);
 
   public BatchEntry {
     refused = Objects.requireNonNullElse(refused, List.of());
@@ -67,7 +69,12 @@ public record BatchEntry(
         basisFence,
         0,
         Map.of(),
-        positions);
+        positions, seal);
+  }
+
+  /** As {@link #next}, but it sets the seal. */
+  BatchEntry sealed(Seal next) {
+    return new BatchEntry(accepted, List.of(), uploadFence, snapshots, Set.of(), List.of(), basisFence, 0, Map.of(), positions, next);
   }
 
   /** As {@link #next}, but it moves the basis fence. */
@@ -82,7 +89,7 @@ public record BatchEntry(
         fence,
         0,
         Map.of(),
-        positions);
+        positions, seal);
   }
 
   /** Returns where the sources stand once these batches have followed this entry. */

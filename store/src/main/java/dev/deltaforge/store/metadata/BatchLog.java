@@ -1,5 +1,7 @@
 package dev.deltaforge.store.metadata;
 
+import java.util.function.Function;
+import dev.deltaforge.store.model.StoreIdentity;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -38,16 +40,27 @@ public final class BatchLog implements AutoCloseable {
   private final CommitLog log;
   private final BatchTail tail;
   private final GroupCommitter committer;
+  private final BatchGate gate;
 
-  BatchLog(Storage storage, CommitLog log, Register<RetentionState> retentionState) {
+  BatchLog(Storage storage, CommitLog log, Register<RetentionState> retentionState, StoreIdentity identity) {
+    this.gate = new BatchGate(storage, identity);
     this.storage = storage;
     this.log = log;
     this.tail = new BatchTail(storage, log, retentionState);
-    this.committer = new GroupCommitter(storage, log, tail);
+    this.committer = new GroupCommitter(storage, log, tail, gate);
   }
 
   static void create(CommitLog log) {
     log.create(SavedJson.write(BatchEntry.FIRST), new byte[0]);
+  }
+
+  public BatchGate gate() {
+    return gate;
+  }
+
+  /** Commits a change to the seal, anew after each lost race. */
+  public void seal(Function<Optional<Seal>, Seal> change) {
+    committer.seal(change);
   }
 
   /** Returns the confirmed last entry. */

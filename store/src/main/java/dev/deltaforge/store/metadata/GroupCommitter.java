@@ -1,5 +1,6 @@
 package dev.deltaforge.store.metadata;
 
+import java.util.function.Function;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Folders;
@@ -40,6 +41,7 @@ final class GroupCommitter {
   private final Storage storage;
   private final CommitLog log;
   private final BatchTail tail;
+  private final BatchGate gate;
   private final CoalescedCall<Proposal, Map<String, Receipt>> commits =
       new CoalescedCall<>(this::commitInTurn);
   private final RightOfWay rightOfWay;
@@ -47,7 +49,8 @@ final class GroupCommitter {
   private long lastWon = -1;
   private long entriesInARow = ENTRIES_TO_BE_ALONE;
 
-  GroupCommitter(Storage storage, CommitLog log, BatchTail tail) {
+  GroupCommitter(Storage storage, CommitLog log, BatchTail tail, BatchGate gate) {
+    this.gate = gate;
     this.storage = storage;
     this.log = log;
     this.tail = tail;
@@ -72,6 +75,15 @@ final class GroupCommitter {
     appendUntil(entry -> entry.basisFence() >= fence, before -> before.fencingBases(fence));
   }
 
+  /** Returns once the log has a seal that {@code change} leaves as it is. */
+  void seal(Function<Optional<Seal>, Seal> change) {
+    appendInTurn(
+        before -> {
+          Seal next = change.apply(gate.sealIn(before));
+          return next.equals(before.seal()) ? Optional.empty() : Optional.of(before.sealed(next));
+        });
+  }
+
   private void appendUntil(Predicate<BatchEntry> isDone, UnaryOperator<BatchEntry> next) {
     while (true) {
       Map.Entry<Long, BatchEntry> last = tail.advanceTo(log.head());
@@ -85,9 +97,14 @@ final class GroupCommitter {
 
   /** Returns once the log has one more entry of this release, which changes nothing. */
   void raiseFormat() {
+    appendInTurn(before -> Optional.of(before.next(before.uploadFence())));
+  }
+
+  /** Busy writers give way to it. */
+  private void appendInTurn(Function<BatchEntry, Optional<BatchEntry>> next) {
     RightOfWay turn = new RightOfWay(storage);
     try {
-      for (long start = System.nanoTime(); !tryToAppendNothing(); start = System.nanoTime()) {
+      for (long start = System.nanoTime(); !tryToAppend(next); start = System.nanoTime()) {
         turn.lost(Duration.ofNanos(System.nanoTime() - start));
       }
     } finally {
@@ -95,11 +112,9 @@ final class GroupCommitter {
     }
   }
 
-  private boolean tryToAppendNothing() {
+  private boolean tryToAppend(Function<BatchEntry, Optional<BatchEntry>> next) {
     Map.Entry<Long, BatchEntry> last = tail.advanceTo(log.head());
-    BatchEntry before = last.getValue();
-    BatchEntry entry = before.next(before.uploadFence());
-    return append(last.getKey() + 1, entry, List.of());
+    return next.apply(last.getValue()).map(entry -> append(last.getKey() + 1, entry, List.of())).orElse(true);
   }
 
   /**
@@ -189,10 +204,17 @@ final class GroupCommitter {
                 .min(Long::compare)
                 .orElse(0L),
             packsOf(batches),
-            before.positionsAfter(batches));
+            before.positionsAfter(batches), null);
     if (added.isEmpty() && refused.isEmpty()) {
       return Optional.of(receipts);
-    } else if (!append(last.getKey() + 1, entry, batches)) {
+    }
+    gate.requireUnsealed(before);
+    // Each store's runs make their own quarantines.
+    if (!refused.isEmpty()
+        || !batches.stream().allMatch(it -> it.content().startsWith(Batch.AUTOMATIC_QUARANTINE))) {
+      gate.requireNotFollowing();
+    }
+    if (!append(last.getKey() + 1, entry, batches)) {
       entriesInARow = 0;
       return Optional.empty();
     }

@@ -197,7 +197,7 @@ public record StoreLogs(
     return new StoreLogs(
         home,
         charter.metadata(),
-        new BatchLog(storage, log.apply(BATCHES), retentionState),
+        new BatchLog(storage, log.apply(BATCHES), retentionState, charter.identity()),
         new VersionLog(
             log.apply(VERSIONS),
             new Manifests(storage),

@@ -33,6 +33,9 @@ public record Batch(
     @JsonInclude(JsonInclude.Include.NON_NULL) Operation operation,
     @JsonInclude(JsonInclude.Include.NON_NULL) SourceMove source)
     implements Serializable {
+  /** Starts the content of a run's quarantine, and is followed by its version and its job. */
+  public static final String AUTOMATIC_QUARANTINE = Kind.QUARANTINE + "-for-version-";
+
   /** What a batch does, as it is shown to users. */
   public enum Kind {
     CHANGES,

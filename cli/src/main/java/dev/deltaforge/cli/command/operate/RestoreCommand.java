@@ -1,6 +1,7 @@
 package dev.deltaforge.cli.command.operate;
 
 import dev.deltaforge.cli.command.RecordBudgetOption;
+import dev.deltaforge.lifecycle.restore.Takeover;
 import dev.deltaforge.cli.command.Subcommand;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -42,6 +43,11 @@ public final class RestoreCommand extends Subcommand {
           "The store that the backup was made of. It may be damaged, but must have its logs.")
   String oldLocation;
 
+  @Option(
+      names = "--take-over",
+      description = "Seal OLD for good, and catch up once more. Until then NEW takes no batch of its own.")
+  boolean takesOver;
+
   @Option(names = "--no-catch-up", description = "Do without all that followed the backup.")
   boolean noCatchUp;
 
@@ -75,8 +81,8 @@ public final class RestoreCommand extends Subcommand {
         noCatchUp == (oldLocation == null),
         "Name the old store with --catch-up-from. If nothing of it is left or wanted, use --no-catch-up instead.");
     require(
-        !noCatchUp || (batches == null && skipped.isEmpty()),
-        "--batches and --skip need --catch-up-from.");
+        !noCatchUp || (batches == null && skipped.isEmpty() && !takesOver),
+        "--batches, --skip and --take-over need --catch-up-from.");
     try (Store backup = Store.open(Storage.at(backupLocation))) {
       Restore restore = new Restore(backup, location);
       String method = "none";
@@ -84,9 +90,12 @@ public final class RestoreCommand extends Subcommand {
         restore.withoutCatchUp();
       } else {
         try (Store old = openOld()) {
-          var options =
-              new Restore.Options(filesById(), Set.copyOf(skipped), recordBudget.budget());
-          method = restore.catchUpFrom(old, options).name().toLowerCase(Locale.ROOT);
+          var options = new Restore.Options(filesById(), Set.copyOf(skipped), recordBudget.budget());
+          var takeover = new Takeover(restore, old, options);
+          if (!takeover.finishIfHandedOver()) {
+            Restore.Method used = takesOver ? takeover.run() : restore.catchUpFrom(old, options);
+            method = used.name().toLowerCase(Locale.ROOT);
+          }
         }
       }
       return report(backup, method);
@@ -95,6 +104,9 @@ public final class RestoreCommand extends Subcommand {
 
   private int report(Store backup, String method) {
     try (Store store = Store.open(Storage.at(location))) {
+      if (store.succession().followed().isPresent()) {
+        warn(List.of("%s takes no batch of its own until you repeat this with --take-over, which seals %s.".formatted(location, oldLocation)));
+      }
       Version head = store.head();
       long accepted = store.accepted();
       long later = accepted - backup.accepted();

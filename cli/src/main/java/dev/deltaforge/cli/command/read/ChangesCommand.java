@@ -32,7 +32,7 @@ public final class ChangesCommand extends TargetCommand {
   @Option(
       names = "--from-id",
       paramLabel = "ID",
-      description = "Fail unless version N has this id. A script that keeps a copy should give it.")
+      description = "Fail unless version N has this id. Away from a terminal, --from needs it or --to.")
   String fromId;
 
   @Option(names = "--to", paramLabel = "M", description = "Default: the newest version.")
@@ -52,15 +52,26 @@ public final class ChangesCommand extends TargetCommand {
 
   @Override
   protected int call(Service service) throws IOException {
+    boolean follows = from != null && to == null;
+    require(
+        !follows || from == 0 || fromId != null || out().isTerminal(),
+        """
+        Give --from-id too: a rebuilt or restored store can have another version with that number. \
+        Save the id that this command reports with each version; `status --json` has it too. \
+        For a single look, give --to instead.""");
     long end = orNewest(to, service);
     long start = from != null ? from : service.version(end).path("previous").asLong();
     String startId =
         fromId != null || start == 0 ? fromId : service.version(start).path("id").asText();
+    String endId;
     if (upserts || !fields.isEmpty()) {
       require(key.isEmpty(), "A KEY does not go with --upserts or --fields.");
-      service.upserts(table, fields, start, startId, end, out().bytes());
+      endId = service.upserts(table, fields, start, startId, end, out().bytes());
     } else {
-      service.changes(table, key, start, startId, end, out().bytes());
+      endId = service.changes(table, key, start, startId, end, out().bytes());
+    }
+    if (follows) {
+      err().println("Go on with --from %d --from-id %s".formatted(end, endId));
     }
     return DONE;
   }

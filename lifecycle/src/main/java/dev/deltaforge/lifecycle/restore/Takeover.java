@@ -1,0 +1,71 @@
+package dev.deltaforge.lifecycle.restore;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.metadata.Seal;
+import dev.deltaforge.store.model.StoreIdentity;
+import java.util.Optional;
+
+/**
+ * Lets a restored store take the place of the old one, with every batch that the old one has ever
+ * confirmed. Wherever it is cut short, at most one of the two accepts batches, and a repeat goes
+ * on.
+ */
+public record Takeover(Restore restore, Store old, Restore.Options options) {
+  /** Returns whether the old store names the restored one as its successor, and then opens that. */
+  public boolean finishIfHandedOver() {
+    Optional<StoreIdentity> successor = old.succession().seal().map(Seal::successor);
+    try (Storage target = Storage.at(restore.location())) {
+      if (successor.isEmpty() || !Store.exists(target)) {
+        return false;
+      }
+    }
+    try (Store restored = openRestored()) {
+      boolean isSuccessor = restored.identity().equals(successor.get());
+      if (isSuccessor) {
+        restored.succession().stopFollowing();
+      }
+      return isSuccessor;
+    }
+  }
+
+  public Restore.Method run() {
+    // So a restore that cannot succeed leaves the old store at work.
+    var unused = restore.catchUpFrom(old, options);
+    seal();
+    Restore.Method method;
+    try {
+      method = restore.catchUpFrom(old, options);
+    } catch (DeltaForgeException e) {
+      throw e.reworded(
+          "%s is sealed, so neither store accepts batches until this command succeeds. %s"
+              .formatted(old.storage().location(), e.getMessage()));
+    }
+    try (Store restored = openRestored()) {
+      old.succession().handOverTo(restored);
+      restored.succession().stopFollowing();
+    }
+    return method;
+  }
+
+  private void seal() {
+    boolean wasSealed = old.succession().seal().isPresent();
+    try (Storage target = Storage.at(restore.location())) {
+      old.succession().sealFor(target.location());
+    } catch (DeltaForgeException e) {
+      throw wasSealed
+          ? e
+          : e.reworded(
+              """
+              Cannot seal %s, so %s has caught up but has not taken over. %s
+              If that lasts, stop all that writes to the old store, catch up once more, and then \
+              restore with --no-catch-up, which keeps all that the restored store has got."""
+                  .formatted(old.storage().location(), restore.location(), e.getMessage()));
+    }
+  }
+
+  private Store openRestored() {
+    return Store.open(Storage.at(restore.location()));
+  }
+}

@@ -1,0 +1,73 @@
+package dev.deltaforge.store;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.metadata.BatchGate;
+import dev.deltaforge.store.metadata.BatchLog;
+import dev.deltaforge.store.metadata.Seal;
+import dev.deltaforge.store.model.StoreIdentity;
+import java.util.Optional;
+
+/** The steps by which the right to accept batches passes from a store to its restored copy. */
+public final class Succession {
+  private final StoreIdentity identity;
+  private final BatchLog batches;
+
+  Succession(StoreIdentity identity, BatchLog batches) {
+    this.identity = identity;
+    this.batches = batches;
+  }
+
+  /** Keeps this store from taking batches, except through this object, which replays the old. */
+  public void follow(Store old) {
+    batches.gate().follow(new BatchGate.Followed(old.identity(), old.storage().location()));
+  }
+
+  public Optional<BatchGate.Followed> followed() {
+    return batches.gate().followed();
+  }
+
+  /** Lets this store take batches of its own. */
+  public void stopFollowing() {
+    batches.gate().stopFollowing();
+  }
+
+  /** Returns this store's confirmed seal, if it has one. */
+  public Optional<Seal> seal() {
+    return batches.gate().sealIn(batches.head());
+  }
+
+  /** Returns once no process can add a batch to this store. */
+  public void sealFor(String location) {
+    batches.seal(
+        earlier -> {
+          if (earlier.map(Seal::successor).isPresent()) {
+            throw takenBy(earlier.get());
+          }
+          return new Seal(identity, location, null);
+        });
+  }
+
+  /** Names the one store that goes on from this sealed one. */
+  public void handOverTo(Store successor) {
+    Seal done = new Seal(identity, successor.storage().location(), successor.identity());
+    batches.seal(
+        earlier -> {
+          Seal seal = earlier.orElseThrow();
+          if (seal.successor() != null && !seal.equals(done)) {
+            throw takenBy(seal);
+          }
+          return done;
+        });
+  }
+
+  private static DeltaForgeException takenBy(Seal seal) {
+    return new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        """
+        Another store has taken over already, at %s, and may have accepted more. Catch up from \
+        that one. If it is lost, repeat the command with --no-catch-up as its only option, which \
+        keeps all that the restored store has got."""
+            .formatted(seal.location()));
+  }
+}
