@@ -1,6 +1,5 @@
 package dev.deltaforge.cli;
 
-import dev.deltaforge.store.model.StoreIdentity;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.deploy.DeploymentCatchUp;
@@ -11,6 +10,7 @@ import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.model.StoreIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -60,13 +60,24 @@ class BackupTest {
     json("submit", restored, book.batch("c", "fox"));
     long first = json("run", restored).get("version").asLong();
 
-    run("changes", restored, "words", "--from", 2, "--from-id", "any").failed(2, "no version 2", "restored");
+    run("changes", restored, "words", "--from", 2, "--from-id", "any")
+        .failed(2, "no version 2", "restored");
     run("rollback", restored, "--to", 2).failed(2, "version 2", "restored");
     run("pin", restored, "--version", 2).failed(2, "restored");
     assertThat(run("changes", restored, "words").out()).contains("fox").hasLineCount(1);
     json("submit", restored, book.batch("d", "hen"));
     assertThat(json("run", restored).get("version").asLong()).isEqualTo(first + 1);
-    assertThat(run("changes", restored, "words", "--from", 1, "--to", json("status", restored).get("version")).lines()).hasSize(2);
+    assertThat(
+            run(
+                    "changes",
+                    restored,
+                    "words",
+                    "--from",
+                    1,
+                    "--to",
+                    json("status", restored).get("version"))
+                .lines())
+        .hasSize(2);
     assertThat(json("history", restored).get("versions")).hasSize(3);
     assertThat(json("batches", restored).at("/batches/2/version").asLong()).isOne();
 

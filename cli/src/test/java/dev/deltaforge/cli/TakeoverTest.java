@@ -1,8 +1,5 @@
 package dev.deltaforge.cli;
 
-import dev.deltaforge.api.input.Input;
-import dev.deltaforge.api.Pipeline;
-import dev.deltaforge.api.Job;
 import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -112,8 +109,18 @@ class TakeoverTest {
     Path up = folder.resolve("up");
     Path down = folder.resolve("down");
     Path copy = folder.resolve("copy");
+    Path jar = folder.resolve("relay.jar");
+    try (var out = new JarOutputStream(Files.newOutputStream(jar))) {
+      for (Class<?> type : List.of(Relay.class, Relay.Item.class)) {
+        String name = type.getName().replace('.', '/') + ".class";
+        out.putNextEntry(new JarEntry(name));
+        try (var in = type.getResourceAsStream("/" + name)) {
+          in.transferTo(out);
+        }
+      }
+    }
     for (Path store : List.of(up, down)) {
-      json("init", store, "--pipeline", Relay.class.getName(), "--partitions", 1);
+      json("init", store, "--pipeline", Relay.class.getName(), "--jar", jar, "--partitions", 1);
     }
     submit(up, "first").succeeded();
     json("run", up);
@@ -123,16 +130,6 @@ class TakeoverTest {
     json("source", "sync", copy, "chain");
 
     assertThat(json("status", up).get("consumers").size()).isEqualTo(2);
-  }
-
-  /** Publishes its input. */
-  public static final class Relay implements Job {
-    public record Item(String id) {}
-
-    @Override
-    public void define(Pipeline pipeline) {
-      pipeline.output("out", pipeline.input(Input.of("in", Item.class, "id")), "id");
-    }
   }
 
   private static String tableOf(Path location) {

@@ -1,9 +1,9 @@
 package dev.deltaforge.store;
 
-import dev.deltaforge.store.metadata.BatchGate;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.metadata.BatchEntry;
+import dev.deltaforge.store.metadata.BatchGate;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Batch;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.deltaforge.store;
 
-import dev.deltaforge.store.log.IdentityGuard;
 import dev.deltaforge.protocol.BatchList;
 import dev.deltaforge.protocol.CleanUp;
 import dev.deltaforge.protocol.RolledBack;
@@ -11,6 +10,7 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.OverlayStorage;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.io.Watch;
+import dev.deltaforge.store.log.IdentityGuard;
 import dev.deltaforge.store.log.LogStore;
 import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.metadata.Attempt;

@@ -1,8 +1,8 @@
 package dev.deltaforge.connect.deliver;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.store.log.SavedJson;
 import java.util.List;
@@ -19,7 +19,12 @@ import java.util.Map;
  * @param home that of the store which began the last step; null if format 6 did
  */
 record Checkpoint(
-    long step, String nonce, Mark held, List<Mark> unfinished, Map<String, Copy> tables, @JsonInclude(JsonInclude.Include.NON_NULL) String home) {
+    long step,
+    String nonce,
+    Mark held,
+    List<Mark> unfinished,
+    Map<String, Copy> tables,
+    @JsonInclude(JsonInclude.Include.NON_NULL) String home) {
   /** A version in some history. */
   record Mark(long version, String id) {}
 
@@ -30,7 +35,8 @@ record Checkpoint(
    * Steps are counted from the time, so that they still rise after somebody deletes a checkpoint.
    */
   static Checkpoint ofEmptyTarget() {
-    return new Checkpoint(System.currentTimeMillis(), "", new Mark(0, ""), List.of(), Map.of(), null);
+    return new Checkpoint(
+        System.currentTimeMillis(), "", new Mark(0, ""), List.of(), Map.of(), null);
   }
 
   static Checkpoint parse(String text) {

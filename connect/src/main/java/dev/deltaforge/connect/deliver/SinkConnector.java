@@ -1,7 +1,7 @@
 package dev.deltaforge.connect.deliver;
 
-import dev.deltaforge.connect.ConnectorRegistry;
 import dev.deltaforge.connect.Connector;
+import dev.deltaforge.connect.ConnectorRegistry;
 import dev.deltaforge.connect.SyncOrder;
 import dev.deltaforge.connect.sink.Sink;
 import dev.deltaforge.connect.sink.Step;
@@ -60,7 +60,8 @@ final class SinkConnector implements Connector {
       checkWanted();
       try (Sink sink = address.open()) {
         var planner = new StepPlanner(store, spec, sink, passed);
-        if (planner.isAnotherStores() && !(order.isAskedFor() && store.succession().seal().isEmpty())) {
+        if (planner.isAnotherStores()
+            && !(order.isAskedFor() && store.succession().seal().isEmpty())) {
           throw giveWay();
         }
         passed = planner.destination().number();

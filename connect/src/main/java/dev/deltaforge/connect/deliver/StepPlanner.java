@@ -1,8 +1,8 @@
 package dev.deltaforge.connect.deliver;
 
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.connect.ConnectorRegistry;
 import dev.deltaforge.connect.Homes;
-import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.connect.sink.Sink;
 import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.connect.sink.Step;
@@ -108,7 +108,8 @@ final class StepPlanner {
     }
     if (before.held().equals(goal)
         && before.unfinished().isEmpty()
-        && before.tables().equals(copies) && !isAnotherStores()) {
+        && before.tables().equals(copies)
+        && !isAnotherStores()) {
       return Optional.empty();
     }
     Set<Checkpoint.Mark> unfinished = new LinkedHashSet<>(before.unfinished());
@@ -126,7 +127,8 @@ final class StepPlanner {
             tables,
             feeds.stream().map(feed -> feed.table().name()).collect(Collectors.toSet()),
             saved,
-            new Checkpoint(number, nonce, before.held(), List.copyOf(unfinished), before.tables(), home)
+            new Checkpoint(
+                    number, nonce, before.held(), List.copyOf(unfinished), before.tables(), home)
                 .text(),
             new Checkpoint(number, "", goal, List.of(), copies, home).text());
     return Optional.of(new Plan(step, feeds, sink.writesFiles()));

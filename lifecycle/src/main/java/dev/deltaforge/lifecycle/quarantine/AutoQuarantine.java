@@ -208,7 +208,8 @@ public final class AutoQuarantine {
 
   /** Returns whether a run had this batch accepted, and not an operator. */
   public static boolean isAutomatic(Batch batch) {
-    return batch.kind() == Batch.Kind.QUARANTINE && batch.content().startsWith(Batch.AUTOMATIC_QUARANTINE);
+    return batch.kind() == Batch.Kind.QUARANTINE
+        && batch.content().startsWith(Batch.AUTOMATIC_QUARANTINE);
   }
 
   /** As {@link #isAutomatic(Batch)}, also once clean-up has left only the batch's receipt. */
@@ -251,7 +252,8 @@ public final class AutoQuarantine {
   }
 
   private Batch quarantineOf(FailedRecord record) {
-    return quarantineOf(record, Batch.AUTOMATIC_QUARANTINE + (head.number() + 1) + " " + start.job().identity());
+    return quarantineOf(
+        record, Batch.AUTOMATIC_QUARANTINE + (head.number() + 1) + " " + start.job().identity());
   }
 
   /** Returns a batch with this content, which quarantines a record that has failed. */

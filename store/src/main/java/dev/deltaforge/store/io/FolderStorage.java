@@ -1,10 +1,10 @@
 package dev.deltaforge.store.io;
 
-import java.util.OptionalLong;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * A storage that is a file system: a local disk or HDFS.

@@ -1,6 +1,5 @@
 package dev.deltaforge.store.io;
 
-import java.util.function.ToLongFunction;
 import static dev.deltaforge.store.io.LocalFiles.failure;
 import static dev.deltaforge.store.io.LocalFiles.syncFolder;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
@@ -34,6 +33,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** A directory on a local POSIX file system, where create-if-absent is a hard link. */
@@ -264,8 +264,7 @@ public final class LocalStorage implements FolderStorage {
   private OptionalLong stamp(String path, ToLongFunction<BasicFileAttributes> of) {
     Path file = resolve(path);
     try {
-      return OptionalLong.of(
-          of.applyAsLong(Files.readAttributes(file, BasicFileAttributes.class)));
+      return OptionalLong.of(of.applyAsLong(Files.readAttributes(file, BasicFileAttributes.class)));
     } catch (NoSuchFileException missing) {
       return OptionalLong.empty();
     } catch (IOException e) {

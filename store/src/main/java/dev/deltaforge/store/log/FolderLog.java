@@ -1,6 +1,5 @@
 package dev.deltaforge.store.log;
 
-import java.util.concurrent.atomic.AtomicReference;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.store.io.FolderStorage;
@@ -8,6 +7,7 @@ import dev.deltaforge.store.io.Folders;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
 /**

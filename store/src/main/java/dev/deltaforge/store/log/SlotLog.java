@@ -1,13 +1,12 @@
 package dev.deltaforge.store.log;
 
-import java.util.concurrent.atomic.AtomicReference;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * A commit log with a file for each entry, as {@link Epochs} lays them out. It commits, and settles

@@ -47,9 +47,10 @@ public record BatchEntry(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long oldestBasis,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> packs,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, SourcePosition> positions,
- @JsonInclude(JsonInclude.Include.NON_NULL) Seal seal) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) Seal seal) {
   static final BatchEntry FIRST =
-      new BatchEntry(0, List.of(), 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of(), Map.of(), null);
+      new BatchEntry(
+          0, List.of(), 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of(), Map.of(), null);
 
   public BatchEntry {
     refused = Objects.requireNonNullElse(refused, List.of());
@@ -69,12 +70,24 @@ public record BatchEntry(
         basisFence,
         0,
         Map.of(),
-        positions, seal);
+        positions,
+        seal);
   }
 
   /** As {@link #next}, but it sets the seal. */
   BatchEntry sealed(Seal next) {
-    return new BatchEntry(accepted, List.of(), uploadFence, snapshots, Set.of(), List.of(), basisFence, 0, Map.of(), positions, next);
+    return new BatchEntry(
+        accepted,
+        List.of(),
+        uploadFence,
+        snapshots,
+        Set.of(),
+        List.of(),
+        basisFence,
+        0,
+        Map.of(),
+        positions,
+        next);
   }
 
   /** As {@link #next}, but it moves the basis fence. */
@@ -89,7 +102,8 @@ public record BatchEntry(
         fence,
         0,
         Map.of(),
-        positions, seal);
+        positions,
+        seal);
   }
 
   /** Returns where the sources stand once these batches have followed this entry. */

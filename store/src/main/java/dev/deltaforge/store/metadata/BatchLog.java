@@ -1,7 +1,5 @@
 package dev.deltaforge.store.metadata;
 
-import java.util.function.Function;
-import dev.deltaforge.store.model.StoreIdentity;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -18,6 +16,7 @@ import dev.deltaforge.store.metadata.GroupCommitter.Place;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.StoreIdentity;
 import dev.deltaforge.zset.BlockCache;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -42,7 +42,11 @@ public final class BatchLog implements AutoCloseable {
   private final GroupCommitter committer;
   private final BatchGate gate;
 
-  BatchLog(Storage storage, CommitLog log, Register<RetentionState> retentionState, StoreIdentity identity) {
+  BatchLog(
+      Storage storage,
+      CommitLog log,
+      Register<RetentionState> retentionState,
+      StoreIdentity identity) {
     this.gate = new BatchGate(storage, identity);
     this.storage = storage;
     this.log = log;

@@ -1,6 +1,5 @@
 package dev.deltaforge.store.metadata;
 
-import java.util.function.Function;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Folders;
@@ -25,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -114,7 +114,9 @@ final class GroupCommitter {
 
   private boolean tryToAppend(Function<BatchEntry, Optional<BatchEntry>> next) {
     Map.Entry<Long, BatchEntry> last = tail.advanceTo(log.head());
-    return next.apply(last.getValue()).map(entry -> append(last.getKey() + 1, entry, List.of())).orElse(true);
+    return next.apply(last.getValue())
+        .map(entry -> append(last.getKey() + 1, entry, List.of()))
+        .orElse(true);
   }
 
   /**
@@ -204,7 +206,8 @@ final class GroupCommitter {
                 .min(Long::compare)
                 .orElse(0L),
             packsOf(batches),
-            before.positionsAfter(batches), null);
+            before.positionsAfter(batches),
+            null);
     if (added.isEmpty() && refused.isEmpty()) {
       return Optional.of(receipts);
     }

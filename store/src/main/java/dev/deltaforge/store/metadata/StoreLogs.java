@@ -1,8 +1,5 @@
 package dev.deltaforge.store.metadata;
 
-import java.util.function.Supplier;
-import java.util.OptionalLong;
-import dev.deltaforge.store.log.IdentityGuard;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -12,6 +9,7 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.io.Watch;
 import dev.deltaforge.store.log.CommitLog;
 import dev.deltaforge.store.log.EntryFile;
+import dev.deltaforge.store.log.IdentityGuard;
 import dev.deltaforge.store.log.LogStore;
 import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.log.SavedJson;
@@ -23,8 +21,10 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -182,11 +182,17 @@ public record StoreLogs(
 
   private static StoreLogs open(
       Storage storage, String home, Origin.Charter charter, IdentityGuard identity) {
-    FormatUpgrade upgrade = new FormatUpgrade(() -> open(storage, home, charter, identity, log -> log));
+    FormatUpgrade upgrade =
+        new FormatUpgrade(() -> open(storage, home, charter, identity, log -> log));
     return upgrade.of(open(storage, home, charter, identity, upgrade::before));
   }
 
-  private static StoreLogs open(Storage storage, String home, Origin.Charter charter, IdentityGuard identity, UnaryOperator<CommitLog> guard) {
+  private static StoreLogs open(
+      Storage storage,
+      String home,
+      Origin.Charter charter,
+      IdentityGuard identity,
+      UnaryOperator<CommitLog> guard) {
     LogStore logs = LogStore.of(storage);
     Origin.Place place = new Origin.Place(storage, logs, home);
     Map<String, Long> heads = charter.origin().heads();

@@ -1,12 +1,12 @@
 package dev.deltaforge.store.metadata;
 
-import dev.deltaforge.store.log.IdentityGuard;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.log.CommitLog;
 import dev.deltaforge.store.log.EntryFile;
+import dev.deltaforge.store.log.IdentityGuard;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.StoreIdentity;
@@ -53,7 +53,8 @@ public final class VersionLog {
       CommitLog log,
       Manifests manifests,
       Origin.Place place,
-      Origin.Charter charter, IdentityGuard identityGuard,
+      Origin.Charter charter,
+      IdentityGuard identityGuard,
       VersionHighWaterMark highWaterMark,
       LongSupplier oldestKept) {
     this.oldestKept = oldestKept;

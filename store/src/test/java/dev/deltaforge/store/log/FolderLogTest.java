@@ -58,7 +58,8 @@ class FolderLogTest extends CommitLogContract {
   }
 
   private static FolderLog logOn(Storage storage) {
-    return new FolderLog(storage.folders().orElseThrow(), "log", 0, IdentityGuard.ofUninstalledLogs());
+    return new FolderLog(
+        storage.folders().orElseThrow(), "log", 0, IdentityGuard.ofUninstalledLogs());
   }
 
   private static Disk diskWithAnUnsyncedEntry() {

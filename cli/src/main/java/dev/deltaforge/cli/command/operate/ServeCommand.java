@@ -1,7 +1,5 @@
 package dev.deltaforge.cli.command.operate;
 
-import java.util.concurrent.TimeUnit;
-import dev.deltaforge.store.log.IdentityGuard;
 import dev.deltaforge.cli.command.KeepOption;
 import dev.deltaforge.cli.command.PoisonOptions;
 import dev.deltaforge.cli.command.RecordBudgetOption;
@@ -23,6 +21,7 @@ import dev.deltaforge.server.standby.Standby;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.cache.DiskCache;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.log.IdentityGuard;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.NativeCode;
 import dev.deltaforge.zset.io.FileIO;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -32,7 +32,8 @@ public final class ChangesCommand extends TargetCommand {
   @Option(
       names = "--from-id",
       paramLabel = "ID",
-      description = "Fail unless version N has this id. Away from a terminal, --from needs it or --to.")
+      description =
+          "Fail unless version N has this id. Away from a terminal, --from needs it or --to.")
   String fromId;
 
   @Option(names = "--to", paramLabel = "M", description = "Default: the newest version.")
