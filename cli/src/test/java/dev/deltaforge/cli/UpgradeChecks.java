@@ -124,7 +124,7 @@ abstract class UpgradeChecks {
 
   Map<String, List<JsonNode>> export(Object store, String option) throws IOException {
     Path out = Files.createTempDirectory(folder, "export");
-    json("export", store, "--out", out, option);
+    json("export", store, "--out", out, option, "--confirm");
     return tablesIn(out);
   }
 
