@@ -5,9 +5,14 @@ import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.store.RetentionOptions;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -121,11 +126,17 @@ class BadLuckTest {
   }
 
   @Test
-  void runsKeepFortyEightVersions() throws IOException {
+  void runsKeepAnHourAndFortyEightVersions() throws IOException {
     for (int version = 2; version <= 50; version++) {
       book.publish(book.batch("a", "v" + version));
     }
 
+    assertThat(run("get", book.store, "words", "v2", "--version", 2).lines()).hasSize(1);
+
+    Clock later = Clock.offset(Clock.systemUTC(), Duration.ofMinutes(61));
+    try (Store store = Store.open(Storage.at(book.store.toString()), later)) {
+      store.clean(RetentionOptions.NONE);
+    }
     assertThat(json("history", book.store).get("versions")).hasSize(48);
     assertThat(run("get", book.store, "words", "v3", "--version", 3).lines()).hasSize(1);
     book.assertExact();

@@ -4,6 +4,9 @@ import static dev.deltaforge.cli.Cli.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.store.Branch;
+import dev.deltaforge.store.Retention;
+import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.RetentionState;
@@ -48,6 +51,39 @@ class RetentionTest {
         });
     assertThat(oldestAfterClean(book.store, "--keep=1")).isEqualTo(5);
     assertThat(oldestAfterClean(book.store, "--keep=1", "--keep-for=0")).isEqualTo(8);
+  }
+
+  @Test
+  void aRunningServerFollowsWhatALaterOneWasTold() throws Exception {
+    Notebook book = new Notebook(folder);
+
+    serving(
+        book,
+        "--keep=1",
+        url -> {
+          try (Store store = Store.open(Storage.at(book.store.toString()))) {
+            store.rememberRetention(RetentionOptions.of(Retention.newest(3)));
+          }
+          for (int version = 1; version <= 5; version++) {
+            json("run", url, "--mode=full");
+          }
+          assertThat(oldestAfterClean(url)).isEqualTo(3);
+        });
+  }
+
+  @Test
+  void cancellingADeploymentLeavesALivingBuildItsFilesUntilItHasSavedItsAnswers()
+      throws IOException {
+    Notebook book = new Notebook(folder);
+    book.publish(book.batch("a", "v1"));
+    try (Store store = Store.open(Storage.at(book.store.toString()));
+        Branch build = store.branch()) {
+      book.publish(book.batch("a", "v2"));
+
+      json("cancel", book.store, "--deployment");
+
+      assertThat(oldestAfterClean(book.store, "--keep=1")).isEqualTo(build.base().number());
+    }
   }
 
   private static void serving(Notebook book, String option, Consumer<String> use)

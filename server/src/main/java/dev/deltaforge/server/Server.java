@@ -34,8 +34,8 @@ import dev.deltaforge.server.schedule.FailedRuns;
 import dev.deltaforge.server.schedule.RepairRequester;
 import dev.deltaforge.server.schedule.Scheduler;
 import dev.deltaforge.server.schedule.Signal;
+import dev.deltaforge.server.schedule.UnsavedRetention;
 import dev.deltaforge.server.service.LocalService;
-import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.zset.io.FileIO;
 import java.time.Duration;
@@ -45,12 +45,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A running server. */
 public final class Server implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
   /**
    * What a server works with. All but the runners stay the caller's to close.
@@ -80,6 +77,7 @@ public final class Server implements AutoCloseable {
     this.election = election;
     Store store = backend.store();
     var metrics = new Metrics();
+    var retention = new UnsavedRetention(store, settings.retention());
     var wakeUp = new Signal();
     election.listen(wakeUp::raise);
     RequestLimiters limiters = RequestLimiters.forCores(Runtime.getRuntime().availableProcessors());
@@ -99,7 +97,7 @@ public final class Server implements AutoCloseable {
                 new QuarantineRoutes(service, election::arrived).routes(limiters),
                 new LeaderRoutes(election, store.storage().location(), settings.exportRoot())
                     .routes(limiters),
-                new VersionRoutes(service, store, settings.retention()).routes(limiters),
+                new VersionRoutes(service, store, retention).routes(limiters),
                 new StatusRoutes(head, election, settings.schedule(), metrics).routes(limiters),
                 tables.routes(limiters),
                 new RecoveryRoutes(service, store, backend.job(), tables, election::arrived)
@@ -115,7 +113,7 @@ public final class Server implements AutoCloseable {
             .toList();
     listener = new Listener(settings.address(), routes, metrics);
     // Only now, since a server that fails to start must change nothing.
-    remember(store, settings.retention());
+    retention.trySave();
     uploads.start();
     owners.join(listener.url());
     var watchdog = new ExecutorWatchdog(() -> election.members().size() > 1, System::nanoTime);
@@ -134,7 +132,7 @@ public final class Server implements AutoCloseable {
                 election.published();
               };
           return new Scheduler(
-              new EngineWork(store, leader, settings.retention(), metrics, wakeReaders),
+              new EngineWork(store, leader, retention, metrics, wakeReaders),
               settings.schedule(),
               election,
               wakeUp,
@@ -148,17 +146,6 @@ public final class Server implements AutoCloseable {
       throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "This server no longer leads.");
     }
     return backend.runners().apply(wait);
-  }
-
-  /** A store that cannot be written is still served, since clean-up and reads need a server. */
-  private static void remember(Store store, RetentionOptions retention) {
-    try {
-      store.rememberRetention(retention);
-    } catch (DeltaForgeException e) {
-      LOG.warn(
-          "The store cannot note what to keep until this server has cleaned up. {}",
-          e.getMessage());
-    }
   }
 
   public String url() {

@@ -95,7 +95,7 @@ final class Cleaner {
 
   private CleanUp expire(RetentionOptions options, long upTo) {
     RetentionState before = logs.retentionState().get();
-    Retention retention = options.over(before.policyOrDefault());
+    Retention retention = options.over(before);
     before.holds().forEach(this::shortenIfAbandoned);
     // Version 0 is the empty one of a new store, and nobody counts it.
     long keptBefore = Math.max(logs.versions().after(0), before.oldestKept());
@@ -117,7 +117,7 @@ final class Cleaner {
                 retentionState -> {
                   branchesBefore.addAll(retentionState.branches().keySet());
                   // A server may have asked for more since `wanted` was chosen.
-                  boolean stands = options.over(retentionState.policyOrDefault()).equals(retention);
+                  boolean stands = options.over(retentionState).equals(retention);
                   Instant written =
                       retentionState.pins().isEmpty()
                           ? now
@@ -194,7 +194,7 @@ final class Cleaner {
 
   private boolean isOlderThan(Duration age, long version, long head) {
     for (long number = version; number <= head; number = logs.versions().after(number)) {
-      Instant published = logs.versions().version(number).map(Version::published).orElse(null);
+      Instant published = logs.versions().publishedByEitherClock(number).orElse(null);
       // A time that is still to come is a fast clock's, and the next version's stands in for it.
       if (published == null || !published.isAfter(now)) {
         return published == null || Duration.between(published, now).compareTo(age) > 0;

@@ -545,10 +545,14 @@ public final class Store implements AutoCloseable {
   }
 
   /**
-   * Makes the leases of all branches run out. One that is alive renews its own, or starts again.
+   * Makes the leases of dead branches run out. A living branch ends its own, once it has moved what
+   * it wants to keep. May take seconds.
    */
   public void giveUpBranches() {
-    logs.retentionState().update(state -> state.lapsing(List.copyOf(state.branches().keySet())));
+    List<String> names = List.copyOf(logs.retentionState().get().branches().keySet());
+    if (!hasLivingBranch()) {
+      logs.retentionState().update(state -> state.lapsing(names));
+    }
   }
 
   /** Sets aside the room that clean-up needs on a full disk. Each clean-up does so too. */
@@ -591,13 +595,18 @@ public final class Store implements AutoCloseable {
     return cleaner.get();
   }
 
+  /** Returns the rule of a clean-up that is given no options. */
+  public Retention retention() {
+    return RetentionOptions.NONE.over(logs.retentionState().peek());
+  }
+
   /** Makes the rules that the options give the store's own, for the clean-ups of all processes. */
   public void rememberRetention(RetentionOptions options) {
     if (!options.equals(RetentionOptions.NONE)) {
       logs.retentionState()
           .update(
               state -> {
-                Retention next = options.over(state.policyOrDefault());
+                Retention next = options.over(state);
                 return state.withPolicy(
                     new RetentionState.Policy(next.versions(), next.age().toMillis()));
               });

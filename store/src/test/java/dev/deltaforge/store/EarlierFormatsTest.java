@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -110,8 +111,9 @@ class EarlierFormatsTest {
       throws IOException {
     advance(Store.create(new LocalStorage(folder), 1), "b", versions);
     giveFormat(format, "logs/versions");
-    Store store = Store.open(new LocalStorage(folder));
-    advance(store, "c", 2);
+    advance(open(), "c", 2);
+    Store store =
+        Store.open(new LocalStorage(folder), Clock.offset(Clock.systemUTC(), Duration.ofHours(2)));
 
     assertThat(store.clean(RetentionOptions.NONE).oldestKept()).isEqualTo(versions + 3 - kept);
 

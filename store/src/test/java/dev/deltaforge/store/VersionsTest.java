@@ -43,6 +43,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -51,7 +52,7 @@ import org.junit.jupiter.api.io.TempDir;
 class VersionsTest {
   private final Disk disk = new Disk(1);
   private final FaultyStorage storage = disk.connect();
-  private final Store store = Store.create(storage, 7);
+  private Store store = Store.create(storage, 7);
   private final Store other = Store.open(disk.connect());
 
   record Row(String key, @Descending int rank, Optional<DayOfWeek> day, List<Double> scores) {}
@@ -163,6 +164,28 @@ class VersionsTest {
     publishHoursAgo(90, -48, 80, 0);
 
     assertThat(store.clean(new Retention(1, Duration.ofHours(10))).oldestKept()).isEqualTo(3);
+  }
+
+  @Test
+  void aVersionFromASlowClockIsAsYoungAsItsEntry(@TempDir Path folder) {
+    store = Store.create(new LocalStorage(folder), 1);
+    publishHoursAgo(90, 80, 70);
+
+    assertThat(store.clean(new Retention(1, Duration.ofHours(10))).versionsExpired()).isZero();
+  }
+
+  @Test
+  void withoutAnyRuleAVersionOutlastsItsReplacementByAnHour() {
+    advance(store, "b", 52);
+
+    assertThat(store.clean(RetentionOptions.NONE).versionsExpired()).isZero();
+    var counted = new RetentionOptions(OptionalInt.of(50), Optional.empty());
+    assertThat(store.clean(counted).oldestKept()).isEqualTo(3);
+    assertThat(openLater(disk).clean(RetentionOptions.NONE).oldestKept()).isEqualTo(5);
+
+    advance(store, "c", 1);
+    store.rememberRetention(new RetentionOptions(OptionalInt.of(48), Optional.empty()));
+    assertThat(store.clean(RetentionOptions.NONE).oldestKept()).isEqualTo(6);
   }
 
   private void publishHoursAgo(int... ages) {

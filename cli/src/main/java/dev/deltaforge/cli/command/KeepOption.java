@@ -16,15 +16,11 @@ public final class KeepOption {
           "Keep the last N versions, and any that are pinned. Default: what `serve` was last told, or 48.")
   private Integer versions;
 
-  /**
-   * Off by default, since it puts no bound on how many versions take room (journal/kept-versions.md
-   * has their cost). Use it with {@code --every now}, where 48 versions may span only seconds, to
-   * leave time for a rollback.
-   */
   @Option(
       names = "--keep-for",
       paramLabel = "TIME",
-      description = "Also keep each version for this long after the next replaces it, such as 2h.")
+      description =
+          "Also keep each version for this long after the next replaces it, such as 2h. Default: what `serve` was last told, or 1h if neither option was ever given.")
   private String age;
 
   public RetentionOptions retention() {

@@ -2,7 +2,6 @@ package dev.deltaforge.lifecycle.restore;
 
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
-import java.util.function.Consumer;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.BackupCheck;
@@ -20,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;

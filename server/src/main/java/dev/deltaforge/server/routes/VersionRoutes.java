@@ -10,6 +10,7 @@ import dev.deltaforge.engine.report.VersionReport;
 import dev.deltaforge.lifecycle.deploy.BundleSweep;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
+import dev.deltaforge.server.schedule.UnsavedRetention;
 import dev.deltaforge.store.Pin;
 import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
@@ -36,12 +37,12 @@ public final class VersionRoutes {
 
   private final Service service;
   private final Store store;
-  private final RetentionOptions retention;
+  private final UnsavedRetention retention;
 
   /** Readers of one version share a pin, so that no number of them can swell the store's log. */
   private final Map<Long, Lease> leases = new HashMap<>();
 
-  public VersionRoutes(Service service, Store store, RetentionOptions retention) {
+  public VersionRoutes(Service service, Store store, UnsavedRetention retention) {
     this.service = service;
     this.store = store;
     this.retention = retention;
@@ -79,12 +80,13 @@ public final class VersionRoutes {
   private void clean(Context request) throws IOException {
     var given = new RequestParameters(request);
     int asked = given.count("keep", 0, Integer.MAX_VALUE);
-    OptionalInt keep = asked > 0 ? OptionalInt.of(asked) : retention.versions();
+    RetentionOptions unsaved = retention.options();
+    OptionalInt keep = asked > 0 ? OptionalInt.of(asked) : unsaved.versions();
     Optional<Duration> age =
         given.number("keep_seconds").stream()
             .mapToObj(Duration::ofSeconds)
             .findAny()
-            .or(retention::age);
+            .or(unsaved::age);
     Responses.json(
         request,
         BundleSweep.after(store.clean(new RetentionOptions(keep, age), lastToClean(given)), store));

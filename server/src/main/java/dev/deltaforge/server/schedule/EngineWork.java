@@ -16,7 +16,6 @@ import dev.deltaforge.server.election.Activity.Failure;
 import dev.deltaforge.server.election.LeaderRequest;
 import dev.deltaforge.server.metrics.Metrics;
 import dev.deltaforge.server.service.LocalService;
-import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Watch;
 import dev.deltaforge.store.model.Version;
@@ -31,7 +30,7 @@ import java.util.function.Function;
 public final class EngineWork implements LeaderWork {
   private final Store store;
   private final LocalService service;
-  private final RetentionOptions retention;
+  private final UnsavedRetention retention;
   private final RunRecorder recorder;
   private final Runnable onPublished;
   private final Deployments deployments;
@@ -42,7 +41,7 @@ public final class EngineWork implements LeaderWork {
   public EngineWork(
       Store store,
       LocalService service,
-      RetentionOptions retention,
+      UnsavedRetention retention,
       Metrics metrics,
       Runnable onPublished) {
     this.store = store;
@@ -120,9 +119,9 @@ public final class EngineWork implements LeaderWork {
 
   @Override
   public void clean() {
-    BundleSweep.after(store.clean(retention), store);
-    // There may have been no room at the start, or a server that is gone may have said otherwise.
-    store.rememberRetention(retention);
+    BundleSweep.after(store.clean(retention.options()), store);
+    // There may have been no room at the start.
+    retention.trySave();
   }
 
   @Override

@@ -22,7 +22,7 @@ import java.util.function.LongUnaryOperator;
  * @param pins the leases of readers and branches, by a name of their choice
  * @param holds the leases of rollbacks, by a name that ends in that of the request's upload
  * @param checkpoints the full versions, or null while every version is one
- * @param policy what servers were last told to keep, or null for the default
+ * @param policy what servers were last told to keep, or null if they never were
  * @param registry the consumers and connectors, or null if there are none
  */
 public record RetentionState(
@@ -138,8 +138,7 @@ public record RetentionState(
   }
 
   public RetentionState withPolicy(Policy next) {
-    Policy saved = next.equals(Policy.DEFAULT) ? null : next;
-    return new RetentionState(oldestKept, pins, done, ids, holds, checkpoints, saved, registry);
+    return new RetentionState(oldestKept, pins, done, ids, holds, checkpoints, next, registry);
   }
 
   /** Gives up the full versions before {@code head} that no pin and no bound on reads needs. */

@@ -93,6 +93,13 @@ public final class VersionLog {
     return log.writtenAt(log.peek());
   }
 
+  /** Returns the later of a version's times, by its publisher's clock and by the storage's. */
+  public Optional<Instant> publishedByEitherClock(long number) {
+    return version(number)
+        .map(Version::published)
+        .map(own -> log.writtenAt(slotOf(number)).filter(own::isBefore).orElse(own));
+  }
+
   /** As {@link #head}. See {@link CommitLog#headUnshared}. */
   public Version headUnshared() {
     return last(log::headUnshared);

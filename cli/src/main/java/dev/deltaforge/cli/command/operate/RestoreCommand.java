@@ -1,11 +1,11 @@
 package dev.deltaforge.cli.command.operate;
 
 import dev.deltaforge.cli.command.RecordBudgetOption;
-import dev.deltaforge.lifecycle.restore.Takeover;
 import dev.deltaforge.cli.command.Subcommand;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.restore.Restore;
+import dev.deltaforge.lifecycle.restore.Takeover;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Version;
@@ -45,7 +45,8 @@ public final class RestoreCommand extends Subcommand {
 
   @Option(
       names = "--take-over",
-      description = "Seal OLD for good, and catch up once more. Until then NEW takes no batch of its own.")
+      description =
+          "Seal OLD for good, and catch up once more. Until then NEW takes no batch of its own.")
   boolean takesOver;
 
   @Option(names = "--no-catch-up", description = "Do without all that followed the backup.")
@@ -90,7 +91,8 @@ public final class RestoreCommand extends Subcommand {
         restore.withoutCatchUp();
       } else {
         try (Store old = openOld()) {
-          var options = new Restore.Options(filesById(), Set.copyOf(skipped), recordBudget.budget());
+          var options =
+              new Restore.Options(filesById(), Set.copyOf(skipped), recordBudget.budget());
           var takeover = new Takeover(restore, old, options);
           if (!takeover.finishIfHandedOver()) {
             Restore.Method used = takesOver ? takeover.run() : restore.catchUpFrom(old, options);
@@ -105,7 +107,10 @@ public final class RestoreCommand extends Subcommand {
   private int report(Store backup, String method) {
     try (Store store = Store.open(Storage.at(location))) {
       if (store.succession().followed().isPresent()) {
-        warn(List.of("%s takes no batch of its own until you repeat this with --take-over, which seals %s.".formatted(location, oldLocation)));
+        warn(
+            List.of(
+                "%s takes no batch of its own until you repeat this with --take-over, which seals %s."
+                    .formatted(location, oldLocation)));
       }
       Version head = store.head();
       long accepted = store.accepted();
