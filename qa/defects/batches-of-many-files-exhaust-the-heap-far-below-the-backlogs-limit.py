@@ -1,0 +1,53 @@
+#!/usr/bin/env python3
+"""The backlog's limit and a run's size count batches, but the heap goes by their files. A server confirms 800 batches
+of 250 files, a thirtieth of its limit, and then runs out of heap in every run."""
+import concurrent.futures
+import os
+import time
+
+from common import broken, df, verdict, write
+from sending_data_lib import ask, small_disk, start
+
+
+def outcome(store, port, files):
+    df("init", store, "--pipeline", "webindex")
+    server = start("serve", store, port, "--every", "off", options="-Xmx128m -XX:TieredStopAtLevel=4")
+
+    def send(batch):
+        folder = os.path.abspath(f"{store}/inbox/{batch}")
+        for file in range(files):
+            write(
+                f"{folder}/part-{file:05}.jsonl",
+                ({"url": f"http://example.com/{page}", "html": f"<p>{batch}"} for page in range(file, 250, files)),
+            )
+        return ask(port, "POST", f"/v1/inputs/crawl/batches/{batch}/takeover?from={folder}", b"")[0]
+
+    pool = concurrent.futures.ThreadPoolExecutor(6)
+    answers = list(pool.map(send, range(800)))
+    if answers[0] != 200 or set(answers) - {200, 429}:
+        broken("the uploads got", set(answers))
+    run = pool.submit(ask, port, "POST", "/v1/runs", timeout=90)
+
+    def ran_out():
+        return "OutOfMemoryError" in open(f"serve-{port}.log").read()
+
+    while not run.done() and not ran_out():
+        time.sleep(0.5)
+    result = (
+        "runs out of heap"
+        if ran_out()
+        else (
+            "gives no answer in 90 s"
+            if run.exception()
+            else "publishes" if run.result()[0] == 200 else f"fails with {run.result()}"
+        )
+    )
+    server.kill()
+    return answers.count(200), result
+
+
+small_disk("disk", "2g")
+if (control := outcome("disk/control", 8101, 1))[1] != "publishes":
+    broken("the control", control)
+confirmed, result = outcome("disk/store", 8102, 250)
+verdict(result != "publishes", f"{confirmed} batches of 250 files were confirmed, and their run {result}")

@@ -1,0 +1,44 @@
+#!/usr/bin/env python3
+"""The known issue that `verify` is not sliced, on one server. Eight runs build a table with a scratch disk of 64 MB.
+`verify` then runs out of that disk, so the version cannot be checked. The control verifies the first version. About
+25 s."""
+from common import broken, build, df, verdict
+from journal_leads_lib import http, serve, small_disk
+
+jar = build(
+    "Wide",
+    """public record Doc(long id) {}
+  public record Row(String key, long id) {}
+  public void define(Pipeline p) {
+    p.output("rows", p.input(Input.of("docs", Doc.class, "id")).flatMap(Row.class, (doc, out) -> {
+      var random = new Random(doc.id());
+      byte[] key = new byte[60];
+      for (int i = 0; i < 1000; i++) {
+        random.nextBytes(key);
+        out.accept(new Row(Base64.getEncoder().encodeToString(key), doc.id()));
+      }
+    }), "key");
+  }""",
+)
+df("init", "store", "--pipeline", "Wide", "--jar", jar, "--partitions", "4")
+_, url = serve(
+    "store", 8080, "--every", "off", java_options=f"-Xmx256m -Djava.io.tmpdir={small_disk('scratch', '64m')}"
+)
+
+
+def verify(version):
+    return http("POST", f"{url}/v1/versions/{version}/verifications", timeout=150)
+
+
+for number in range(1, 9):
+    http(
+        "PUT",
+        f"{url}/v1/inputs/docs/batches/{number}",
+        b"".join(b'{"id": %d}\n' % (1000 * number + i) for i in range(300)),
+    )
+    if (ran := http("POST", f"{url}/v1/runs?mode=incremental"))[0] != 200:
+        broken(ran)
+if (control := verify(1))[0] != 200:
+    broken(control)
+status, answer = verify(8)
+verdict("No space left" in str(answer), f"verify answers {status}: {str(answer)[:300]}")
