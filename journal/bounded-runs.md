@@ -63,4 +63,4 @@ On workers with 22 GB free, a build of 6.6 GB a core was not sliced, though it s
 ## Why `verify` has no slices
 
 A rebuild's slice saves its state in the store, and the next slice is an incremental run on that state. But `verify` only reads a store at rest, and is meant to check the incremental path without using it.
-To divide the keys among passes would need no state. But a later stage needs the rows of all passes, so each further shuffle multiplies the passes. Neither is a small change, so this is [a known issue](../docs/known-issues.md).
+To divide the keys among passes would need no state. But a later stage needs the rows of all passes, so each further shuffle multiplies the passes. Neither is a small change, so this is [a known issue](../README.md#known-issues).

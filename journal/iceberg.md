@@ -37,7 +37,7 @@ If its step's number had been used again, the sink built on those rows for good.
 - The checkpoint names the version's id beside the step, and a table with another id is loaded again.
 
 A writer that freezes just between its check and its write still shows its file for a moment, or until the next version if it then dies. That snapshot has the right rows for its tag, or lacks its files.
-To stage the file and rename it would close that gap in a folder, but not in a bucket. It is [a known issue](../docs/known-issues.md), which `FolderWarehouseTest` shows.
+To stage the file and rename it would close that gap in a folder, but not in a bucket. It is [a known issue](../README.md#known-issues), which `FolderWarehouseTest` shows.
 
 Iceberg refuses to expire the snapshots of a table with `gc.enabled=false`, which stopped the sink. Such a table now keeps all its snapshots and files.
 

@@ -1,7 +1,7 @@
 # Leads
 
 What independent trials suspected, and had no time to show. None has a script yet. "Read" means that it comes from reading the code; "seen" that it happened once, by hand.
-Whoever shows one moves it to [the bugs](bugs/README.md), or to [the known issues](../docs/known-issues.md).
+Whoever shows one moves it to [the bugs](bugs/README.md), or to [the known issues](../README.md#known-issues).
 
 ## Left by the fixes
 

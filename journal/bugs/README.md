@@ -1,6 +1,6 @@
 # Bugs
 
-One page for each bug: who found it, how it showed, its cause, its fix, its test, and what the fix cost. [The known issues](../../docs/known-issues.md) list those that are open,
+One page for each bug: who found it, how it showed, its cause, its fix, its test, and what the fix cost. [The known issues](../../README.md#known-issues) list those that are open,
 and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier ones.
 
 - [A Hive-style folder was missed from inside, or with a long line](hive-folder-is-missed-from-inside-or-with-a-long-line.md)

@@ -45,7 +45,8 @@ class BackupTest extends OnAnyDisk {
     store.rememberRetention(options);
     advance(store, "word", 4);
     store.copyTo(new LocalStorage(folder.resolve("copy")));
-    Store copy = Store.open(new LocalStorage(folder.resolve("copy")));
+    Clock later = Clock.offset(Clock.systemUTC(), Duration.ofDays(2));
+    Store copy = Store.open(new LocalStorage(folder.resolve("copy")), later);
 
     Files.setLastModifiedTime(folder.resolve("copy/logs/backup-began"), FileTime.fromMillis(0));
 
@@ -54,7 +55,7 @@ class BackupTest extends OnAnyDisk {
 
     copy.rememberRetention(RetentionOptions.NONE);
     copy.clean(RetentionOptions.NONE);
-    store.clean(RetentionOptions.NONE);
+    Store.open(store.storage(), later).clean(RetentionOptions.NONE);
     assertThatThrownBy(() -> copy.version(1)).isInstanceOf(DeltaForgeException.class);
     assertThatThrownBy(() -> store.version(1)).isInstanceOf(DeltaForgeException.class);
   }
