@@ -39,11 +39,17 @@ class DroppedInputTest {
   @Test
   void itsRecordsCanBeExportedBeforeTheCutoverAndAfter() {
     json("quarantine", book.store, "--input=notes", "b");
-    json("export", book.store, "--input=notes", "--out", folder.resolve("before"));
+    json("export", book.store, "--input=notes", "--confirm", "--out", folder.resolve("before"));
     json("run", book.store);
 
     assertThat(
-            json("export", book.store, "--input=notes", "--out", folder.resolve("after"))
+            json(
+                    "export",
+                    book.store,
+                    "--input=notes",
+                    "--confirm",
+                    "--out",
+                    folder.resolve("after"))
                 .findValue("rows")
                 .asLong())
         .isOne();

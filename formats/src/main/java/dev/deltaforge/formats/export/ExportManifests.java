@@ -28,7 +28,7 @@ record ExportManifests(Storage storage) {
   /** Makes a manifest durable. {@code exportId} is a UUID. */
   void add(String exportId, String table, ExportOrigin origin, Collection<String> fileNames) {
     String text =
-        "%d/%s/%s\n%s"
+        "%s/%s/%s\n%s"
             .formatted(
                 origin.version(), origin.versionId(), origin.kind(), String.join("\n", fileNames));
     storage.putIfAbsent(PREFIX + exportId + "-" + table, text.getBytes(UTF_8));
