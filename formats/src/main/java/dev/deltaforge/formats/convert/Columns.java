@@ -29,6 +29,12 @@ public final class Columns {
   private final PartitionFolders folders;
   private final Consumer<String> warnings;
   private final Map<Shape.Field, String> fromFolders = new LinkedHashMap<>();
+  private final String order;
+  private final boolean declaresOrder;
+  private boolean isStrict = true;
+
+  /** The required fields that the file lacks, though it cannot be one of deletes. */
+  private List<String> lacking = List.of();
 
   /**
    * Takes the names of the folders above the file.
@@ -43,6 +49,8 @@ public final class Columns {
         Stream.concat(Stream.of(deleteMarker, Stamp.ARCHIVE_DATE), input.orderField().stream())
             .toList();
     List<String> declared = schema.current().names();
+    order = input.orderField().orElse(null);
+    declaresOrder = order != null && declared.contains(order);
     key = declared.subList(0, schema.keyFields());
     List<Shape.Field> fields = new ArrayList<>(schema.current().fields());
     input
@@ -54,6 +62,44 @@ public final class Columns {
     }
     wanted = new Shape.Struct(fields);
     folders = new PartitionFolders(folderNames, wanted.names(), deleteMarker);
+  }
+
+  /**
+   * Says whether the file repeats a batch of release 0.3.0 or earlier. It is then only compared,
+   * and must be read as that was.
+   */
+  public Columns ofEarlierRelease(boolean isOfEarlierRelease) {
+    isStrict = !isOfEarlierRelease;
+    return this;
+  }
+
+  boolean isStrict() {
+    return isStrict;
+  }
+
+  boolean isOrder(String column) {
+    return column.equalsIgnoreCase(order);
+  }
+
+  boolean isUndeclaredOrder(String column) {
+    return !declaresOrder && isOrder(column);
+  }
+
+  List<String> fieldsNamedIn(List<String> names) {
+    return wanted.names().stream()
+        .filter(it -> names.stream().anyMatch(it::equalsIgnoreCase))
+        .toList();
+  }
+
+  static IOException namedTwice(String column) {
+    return new IOException("it names the column '%s' twice".formatted(column));
+  }
+
+  /** Holds a file against the required columns, if it has no row that would be. */
+  void checkWithoutRows() throws IOException {
+    if (!lacking.isEmpty()) {
+      throw new IOException("it has no rows, and its header lacks the columns " + lacking);
+    }
   }
 
   public PartitionFolders folders() {
@@ -104,10 +150,18 @@ public final class Columns {
         absent.add(field);
       }
     }
+    if (!folders.gives(deleteMarker)
+        && present.stream().noneMatch(deleteMarker::equalsIgnoreCase)) {
+      lacking =
+          absent.stream()
+              .filter(it -> !TextCells.isOptional(it.shape()))
+              .map(Shape.Field::name)
+              .toList();
+    }
     // A file that lacks a required column is refused at its first upsert, or has only deletes.
     if (absent.stream().allMatch(field -> TextCells.isOptional(field.shape()))) {
       for (Shape.Field field : absent) {
-        warn("has no column '%s', so its rows have no value for it".formatted(field.name()));
+        warnOfMissing(field.name());
       }
     }
   }
@@ -117,6 +171,10 @@ public final class Columns {
     StringBuilder text = new StringBuilder();
     fromFolders.forEach((field, value) -> text.append("/" + field.name() + "=" + value));
     return text.toString();
+  }
+
+  void warnOfMissing(String column) {
+    warn("has no column '%s', so its rows have no value for it".formatted(column));
   }
 
   void warn(String problem) {

@@ -2,7 +2,6 @@ package dev.deltaforge.formats.convert;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.formats.stream.HeapLimits;
 import java.io.BufferedReader;
@@ -32,15 +31,15 @@ public final class CsvLines extends Conversion {
   private final BufferedReader text;
   private final char usualSeparator;
   private final Columns columns;
-  private final List<Column> read = new ArrayList<>();
+  private final List<CsvRow> above = new ArrayList<>();
   private CsvHeader header;
-  private CsvParser parser;
+  private CsvRow.Parser parser;
   private CsvNumbers numbers;
-  private List<String> names;
-  private int fewestCells;
+  private CsvQuoting quoting;
+  private CsvLayout layout;
+  private boolean hasLineEnd;
+  private boolean hasRecords;
   private long rows;
-
-  private record Column(int position, String name, Shape shape, boolean isNumber, boolean isKey) {}
 
   /** Takes over {@code in}, all of whose bytes must have arrived. */
   public CsvLines(
@@ -63,24 +62,37 @@ public final class CsvLines extends Conversion {
     if (parser == null) {
       open();
     }
-    List<String> cells = nextRow();
-    if (cells == null) {
-      numbers.checkEnd(columns::warn);
+    CsvRow row = nextRow();
+    if (row == null) {
+      checkEnd();
       return false;
     }
-    long row = rows++;
-    if (isBlank(cells)) {
-      return true;
-    } else if (row < header.rowsAbove()) {
-      columns.warn("has rows above its header, which were not read");
-    } else if (row == header.rowsAbove()) {
-      readHeader(cells);
-    } else {
-      check(cells);
-      cells.forEach(numbers::notice);
-      write(cells, out);
+    rows++;
+    if (rows <= header.rowsAbove()) {
+      above.add(row);
+    } else if (layout == null) {
+      readHeader(row);
+    } else if (!row.isBlank() || layout.takesBlank(row)) {
+      if (!hasRecords && columns.isStrict()) {
+        layout.checkFirst(row);
+      }
+      hasRecords = true;
+      layout.check(row);
+      quoting.notice(row, rows, layout);
+      row.cells().forEach(numbers::notice);
+      write(row, out);
     }
     return true;
+  }
+
+  private void checkEnd() throws IOException {
+    numbers.checkEnd(columns::warn);
+    if (columns.isStrict()) {
+      quoting.checkEnd();
+      if (!hasRecords) {
+        layout.checkWithoutRows(hasLineEnd);
+      }
+    }
   }
 
   @Override
@@ -99,7 +111,10 @@ public final class CsvLines extends Conversion {
       count = text.read(start);
     }
     text.reset();
-    header = CsvHeader.find(start.flip().toString(), usualSeparator, columns);
+    String first = start.flip().toString();
+    hasLineEnd = first.contains("\n") || first.contains("\r");
+    header = CsvHeader.find(first, usualSeparator, columns);
+    quoting = new CsvQuoting(header, first);
     numbers = new CsvNumbers(header.separator());
     parser =
         header.parse(
@@ -112,9 +127,9 @@ public final class CsvLines extends Conversion {
             });
   }
 
-  private List<String> nextRow() throws IOException {
+  private CsvRow nextRow() throws IOException {
     try {
-      return CsvHeader.nextRow(parser);
+      return parser.nextRow();
     } catch (JsonProcessingException e) {
       throw new IOException(
           """
@@ -124,55 +139,45 @@ public final class CsvLines extends Conversion {
     }
   }
 
-  private void readHeader(List<String> cells) throws IOException {
-    names = CsvHeader.namesIn(cells);
-    for (int i = 0; i < names.size(); i++) {
-      String name = decoded(names.get(i));
-      fewestCells = name.isEmpty() ? fewestCells : i + 1;
-      Shape.Field field = columns.fieldOf(name, names).orElse(null);
-      if (field == null) {
+  private void readHeader(CsvRow row) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (String name : row.names()) {
+      names.add(decoded(name));
+    }
+    layout = new CsvLayout(names, columns);
+    quoting.noticeHeader(row);
+    for (int i = 0; i < above.size(); i++) {
+      if (above.get(i).isBlank()) {
         continue;
-      } else if (names.indexOf(name) < i) {
-        throw new IOException("it names the column '%s' twice".formatted(name));
+      } else if (columns.isStrict() && layout.mayBeRecord(above.get(i).cells())) {
+        throw new IOException(
+            "it is the header, but row %d above it may be a record. Make the header the first row"
+                .formatted(i + 1));
       }
-      boolean isKey = columns.keyInFile().contains(field.name());
-      read.add(new Column(i, name, field.shape(), CsvNumbers.isNumber(field.shape()), isKey));
-    }
-    columns.begin(names);
-  }
-
-  /** Refuses the rows that a table of text alone would otherwise take for records. */
-  private void check(List<String> cells) throws IOException {
-    if (cells.size() < fewestCells
-        || (cells.size() > names.size() && !isBlank(cells.subList(names.size(), cells.size())))) {
-      throw new IOException(
-          "the header has %d cells, and this row has %d".formatted(names.size(), cells.size()));
-    }
-    boolean isHeader = names.size() > 1;
-    int keyCells = 0;
-    int emptyKeyCells = 0;
-    for (Column column : read) {
-      String cell = cells.get(column.position);
-      isHeader = isHeader && cell.contains(column.name);
-      keyCells += column.isKey ? 1 : 0;
-      emptyKeyCells += column.isKey && cell.isEmpty() ? 1 : 0;
-    }
-    if (isHeader && CsvHeader.namesIn(cells).equals(names)) {
-      throw new IOException("it repeats the header. Submit files as they were, not joined");
-    } else if (keyCells > 0 && emptyKeyCells == keyCells) {
-      throw new IOException("its key %s is empty".formatted(columns.keyInFile()));
+      columns.warn("has rows above its header, which were not read");
     }
   }
 
-  private void write(List<String> cells, JsonGenerator out) throws IOException {
+  private void write(CsvRow row, JsonGenerator out) throws IOException {
     out.writeStartObject();
-    for (Column column : read) {
-      String cell = decoded(cells.get(column.position));
-      out.writeFieldName(column.name);
-      TextCells.write(
-          column.isNumber ? numbers.read(cell, column.name, column.shape) : cell,
-          column.shape,
-          out);
+    for (CsvLayout.Column column : layout.read) {
+      String cell = decoded(row.cells().get(column.position()));
+      Shape shape = column.shape();
+      out.writeFieldName(column.name());
+      if (columns.isStrict()) {
+        CsvNumbers.checkNotRounded(cell, shape, column.isKey() || columns.isOrder(column.name()));
+      }
+      if (column.isNumber()) {
+        TextCells.write(numbers.read(cell, column.name(), shape), shape, out);
+      } else if (columns.isUndeclaredOrder(column.name())) {
+        out.writeString(TextCells.isNoValue(cell.strip()) ? null : cell.strip());
+      } else if (columns.isStrict()
+          && TextCells.isOptional(shape)
+          && TextCells.isVerbatim(cell, shape)) {
+        out.writeString(quoting.isAbsent(cell, row.quoted().get(column.position())) ? null : cell);
+      } else {
+        TextCells.write(cell, shape, out);
+      }
     }
     columns.writeFolders(out);
     out.writeEndObject();
@@ -186,14 +191,5 @@ public final class CsvLines extends Conversion {
       }
     }
     return cell;
-  }
-
-  private static boolean isBlank(List<String> cells) {
-    for (String cell : cells) {
-      if (!cell.isBlank()) {
-        return false;
-      }
-    }
-    return true;
   }
 }

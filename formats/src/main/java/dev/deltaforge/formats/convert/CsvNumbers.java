@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -27,12 +28,19 @@ final class CsvNumbers {
       Pattern.compile("[-+]?\\d{1,3}([.,'\\h])\\d{3}(\\1\\d{3}){0,11}[.,]\\d+");
 
   /** Excel saves a number of twelve digits or more as it shows it, with at most six. */
-  private static final Pattern ROUNDED = Pattern.compile("-?\\d([.,]\\d{1,5})?E\\+1[1-9]");
+  private static final Pattern ROUNDED =
+      Pattern.compile("-?\\d([.,]\\d{1,5})?E\\+0?(1[1-9]|[2-9]\\d)");
+
+  /** Other programs round too. But R writes an exact 100000 as {@code 1e+05}, without a mark. */
+  private static final Pattern SCIENTIFIC = Pattern.compile("-?\\d[.,](\\d+)[eE]\\+(\\d{1,3})");
 
   private static final String READ_AS_DECIMALS =
       """
       has numbers such as %s in the column '%s', which were read as decimals. If that mark groups \
       thousands, save the file without it and submit it again""";
+
+  /** As C's {@code %g} leaves. A quantity with fewer, such as {@code 1.5e+07}, is a round one. */
+  private static final int FEWEST_ROUNDED_DECIMALS = 5;
 
   private static final int LONGEST_NOTICED = 32;
 
@@ -62,14 +70,32 @@ final class CsvNumbers {
     return WHOLE.contains(shape) || FRACTIONAL.contains(shape);
   }
 
+  /**
+   * Refuses a whole number whose last digits an exponent has replaced.
+   *
+   * @param isExact whether the column tells records apart, so that a text or decimal is checked too
+   */
+  static void checkNotRounded(String cell, Shape declared, boolean isExact) throws IOException {
+    Shape shape = ParquetValues.plain(declared);
+    boolean isFloating = shape == Shape.Scalar.FLOAT || shape == Shape.Scalar.DOUBLE;
+    if (isFloating || !(isExact || isWhole(declared)) || cell.indexOf('+') < 0) {
+      return;
+    }
+    String text = cell.strip();
+    Matcher number = SCIENTIFIC.matcher(text);
+    if (ROUNDED.matcher(text).matches()
+        || (number.matches()
+            && Integer.parseInt(number.group(2)) > number.group(1).length()
+            && (isExact || number.group(1).length() >= FEWEST_ROUNDED_DECIMALS))) {
+      throw new IOException(
+          "its writer has rounded a whole number to %s. Format its column to show all digits"
+              .formatted(text));
+    }
+  }
+
   /** Returns a cell of a numeric column, with a decimal point if it has a mark. */
   String read(String cell, String column, Shape declared) throws IOException {
     String text = cell.strip();
-    if (text.indexOf('E') > 0 && isWhole(declared) && ROUNDED.matcher(text).matches()) {
-      throw new IOException(
-          "a spreadsheet has rounded a whole number to %s. Format its column to show all digits"
-              .formatted(text));
-    }
     int at = Math.max(text.lastIndexOf('.'), text.lastIndexOf(','));
     if (at < 0) {
       return text;

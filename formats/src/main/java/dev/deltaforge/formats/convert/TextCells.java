@@ -33,7 +33,7 @@ final class TextCells {
 
   static void write(String cell, Shape declared, JsonGenerator out) throws IOException {
     Shape shape = ParquetValues.plain(declared);
-    if (shape == Shape.Scalar.STRING || shape == Shape.Scalar.BYTES) {
+    if (isVerbatim(cell, declared)) {
       out.writeString(cell.isEmpty() && isOptional(declared) ? null : cell);
       return;
     }
@@ -63,6 +63,18 @@ final class TextCells {
     } else {
       out.writeString(text);
     }
+  }
+
+  static boolean isNoValue(String text) {
+    return NO_VALUE.contains(text);
+  }
+
+  /** Returns whether a cell is text or Base64. Some words for no value are valid Base64 too. */
+  static boolean isVerbatim(String cell, Shape declared) {
+    Shape shape = ParquetValues.plain(declared);
+    return shape == Shape.Scalar.STRING
+        || (shape == Shape.Scalar.BYTES
+            && (cell.isEmpty() || !isOptional(declared) || !isNoValue(cell)));
   }
 
   static boolean isOptional(Shape shape) {

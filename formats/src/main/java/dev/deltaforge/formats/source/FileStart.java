@@ -107,6 +107,10 @@ final class FileStart extends BulkStream {
     return JSON_LINES.matcher(text).lookingAt();
   }
 
+  boolean isBlank() {
+    return hasEnded && text.matches(BLANK);
+  }
+
   boolean isParquet() {
     return PARQUET.matcher(text).lookingAt();
   }

@@ -73,6 +73,8 @@ public interface Source {
     PARQUET("row");
 
     private static final Pattern COMPRESSED = Pattern.compile("\\.(gz|gzip|zst|zstd)$");
+    private static final Pattern TABLE =
+        Pattern.compile("(?i)\\.(csv|tsv|tab)(" + COMPRESSED + "|$)");
     private static final Pattern NEVER_EMPTY =
         Pattern.compile(
             "(?i)\\.(gz|gzip|zst|zstd|bz2|xz|lz4|snappy|warc|parquet)(\\.(open|part|tmp|_COPYING_))?$");
@@ -98,6 +100,11 @@ public interface Source {
         case ".tsv", ".tab", ".txt" -> TSV;
         default -> JSON_LINES;
       };
+    }
+
+    /** Returns whether a name is surely a table's. Spark also writes JSON Lines as {@code .txt}. */
+    static boolean needsHeader(String fileName) {
+      return TABLE.matcher(fileName).find();
     }
 
     /** Returns whether a file of such a name may hold JSON Lines. */

@@ -61,7 +61,15 @@ public final class SourceReader implements Closeable {
     boolean isUpload = source instanceof UploadSource;
     Borrower borrower = isUpload ? Borrower.UPLOAD : Borrower.FILE;
     HeapLimits limits = buffers.limits();
-    columns = new Columns(input, schema, source.folders(), warnings);
+    columns =
+        new Columns(input, schema, source.folders(), warnings)
+            .ofEarlierRelease(reading.isOfEarlierRelease());
+    if (bytes.isBlank()
+        && SourceFormat.needsHeader(source.name())
+        && !reading.isOfEarlierRelease()) {
+      throw new IOException(
+          "it is empty, as after an export that failed. Even a table without rows has a header");
+    }
     return switch (format) {
       case JSON_LINES -> {
         bytes.checkMayBeJsonLines();

@@ -1,0 +1,148 @@
+package dev.deltaforge.formats.convert;
+
+import dev.deltaforge.api.codec.Shape;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+
+/** The columns that a CSV file's header names, and which rows can be records under it. */
+final class CsvLayout {
+  /** One dash alone is a usual word for no value. */
+  private static final Pattern RULE = Pattern.compile("\\s*:?-{2,}:?\\s*");
+
+  private static final Pattern NUMBER =
+      Pattern.compile("(?i)[-+]?([\\d.,'\\h]+(e[-+]?\\d+)?|nan|inf|infinity)");
+
+  /** How many characters may surround a name in a second header. */
+  private static final int NAME_MARGIN = 64;
+
+  final List<Column> read = new ArrayList<>();
+  private final List<String> names;
+  private final Columns columns;
+  private final List<String> key;
+  private int fewestCells;
+
+  record Column(int position, String name, Shape shape, boolean isNumber, boolean isKey) {}
+
+  CsvLayout(List<String> names, Columns columns) throws IOException {
+    this.names = names;
+    this.columns = columns;
+    key = columns.keyInFile();
+    for (int i = 0; i < names.size(); i++) {
+      String name = names.get(i);
+      fewestCells = name.isEmpty() ? fewestCells : i + 1;
+      Shape.Field field = columns.fieldOf(name, names).orElse(null);
+      if (field == null) {
+        continue;
+      } else if (names.indexOf(name) < i) {
+        throw Columns.namedTwice(name);
+      }
+      boolean isKey = key.contains(field.name());
+      read.add(new Column(i, name, field.shape(), CsvNumbers.isNumber(field.shape()), isKey));
+    }
+    columns.begin(names);
+  }
+
+  /** Where folders give the whole key, a row of empty cells is a record without values. */
+  boolean takesBlank(CsvRow row) {
+    return key.isEmpty() && row.cells().size() == names.size() && columns.isStrict();
+  }
+
+  /** Returns false only for cells that cannot be a record, by their number or their numbers. */
+  boolean mayBeRecord(List<String> cells) {
+    return hasWidthOf(cells)
+        && !hasEmptyKey(cells)
+        && read.stream()
+            .filter(Column::isNumber)
+            .map(column -> cells.get(column.position).strip())
+            .allMatch(cell -> TextCells.isNoValue(cell) || NUMBER.matcher(cell).matches());
+  }
+
+  /** Refuses the rows that a table of text alone would otherwise take for records. */
+  void check(CsvRow row) throws IOException {
+    List<String> cells = row.cells();
+    if (columns.isStrict() ? !hasWidthOf(cells) : cells.size() < fewestCells) {
+      throw new IOException(
+          """
+          the header has %d cells, and this row has %d. Give all rows as many, and put a cell \
+          that holds the separator in quotes"""
+              .formatted(names.size(), cells.size()));
+    } else if (hasEmptyKey(cells)) {
+      throw new IOException("its key %s is empty".formatted(key));
+    } else if (columns.isStrict() && isHeader(row)) {
+      throw new IOException("it repeats the header. Submit files as they were, not joined");
+    }
+  }
+
+  /** Refuses the line that a SQL shell or Markdown draws under the header. */
+  void checkFirst(CsvRow row) throws IOException {
+    if (!row.isBlank()
+        && row.cells().stream().allMatch(cell -> cell.isEmpty() || RULE.matcher(cell).matches())) {
+      throw new IOException(
+          "it is a rule of dashes under the header. Remove it, and any count of rows at the end");
+    }
+  }
+
+  /** Refuses a file without rows, if they may all have ended up in its header. */
+  void checkWithoutRows(boolean hasLineEnd) throws IOException {
+    if (!hasLineEnd && read.size() < fewestCells) {
+      throw new IOException(
+          """
+          the file is one line, so it has a header and no rows. Keep its line ends, as curl does \
+          with --data-binary but not with -d""");
+    }
+    columns.checkWithoutRows();
+  }
+
+  private boolean hasWidthOf(List<String> cells) {
+    return cells.size() >= fewestCells && cells.size() <= names.size();
+  }
+
+  private boolean hasEmptyKey(List<String> cells) {
+    for (Column column : read) {
+      if (column.isKey && !cells.get(column.position).isEmpty()) {
+        return false;
+      }
+    }
+    return !key.isEmpty();
+  }
+
+  /** A header names the key, and has only names of columns or all of them, in any order or case. */
+  private boolean isHeader(CsvRow row) {
+    if (!mentions(row, key.isEmpty() ? read.get(0).name : key.get(0))) {
+      return false;
+    }
+    Set<String> given = inAnyCase(row.names());
+    Set<String> first = inAnyCase(names);
+    if (given.size() == 1) {
+      // A list of words may hold its own column's name.
+      return given.equals(first) && (names.size() > 1 || row.cells().get(0).startsWith("\uFEFF"));
+    }
+    Set<String> known = inAnyCase(columns.wanted().names());
+    known.addAll(first);
+    return given.containsAll(key) && (known.containsAll(given) || given.containsAll(first));
+  }
+
+  /** Rules out nearly every row without making any object. */
+  private static boolean mentions(CsvRow row, String name) {
+    for (String cell : row.cells()) {
+      int margin = cell.length() - name.length();
+      for (int at = 0; at <= margin && margin <= NAME_MARGIN; at++) {
+        if (cell.regionMatches(true, at, name, 0, name.length())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static Set<String> inAnyCase(List<String> names) {
+    Set<String> set = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    set.addAll(names);
+    set.remove("");
+    return set;
+  }
+}

@@ -1,0 +1,125 @@
+package dev.deltaforge.formats.convert;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.IOException;
+import java.io.StringReader;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Gathers what one CSV file shows of how its writer quotes. Some writers quote nothing, so that a
+ * quote is only text, and some of those escape with backslashes. Read by RFC 4180, their files give
+ * other rows than were meant, so they are refused where that shows.
+ */
+final class CsvQuoting {
+  private static final String NULL = "\\N";
+  private static final Pattern ESCAPE = Pattern.compile("\\\\[\\\\bfnrtv]");
+
+  private final String separator;
+  private final boolean quotesAll;
+
+  /** Whether the header has quotes, or a cell has them because it needs them. */
+  private boolean isQuoting;
+
+  private boolean hasBackslashNull;
+  private boolean hasPlainBackslash;
+  private boolean tookQuotedForAbsent;
+  private boolean hasBareEmptyText;
+
+  /** The first row that may be several, counted from 1; or 0. */
+  private long joinedRow;
+
+  /** The first row with a backslash in an unquoted cell that is read; or 0. */
+  private long escapedRow;
+
+  CsvQuoting(CsvHeader header, String start) throws IOException {
+    separator = String.valueOf(header.separator());
+    quotesAll = quotesAll(header, start);
+  }
+
+  private static boolean quotesAll(CsvHeader header, String start) throws IOException {
+    int lastLineEnd = Math.max(start.lastIndexOf('\n'), start.lastIndexOf('\r'));
+    try (CsvRow.Parser rows = header.parse(new StringReader(start.substring(0, lastLineEnd + 1)))) {
+      CsvRow row;
+      for (int number = 0; (row = rows.nextRow()) != null; number++) {
+        if (number >= header.rowsAbove()
+            && !row.isBlank()
+            && row.quoted().cardinality() < row.cells().size()) {
+          return false;
+        }
+      }
+    } catch (JsonProcessingException cutInsideACell) {
+      return true;
+    }
+    return true;
+  }
+
+  void noticeHeader(CsvRow row) {
+    isQuoting = !row.quoted().isEmpty();
+  }
+
+  void notice(CsvRow row, long number, CsvLayout layout) {
+    List<String> cells = row.cells();
+    for (int i = 0; i < cells.size(); i++) {
+      String cell = cells.get(i);
+      if (!row.quoted().get(i)) {
+        hasBackslashNull |= cell.equals(NULL);
+      } else if (!isQuoting) {
+        boolean spansLines = cell.contains("\n") || cell.contains("\r");
+        if (spansLines && mayBeSeveral(cells, layout)) {
+          joinedRow = joinedRow == 0 ? number : joinedRow;
+        } else {
+          isQuoting = spansLines || cell.contains(separator) || cell.contains("\"");
+        }
+      }
+    }
+    for (CsvLayout.Column column : layout.read) {
+      String cell = cells.get(column.position());
+      if (!row.quoted().get(column.position()) && cell.contains("\\") && !cell.equals(NULL)) {
+        escapedRow = escapedRow == 0 ? number : escapedRow;
+        hasPlainBackslash = hasPlainBackslash || ESCAPE.matcher(cell).replaceAll("").contains("\\");
+      }
+    }
+  }
+
+  private boolean mayBeSeveral(List<String> cells, CsvLayout layout) {
+    List<String> lines =
+        (String.join(separator, cells) + " ").lines().filter(it -> !it.isEmpty()).toList();
+    return lines.stream()
+        .allMatch(it -> layout.mayBeRecord(List.of(it.split(Pattern.quote(separator), -1))));
+  }
+
+  /**
+   * Returns whether the cell of an optional text has no value. Two quotes are an empty text, unless
+   * the writer quotes every cell and so has no other way to leave one out.
+   */
+  boolean isAbsent(String cell, boolean isQuoted) {
+    tookQuotedForAbsent |= cell.isEmpty() && isQuoted && quotesAll;
+    hasBareEmptyText |= cell.isEmpty() && !isQuoted;
+    return isQuoted ? cell.isEmpty() && quotesAll : cell.isEmpty() || cell.equals(NULL);
+  }
+
+  /** Throws if the whole file has left open what its quotes or backslashes mean. */
+  void checkEnd() throws IOException {
+    boolean mayEscape =
+        hasBackslashNull || (separator.equals("\t") && !isQuoting && !hasPlainBackslash);
+    if (joinedRow > 0 && !isQuoting) {
+      throw new IOException(
+          """
+          the quotes in row %d join lines that each look like a row. If they are only text, put \
+          their cells in quotes and double them. If it is one row, put the header's names in quotes"""
+              .formatted(joinedRow));
+    } else if (escapedRow > 0 && mayEscape) {
+      throw new IOException(
+          """
+          a backslash in row %d may be an escape, as in a database's text format. Export CSV, as \
+          with COPY's FORMAT csv. If it is only text, put such cells in quotes"""
+              .formatted(escapedRow));
+    } else if (tookQuotedForAbsent && hasBareEmptyText) {
+      throw new IOException(
+          """
+          its first rows quote every cell, so that "" meant no value, but a later text is empty \
+          without quotes. If "" is an empty text, take the quotes off the header""");
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.deltaforge.formats.ingest;
+
+import static dev.deltaforge.errors.ErrorCode.BAD_INPUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.api.input.Input;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Files that parse as CSV, but may mean other rows. */
+class MisreadCsvTest extends SiteTest {
+  record Item(String id, Optional<String> note, Optional<Long> n, Optional<byte[]> hash) {}
+
+  @BeforeEach
+  @Override
+  protected void open(@TempDir Path folder) {
+    site = new Site(folder, Input.of("items", Item.class, "id"), "id");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          id>note>n~a>"Live>1~b>x>2~c>12">3~       | quotes in row 2 join lines
+          id,note,n,deleted~a,Bolts, 5,1,~         | this row has 5
+          id,notea,xb,y                            | Keep its line ends
+          ``                                       | it is empty
+          ~                                        | it is empty
+          a,1~id,n~z,2~                            | row 1 above it may be a record
+          id,n~4.00638E+12,1~                      | rounded
+          id,n~4.0064e+12,1~                       | rounded
+          id,n~a,1.23457e+06~                      | rounded
+          id,note~--,----~a,x~                     | rule of dashes
+          id,note~a,x~Note,ID~y,b~                 | repeats the header
+          id~a~\uFEFFid~b~                         | repeats the header
+          id,note,n~a,two\\nlines,1~b,x,\\N~       | backslash in row 2
+          id>note~a>C:\\\\data~                    | backslash in row 2
+          """)
+  void aDoubtfulFileIsRefused(String text, String cause) throws IOException {
+    save("a.csv", text);
+    assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "a.csv", cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          id,note~a,""~                            | /0/note | ""
+          id,note~"a",~                            | /0/note | null
+          id,note~"a",                             | /0/note | null
+          id,note,n~"a",,1~                        | /0/note | null
+          "id","note"~"a",""~                      | /0/note | null
+          "id","note"~"a",""~"b",~                 | /0/note | ""
+          id>note~a>\\N~                           | /0/note | null
+          id>note~a>C:\\data\\new~                 | /0/note | "C:\\\\data\\\\new"
+          id,hash~a,NULL~                          | /0/hash | null
+          id,note\u00A0~a,x~                       | /0/note | "x"
+          id,\u200Bdeleted~a,true~b,~              | /0/id   | "b"
+          ID,of March,~id,n,note~a,1,x~            | /0/n    | 1
+          id,n~a,1.5e+07~                          | /0/n    | 15000000
+          id~id~                                   | /0/id   | "id"
+          id,note~a,"x~y,z"~b,"p,q"~               | /0/note | "x\\ny,z"
+          "id","note"~a,"x~y,z"~                   | /0/note | "x\\ny,z"
+          """)
+  void aSoundFileGivesWhatItsWriterMeant(String text, String path, String json) throws IOException {
+    save("a.csv", text);
+    site.submit("a.csv");
+    assertThat(site.records().at(path).toString()).isEqualTo(json);
+  }
+
+  @Test
+  void aRowOfEmptyCellsIsARecordIfAFolderGivesItsKey() throws IOException {
+    save("in/id=c/a.csv", "note,n~,~");
+    site.submit("in");
+    assertThat(site.records().at("/0/id").asText()).isEqualTo("c");
+  }
+
+  private void save(String name, String text) throws IOException {
+    site.file(name, text.replace('~', '\n').replace('>', '\t'));
+  }
+}
