@@ -91,6 +91,11 @@ public final class Columns {
         .toList();
   }
 
+  /** Returns whether a row with values in these columns may be a delete. */
+  boolean mayDelete(List<String> present) {
+    return folders.gives(deleteMarker) || present.stream().anyMatch(deleteMarker::equalsIgnoreCase);
+  }
+
   static IOException namedTwice(String column) {
     return new IOException("it names the column '%s' twice".formatted(column));
   }
@@ -150,8 +155,7 @@ public final class Columns {
         absent.add(field);
       }
     }
-    if (!folders.gives(deleteMarker)
-        && present.stream().noneMatch(deleteMarker::equalsIgnoreCase)) {
+    if (!mayDelete(present)) {
       lacking =
           absent.stream()
               .filter(it -> !TextCells.isOptional(it.shape()))

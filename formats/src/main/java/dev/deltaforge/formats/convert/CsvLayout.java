@@ -25,6 +25,15 @@ final class CsvLayout {
   private final List<String> key;
   private int fewestCells;
 
+  /** How many empty cells each record has beyond the header's; or -1 before the first record. */
+  private int surplus = -1;
+
+  /** Whether each record so far has a cell that starts with a space, as the rest of a text does. */
+  private boolean mayAllBeSplit = true;
+
+  /** Whether a row above the header was taken for a title only by its looks. */
+  private boolean hasDoubtfulTitle;
+
   record Column(int position, String name, Shape shape, boolean isNumber, boolean isKey) {}
 
   CsvLayout(List<String> names, Columns columns) throws IOException {
@@ -61,15 +70,55 @@ final class CsvLayout {
             .allMatch(cell -> TextCells.isNoValue(cell) || NUMBER.matcher(cell).matches());
   }
 
+  /**
+   * Refuses rows above the header that may be records, as after a sort. A blank row ends a title,
+   * since a sort leaves none below a record.
+   */
+  void checkAbove(List<CsvRow> above) throws IOException {
+    for (int i = above.size() - 1; i >= 0 && !above.get(i).isBlank(); i--) {
+      CsvRow row = above.get(i);
+      if (mayBeRecord(row.cells()) && !lacksRequired(row.cells())) {
+        if (!row.isPhrase()) {
+          throw new IOException(
+              """
+              it is the header, but row %d above it may be a record. Make the header the first \
+              row, or leave a blank row under a title"""
+                  .formatted(i + 1));
+        }
+        hasDoubtfulTitle = true;
+      }
+    }
+  }
+
+  /** Returns whether an upsert lacks a value that it needs. A spreadsheet pads a title so. */
+  private boolean lacksRequired(List<String> cells) {
+    return !columns.mayDelete(
+            read.stream().filter(it -> !cells.get(it.position).isBlank()).map(Column::name).toList())
+        && read.stream()
+            .anyMatch(
+                it ->
+                    cells.get(it.position).isBlank()
+                        && !TextCells.isOptional(it.shape)
+                        && !TextCells.isVerbatim("", it.shape));
+  }
+
   /** Refuses the rows that a table of text alone would otherwise take for records. */
   void check(CsvRow row) throws IOException {
     List<String> cells = row.cells();
-    if (columns.isStrict() ? !hasWidthOf(cells) : cells.size() < fewestCells) {
+    int beyond = Math.max(0, cells.size() - names.size());
+    surplus = surplus < 0 ? beyond : surplus;
+    mayAllBeSplit = mayAllBeSplit && cells.stream().anyMatch(it -> it.startsWith(" "));
+    if (!hasWidthOf(cells) || (columns.isStrict() && beyond != surplus)) {
       throw new IOException(
           """
-          the header has %d cells, and this row has %d. Give all rows as many, and put a cell \
+          the header has %d cells, and this row has %d%s. Give all rows as many, and put a cell \
           that holds the separator in quotes"""
-              .formatted(names.size(), cells.size()));
+              .formatted(names.size(), cells.size(), beyond < surplus ? ", but earlier rows have " + (names.size() + surplus) : ""));
+    } else if (hasDoubtfulTitle && row.isPhrase()) {
+      throw new IOException(
+          """
+          it looks like the title above the header, which may thus be a record. Make the header \
+          the first row, or leave a blank row under a title""");
     } else if (hasEmptyKey(cells)) {
       throw new IOException("its key %s is empty".formatted(key));
     } else if (columns.isStrict() && isHeader(row)) {
@@ -97,8 +146,21 @@ final class CsvLayout {
     columns.checkWithoutRows();
   }
 
+  /** Refuses a surplus of cells that a separator inside a text explains in every row. */
+  void checkSurplus() throws IOException {
+    if (surplus > 0 && mayAllBeSplit) {
+      throw new IOException(
+          """
+          the header has %d cells, and each row has %d. Give the header as many, or put a cell \
+          that holds the separator in quotes"""
+              .formatted(names.size(), names.size() + surplus));
+    }
+  }
+
   private boolean hasWidthOf(List<String> cells) {
-    return cells.size() >= fewestCells && cells.size() <= names.size();
+    return cells.size() > names.size()
+        ? cells.stream().skip(names.size()).allMatch(String::isBlank)
+        : cells.size() >= fewestCells;
   }
 
   private boolean hasEmptyKey(List<String> cells) {

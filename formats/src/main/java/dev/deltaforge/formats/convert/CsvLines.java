@@ -89,6 +89,7 @@ public final class CsvLines extends Conversion {
     numbers.checkEnd(columns::warn);
     if (columns.isStrict()) {
       quoting.checkEnd();
+      layout.checkSurplus();
       if (!hasRecords) {
         layout.checkWithoutRows(hasLineEnd);
       }
@@ -146,14 +147,10 @@ public final class CsvLines extends Conversion {
     }
     layout = new CsvLayout(names, columns);
     quoting.noticeHeader(row);
-    for (int i = 0; i < above.size(); i++) {
-      if (above.get(i).isBlank()) {
-        continue;
-      } else if (columns.isStrict() && layout.mayBeRecord(above.get(i).cells())) {
-        throw new IOException(
-            "it is the header, but row %d above it may be a record. Make the header the first row"
-                .formatted(i + 1));
-      }
+    if (columns.isStrict()) {
+      layout.checkAbove(above);
+    }
+    if (!above.stream().allMatch(CsvRow::isBlank)) {
       columns.warn("has rows above its header, which were not read");
     }
   }

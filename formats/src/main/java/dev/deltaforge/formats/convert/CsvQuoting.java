@@ -15,6 +15,11 @@ final class CsvQuoting {
   private static final String NULL = "\\N";
   private static final Pattern ESCAPE = Pattern.compile("\\\\[\\\\bfnrtv]");
 
+  /** An escaping writer would have doubled this backslash. */
+  private static final Pattern NO_ESCAPE = Pattern.compile("\\\\[\\p{L}1-9&&[^Z]]");
+
+  private static final Pattern WINDOWS_PATH = Pattern.compile("([A-Za-z]:|\\.\\.?)\\\\[^\\\\]");
+
   private final String separator;
   private final boolean quotesAll;
 
@@ -29,7 +34,7 @@ final class CsvQuoting {
   /** The first row that may be several, counted from 1; or 0. */
   private long joinedRow;
 
-  /** The first row with a backslash in an unquoted cell that is read; or 0. */
+  /** The first row with what may be an escape in an unquoted cell that is read; or 0. */
   private long escapedRow;
 
   CsvQuoting(CsvHeader header, String start) throws IOException {
@@ -76,8 +81,11 @@ final class CsvQuoting {
     for (CsvLayout.Column column : layout.read) {
       String cell = cells.get(column.position());
       if (!row.quoted().get(column.position()) && cell.contains("\\") && !cell.equals(NULL)) {
-        escapedRow = escapedRow == 0 ? number : escapedRow;
-        hasPlainBackslash = hasPlainBackslash || ESCAPE.matcher(cell).replaceAll("").contains("\\");
+        String rest = ESCAPE.matcher(cell).replaceAll(" ");
+        hasPlainBackslash |= NO_ESCAPE.matcher(rest).find();
+        if (escapedRow == 0 && !rest.equals(cell) && !WINDOWS_PATH.matcher(cell).lookingAt()) {
+          escapedRow = number;
+        }
       }
     }
   }
@@ -102,7 +110,7 @@ final class CsvQuoting {
   /** Throws if the whole file has left open what its quotes or backslashes mean. */
   void checkEnd() throws IOException {
     boolean mayEscape =
-        hasBackslashNull || (separator.equals("\t") && !isQuoting && !hasPlainBackslash);
+        !hasPlainBackslash && (hasBackslashNull || (separator.equals("\t") && !isQuoting));
     if (joinedRow > 0 && !isQuoting) {
       throw new IOException(
           """

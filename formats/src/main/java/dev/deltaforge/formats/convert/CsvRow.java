@@ -27,6 +27,12 @@ record CsvRow(List<String> cells, BitSet quoted) {
     return true;
   }
 
+  /** Returns whether it has several words in one cell, and nothing else. */
+  boolean isPhrase() {
+    List<String> filled = cells.stream().filter(it -> !it.isBlank()).toList();
+    return filled.size() == 1 && filled.get(0).strip().contains(" ");
+  }
+
   /** Returns its cells as names, without the spaces and invisible characters around them. */
   List<String> names() {
     return cells.stream().map(cell -> AROUND_A_NAME.matcher(cell.strip()).replaceAll("")).toList();

@@ -197,7 +197,7 @@ public final class Parser {
 
     /** Returns whether the batch is in the log, so that its lines are only to be compared. */
     boolean isRepeat() {
-      return reading != Reading.NEW;
+      return reading.isRepeat();
     }
 
     /** Returns a path that no other attempt will choose. */

@@ -75,6 +75,7 @@ public interface Source {
     private static final Pattern COMPRESSED = Pattern.compile("\\.(gz|gzip|zst|zstd)$");
     private static final Pattern TABLE =
         Pattern.compile("(?i)\\.(csv|tsv|tab)(" + COMPRESSED + "|$)");
+    private static final Pattern PART = Pattern.compile("(^|/)part-([mr]-)?\\d{5}[^/]*$");
     private static final Pattern NEVER_EMPTY =
         Pattern.compile(
             "(?i)\\.(gz|gzip|zst|zstd|bz2|xz|lz4|snappy|warc|parquet)(\\.(open|part|tmp|_COPYING_))?$");
@@ -102,9 +103,9 @@ public interface Source {
       };
     }
 
-    /** Returns whether a name is surely a table's. Spark also writes JSON Lines as {@code .txt}. */
+    /** Returns whether a name is that of a table with a header. Spark also writes JSON Lines as {@code .txt}, and may leave a part without rows empty. */
     static boolean needsHeader(String fileName) {
-      return TABLE.matcher(fileName).find();
+      return TABLE.matcher(fileName).find() && !PART.matcher(fileName).find();
     }
 
     /** Returns whether a file of such a name may hold JSON Lines. */

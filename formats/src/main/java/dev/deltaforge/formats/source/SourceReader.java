@@ -64,17 +64,18 @@ public final class SourceReader implements Closeable {
     columns =
         new Columns(input, schema, source.folders(), warnings)
             .ofEarlierRelease(reading.isOfEarlierRelease());
-    if (bytes.isBlank()
-        && SourceFormat.needsHeader(source.name())
-        && !reading.isOfEarlierRelease()) {
-      throw new IOException(
-          "it is empty, as after an export that failed. Even a table without rows has a header");
+    if (bytes.isBlank() && SourceFormat.needsHeader(source.name())) {
+      if (reading == Reading.NEW_SNAPSHOT) {
+        throw new IOException(
+          "it is empty, as after an export that failed. If it has no rows, give it a header");
+      }
+      warnings.accept("is empty, and lacks even a header");
     }
     return switch (format) {
       case JSON_LINES -> {
         bytes.checkMayBeJsonLines();
         yield new LineChunker(
-            () -> reading != Reading.NEW ? bytes : columns.folders().checkFirstLine(bytes),
+            () -> reading.isRepeat() ? bytes : columns.folders().checkFirstLine(bytes),
             buffers,
             borrower);
       }
@@ -101,7 +102,7 @@ public final class SourceReader implements Closeable {
                           columns,
                           size -> buffers.reserveForReader(size, isUpload),
                           limits)
-                      .asRepeat(reading != Reading.NEW),
+                      .asRepeat(reading.isRepeat()),
               buffers,
               Borrower.READER);
     };

@@ -3,6 +3,7 @@ package dev.deltaforge.formats.ingest;
 import static dev.deltaforge.errors.ErrorCode.BAD_INPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.api.input.Input;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,10 +31,12 @@ class MisreadCsvTest extends SiteTest {
       textBlock =
           """
           id>note>n~a>"Live>1~b>x>2~c>12">3~       | quotes in row 2 join lines
-          id,note,n,deleted~a,Bolts, 5,1,~         | this row has 5
+          id,note,n,deleted~a,Bolts, 5,1,~         | each row has 5
+          id,note,n,deleted~b,x,1,~a,x,5,1,~       | this row has 5
+          id,note,n,deleted~a,x,5,1,~b,x,1,~       | earlier rows have 5
+          a,~id,n~z,2~                             | row 1 above it may be a record
+          a b,~id,n~y z,~                          | looks like the title
           id,notea,xb,y                            | Keep its line ends
-          ``                                       | it is empty
-          ~                                        | it is empty
           a,1~id,n~z,2~                            | row 1 above it may be a record
           id,n~4.00638E+12,1~                      | rounded
           id,n~4.0064e+12,1~                       | rounded
@@ -63,6 +66,12 @@ class MisreadCsvTest extends SiteTest {
           "id","note"~"a",""~"b",~                 | /0/note | ""
           id>note~a>\\N~                           | /0/note | null
           id>note~a>C:\\data\\new~                 | /0/note | "C:\\\\data\\\\new"
+          id>note~a>C:\\temp~                      | /0/note | "C:\\\\temp"
+          id>note>n~a>AC\\DC>\\N~b>x\\ny>1~        | /1/note | "x\\\\ny"
+          Stock in March,,~id,note,n~a,x,1~        | /0/id   | "a"
+          Stock,,~By,Ada,~,,~id,note,n~a,x,1~      | /0/id   | "a"
+          id,note~a,x,~b, y,~                      | /0/note | "x"
+          id,note,~a,x,~b,y~                       | /0/note | "x"
           id,hash~a,NULL~                          | /0/hash | null
           id,note\u00A0~a,x~                       | /0/note | "x"
           id,\u200Bdeleted~a,true~b,~              | /0/id   | "b"
@@ -83,6 +92,18 @@ class MisreadCsvTest extends SiteTest {
     save("in/id=c/a.csv", "note,n~,~");
     site.submit("in");
     assertThat(site.records().at("/0/id").asText()).isEqualTo("c");
+  }
+
+  @Test
+  void anEmptyFileRefusesOnlyASnapshotAndOnlyIfItIsNoPartOfSpark() throws IOException {
+    Submission snapshot = Submission.fresh().withKind(Submission.Kind.SNAPSHOT);
+    save("in/part-00001-c000.csv", "id,note,n,hash~a,x,1,~");
+    save("in/part-00000-c000.csv", "");
+    save("south.csv", "");
+    assertRefused(() -> site.submit(snapshot, "in", "south.csv"), BAD_INPUT, "south.csv", "empty");
+    site.submit("south.csv");
+    site.submit(snapshot, "in");
+    assertThat(site.records()).hasSize(1);
   }
 
   private void save(String name, String text) throws IOException {
