@@ -93,7 +93,10 @@ final class CsvLayout {
   /** Returns whether an upsert lacks a value that it needs. A spreadsheet pads a title so. */
   private boolean lacksRequired(List<String> cells) {
     return !columns.mayDelete(
-            read.stream().filter(it -> !cells.get(it.position).isBlank()).map(Column::name).toList())
+            read.stream()
+                .filter(it -> !cells.get(it.position).isBlank())
+                .map(Column::name)
+                .toList())
         && read.stream()
             .anyMatch(
                 it ->
@@ -113,7 +116,10 @@ final class CsvLayout {
           """
           the header has %d cells, and this row has %d%s. Give all rows as many, and put a cell \
           that holds the separator in quotes"""
-              .formatted(names.size(), cells.size(), beyond < surplus ? ", but earlier rows have " + (names.size() + surplus) : ""));
+              .formatted(
+                  names.size(),
+                  cells.size(),
+                  beyond < surplus ? ", but earlier rows have " + (names.size() + surplus) : ""));
     } else if (hasDoubtfulTitle && row.isPhrase()) {
       throw new IOException(
           """

@@ -159,7 +159,9 @@ record BatchIngestion(
         destination,
         compress ? Layout.BULKY : Layout.PASSING,
         knownBytes,
-        isRepeat() ? new Repeat(earlier.orElseThrow()).reading() : isSnapshot() ? Reading.NEW_SNAPSHOT : Reading.NEW);
+        isRepeat()
+            ? new Repeat(earlier.orElseThrow()).reading()
+            : isSnapshot() ? Reading.NEW_SNAPSHOT : Reading.NEW);
   }
 
   StagedBatch staged(ParsedFile lines, String partialExport, FileKey fileKey) {

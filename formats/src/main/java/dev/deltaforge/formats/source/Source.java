@@ -103,7 +103,10 @@ public interface Source {
       };
     }
 
-    /** Returns whether a name is that of a table with a header. Spark also writes JSON Lines as {@code .txt}, and may leave a part without rows empty. */
+    /**
+     * Returns whether a name is that of a table with a header. Spark also writes JSON Lines as
+     * {@code .txt}, and may leave a part without rows empty.
+     */
     static boolean needsHeader(String fileName) {
       return TABLE.matcher(fileName).find() && !PART.matcher(fileName).find();
     }

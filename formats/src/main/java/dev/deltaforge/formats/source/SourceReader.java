@@ -67,7 +67,7 @@ public final class SourceReader implements Closeable {
     if (bytes.isBlank() && SourceFormat.needsHeader(source.name())) {
       if (reading == Reading.NEW_SNAPSHOT) {
         throw new IOException(
-          "it is empty, as after an export that failed. If it has no rows, give it a header");
+            "it is empty, as after an export that failed. If it has no rows, give it a header");
       }
       warnings.accept("is empty, and lacks even a header");
     }

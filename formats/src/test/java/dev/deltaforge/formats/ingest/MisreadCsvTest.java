@@ -3,8 +3,8 @@ package dev.deltaforge.formats.ingest;
 import static dev.deltaforge.errors.ErrorCode.BAD_INPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.protocol.Submission;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
