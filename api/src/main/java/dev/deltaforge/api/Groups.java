@@ -123,10 +123,11 @@ public final class Groups<K, T> {
   /**
    * Makes one row for each key, as SQL's {@code SELECT key, COUNT(*), SUM(value), ...} does. The
    * result's fields are those of the key, or the key itself if that is no record, and then a {@code
-   * long} for the count and one for each sum, which wraps around as Java's do.
+   * long} for the count and one for each sum. A sum that does not fit fails the run.
    *
    * <p>These rows are all that the step has to save. So to publish them as they are costs about
-   * half of what it does to publish a {@link Reducer}'s results.
+   * half of what it does to publish a {@link Reducer}'s results, unless their record has a
+   * constructor or accessors of its own.
    */
   @SafeVarargs
   @SuppressWarnings("varargs") // The array is only copied.
@@ -140,7 +141,7 @@ public final class Groups<K, T> {
           "For the totals '%s', %s must have the fields of the key, then a long for the count, then one for each of the %d sums."
               .formatted(name, result.getSimpleName(), values.length));
     }
-    return new Rows<>(new Node.Totals<>(name, grouped(), List.of(values), codec), result);
+    return new Rows<>(new Node.Totals<>(name, grouped(), List.of(values), result), result);
   }
 
   /**

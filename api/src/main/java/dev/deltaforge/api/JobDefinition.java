@@ -136,7 +136,8 @@ final class JobDefinition {
         included.put(
             module,
             results.containsKey(module)
-                ? new ModuleCopier(other.loader(), host.loader()).apply(results.get(module))
+                ? new ModuleBorder(other.loader(), host.loader(), known -> {})
+                    .cross(results.get(module))
                 : new Scope(module, other).defineFor(host.loader()));
       }
       return included.get(module);
@@ -147,7 +148,7 @@ final class JobDefinition {
       try (var unused = ContextLoader.set(host.loader())) {
         results.put(name, instantiate(name, host.loader()).define(new Pipeline(this)));
       }
-      Object copy = new ModuleCopier(host.loader(), reader, ends::add).apply(results.get(name));
+      Object copy = new ModuleBorder(host.loader(), reader, ends::add).cross(results.get(name));
       close();
       return copy;
     }

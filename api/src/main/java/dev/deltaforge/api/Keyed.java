@@ -105,11 +105,11 @@ public final class Keyed<K, V> {
   }
 
   /** Returns these entries as another module sees them. */
-  Keyed<K, V> copiedBy(ModuleCopier copier) {
+  Keyed<K, V> across(ModuleBorder border) {
     return new Keyed<>(
-        copier.handOver(node, node.name()),
-        copier.codecOfCopies(keyCodec),
-        copier.codecOfCopies(valueCodec));
+        border.handOver(node, node.name()),
+        border.codecOfCopies(keyCodec),
+        border.codecOfCopies(valueCodec));
   }
 
   Node.Column<K, V> asColumn() {

@@ -1,11 +1,9 @@
 package dev.deltaforge.api;
 
 import dev.deltaforge.api.graph.Node;
-import dev.deltaforge.api.graph.RowCopier;
-import java.util.ArrayList;
+import dev.deltaforge.api.graph.RowRefusedException;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -25,9 +23,6 @@ import java.util.function.Function;
  * @param <U> a result
  */
 public final class Tried<T, U> {
-  /** Results that take more than this to copy are made again instead. */
-  private static final long MOST_HELD_BYTES = 4 << 20;
-
   private final Rows<U> results;
   private final Node<Failure<T, U>> failures;
 
@@ -90,45 +85,28 @@ public final class Tried<T, U> {
    * none, and an exception from a later step is not taken for this one's.
    */
   private static <T, U> Outcome<T, U> attempt(BiConsumer<? super T, Consumer<U>> function, T row) {
-    Held<U> held = new Held<>(!(function instanceof Returning));
-    Outcome<T, U> outcome;
+    HeldResults<U> held =
+        function instanceof Returning
+            ? HeldResults.returned()
+            : HeldResults.emittedBy(out -> function.accept(row, out));
+    Outcome<T, U> failure = null;
     try {
       function.accept(row, held);
-      outcome =
-          new Success<>(
-              held.rows != null
-                  ? held.rows::forEach
-                  : out -> repeat(function, row, held.count, out));
     } catch (RuntimeException e) {
       Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
       for (Throwable cause = e; cause != null && seen.add(cause); cause = cause.getCause()) {
-        if (cause instanceof Error || cause instanceof ClassNotFoundException) {
+        if (cause instanceof Error
+            || cause instanceof ClassNotFoundException
+            || cause instanceof RowRefusedException) {
           throw e;
         }
       }
-      outcome = new Failure<>(row, e.getClass().getName());
+      failure = new Failure<>(row, e.getClass().getName());
     }
-    if (held.strayed) {
+    if (held.hasStrayed()) {
       throw new IllegalStateException("rows were passed on in another thread");
     }
-    return outcome;
-  }
-
-  /** Calls a function that is known to succeed, and passes its results on as they come. */
-  private static <T, U> void repeat(
-      BiConsumer<? super T, Consumer<U>> function, T row, long expected, Consumer<U> out) {
-    long[] count = {0};
-    function.accept(
-        row,
-        result -> {
-          count[0]++;
-          out.accept(result);
-        });
-    if (count[0] != expected) {
-      throw new IllegalStateException(
-          "a second call gave %d rows and not %d. A function must not change or use up its argument"
-              .formatted(count[0], expected));
-    }
+    return failure != null ? failure : new Success<>(held.close());
   }
 
   /**
@@ -139,37 +117,6 @@ public final class Tried<T, U> {
     @Override
     public void accept(T row, Consumer<U> out) {
       out.accept(function.apply(row));
-    }
-  }
-
-  /** The results of one call, each as it was when the function emitted it. */
-  private static final class Held<U> implements Consumer<U> {
-    private final Thread own = Thread.currentThread();
-    private final RowCopier copier;
-    private volatile boolean strayed;
-    private long count;
-
-    /** Null once a result could not be copied. */
-    private List<U> rows = new ArrayList<>();
-
-    Held(boolean copies) {
-      copier = copies ? RowCopier.forHolding().allow(MOST_HELD_BYTES, MOST_HELD_BYTES) : null;
-    }
-
-    @Override
-    public void accept(U result) {
-      if (Thread.currentThread() != own) {
-        strayed = true;
-        return;
-      }
-      count++;
-      try {
-        if (rows != null) {
-          rows.add(copier == null ? result : copier.copy(result));
-        }
-      } catch (RowCopier.CannotCopy e) {
-        rows = null;
-      }
     }
   }
 }

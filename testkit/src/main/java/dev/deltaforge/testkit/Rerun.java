@@ -12,6 +12,7 @@ import dev.deltaforge.api.graph.Pair;
 import dev.deltaforge.api.graph.RowCopier;
 import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.testkit.sample.Contents;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * Evaluates a pipeline from scratch, over lists. It shares only the codecs and the {@link
@@ -216,10 +218,17 @@ final class Rerun {
               RowWriter fields = new RowWriter();
               totals.groups().keys().write(fields, key.value());
               fields.writeLong(rows.size());
-              totals.values().forEach(v -> fields.writeLong(rows.stream().mapToLong(v).sum()));
+              totals.values().forEach(v -> fields.writeLong(sumOf(rows.stream().mapToLong(v))));
               results.add(totals.rows().read(new RowReader().reset(fields.bytes(), 0)));
             });
     return results;
+  }
+
+  private static long sumOf(LongStream terms) {
+    return terms
+        .mapToObj(BigInteger::valueOf)
+        .reduce(BigInteger.ZERO, BigInteger::add)
+        .longValueExact();
   }
 
   private <K, S, T> void reduceWhole(Node.ReduceWhole<K, S, T> reduce, Consumer<T> out) {

@@ -110,8 +110,13 @@ public sealed interface Node<T> {
    * One row for each key: its fields, the number of its rows, and a sum over them of each value.
    */
   record Totals<K, S, T>(
-      String name, Grouped<K, S> groups, List<ToLongFunction<? super S>> values, Codec<T> rows)
+      String name, Grouped<K, S> groups, List<ToLongFunction<? super S>> values, Class<T> type)
       implements Node<T> {
+    /** Returns the codec of the rows. */
+    public Codec<T> rows() {
+      return Codec.of(type);
+    }
+
     @Override
     public List<? extends Node<?>> sources() {
       return List.of(groups.from());
@@ -119,7 +124,7 @@ public sealed interface Node<T> {
 
     /** Returns how many of a row's fields are those of its key. */
     public int keyFields() {
-      return ((Shape.Struct) rows.shape()).fields().size() - 1 - values.size();
+      return ((Shape.Struct) rows().shape()).fields().size() - 1 - values.size();
     }
   }
 

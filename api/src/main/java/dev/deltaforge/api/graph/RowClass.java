@@ -2,6 +2,7 @@ package dev.deltaforge.api.graph;
 
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -10,6 +11,7 @@ import java.math.BigInteger;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,13 +29,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/**
- * What {@link RowCopier} knows of a class: whether its objects can change, and a record's parts.
- */
+/** What {@link RowCopier} knows of a class: whether its objects can change, and their parts. */
 final class RowClass {
   enum Kind {
     /** Nothing that can be reached from the object ever changes. */
@@ -45,8 +46,10 @@ final class RowClass {
      * or a map hides how that compares its keys.
      */
     VIEW,
-    /** An array, or one of the JDK's usual collections. */
+    /** An array, a {@code BitSet}, or one of the JDK's usual collections. */
     MUTABLE,
+    /** Not a record, but all its fields are final. It is immutable if what they hold is. */
+    FINAL,
     UNKNOWN
   }
 
@@ -94,6 +97,7 @@ final class RowClass {
   private static final Set<Class<?>> VIEWS =
       classesOf(
           Collections.unmodifiableList(new ArrayList<>()),
+          Collections.unmodifiableList(new LinkedList<>()),
           Collections.unmodifiableSet(new HashSet<>()),
           Collections.unmodifiableMap(new HashMap<>()));
 
@@ -108,7 +112,8 @@ final class RowClass {
           new TreeSet<>(),
           new HashMap<>(),
           new LinkedHashMap<>(),
-          new TreeMap<>());
+          new TreeMap<>(),
+          new BitSet());
 
   private static final ClassValue<RowClass> KNOWN =
       new ClassValue<>() {
@@ -121,30 +126,55 @@ final class RowClass {
   private final Kind kind;
   private final Field[] fields;
   private final boolean[] isFlat;
+  private final boolean[] isOfJdk;
+  private final boolean hidesFields;
   private final Constructor<?> constructor;
 
   private RowClass(Class<?> type) {
-    RecordComponent[] components =
-        type.isRecord() ? type.getRecordComponents() : new RecordComponent[0];
-    fields = new Field[components.length];
-    isFlat = new boolean[components.length];
-    Class<?>[] types = new Class<?>[components.length];
-    boolean isOpen = true;
+    List<Field> open = new ArrayList<>();
+    boolean hides = false;
     try {
-      for (int i = 0; i < components.length; i++) {
-        fields[i] = type.getDeclaredField(components[i].getName());
-        isOpen &= fields[i].trySetAccessible();
-        isFlat[i] = isFlat(components[i].getGenericType(), new HashSet<>());
-        types[i] = components[i].getType();
+      if (type.isRecord()) {
+        for (RecordComponent component : type.getRecordComponents()) {
+          open.add(type.getDeclaredField(component.getName()));
+        }
+        constructor =
+            type.getDeclaredConstructor(open.stream().map(Field::getType).toArray(Class<?>[]::new));
+        hides = !constructor.trySetAccessible();
+      } else {
+        constructor = null;
+        hides = !addFields(type, open);
       }
-      constructor = type.isRecord() ? type.getDeclaredConstructor(types) : null;
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("Cannot inspect the record " + type.getName(), e);
     }
-    kind =
-        isOpen && (constructor == null || constructor.trySetAccessible())
-            ? kindOf(type)
-            : Kind.UNKNOWN;
+    hides |= open.removeIf(field -> !field.trySetAccessible());
+    hidesFields = hides;
+    fields = open.toArray(Field[]::new);
+    isFlat = new boolean[fields.length];
+    isOfJdk = new boolean[fields.length];
+    for (int i = 0; type.isRecord() && i < fields.length; i++) {
+      isFlat[i] = isFlat(fields[i].getGenericType(), new HashSet<>());
+      isOfJdk[i] = isContainerOf(fields[i].getGenericType(), RowClass::isValue);
+    }
+    kind = kindOf(type);
+  }
+
+  /** Returns false if some are the JDK's, which one process may have opened and another not. */
+  private static boolean addFields(Class<?> type, List<Field> fields) {
+    boolean hasAll = true;
+    try {
+      for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
+        for (Field field : owner.getDeclaredFields()) {
+          if (!Modifier.isStatic(field.getModifiers())) {
+            hasAll &= !owner.getModule().isNamed() && fields.add(field);
+          }
+        }
+      }
+    } catch (NoClassDefFoundError ofOptionalLibrary) {
+      return false;
+    }
+    return hasAll;
   }
 
   static RowClass of(Class<?> type) {
@@ -160,14 +190,27 @@ final class RowClass {
     return isFlat[component];
   }
 
-  private static boolean isFlat(Type type, Set<Class<?>> enclosing) {
-    return type instanceof ParameterizedType generic
-        && CONTAINERS.contains(generic.getRawType())
-        && Stream.of(generic.getActualTypeArguments())
-            .allMatch(each -> isImmutable(each, enclosing));
+  /** Returns whether those elements also have the same classes in all modules. */
+  boolean isOfJdk(int component) {
+    return isOfJdk[component];
   }
 
-  /** Reads a record's fields. Its accessors are the job's code, and may return something else. */
+  /** Returns whether its objects have fields that {@link #partsOf} leaves out. */
+  boolean hidesFields() {
+    return hidesFields;
+  }
+
+  private static boolean isFlat(Type type, Set<Class<?>> enclosing) {
+    return isContainerOf(type, each -> isImmutable(each, enclosing));
+  }
+
+  private static boolean isContainerOf(Type type, Predicate<Type> elements) {
+    return type instanceof ParameterizedType generic
+        && CONTAINERS.contains(generic.getRawType())
+        && Stream.of(generic.getActualTypeArguments()).allMatch(elements);
+  }
+
+  /** Reads the fields. A record's accessors are the job's code, and may return something else. */
   Object[] partsOf(Object record) {
     Object[] parts = new Object[fields.length];
     try {
@@ -180,14 +223,10 @@ final class RowClass {
     return parts;
   }
 
-  /**
-   * Returns a record made of copies of another's parts, or nothing if its constructor refuses or
-   * alters them.
-   */
-  Optional<Object> recordLike(Object original, Object[] parts) {
+  /** Returns a record made of these parts, or nothing if its constructor refuses them. */
+  Optional<Object> construct(Object[] parts) {
     try {
-      Object record = constructor.newInstance(parts);
-      return RowContents.areSame(original, record) ? Optional.of(record) : Optional.empty();
+      return Optional.of(constructor.newInstance(parts));
     } catch (ReflectiveOperationException e) {
       if (e.getCause() instanceof Error error) {
         throw error;
@@ -196,15 +235,25 @@ final class RowClass {
     }
   }
 
-  private static Kind kindOf(Class<?> type) {
-    if (isImmutable(type, new HashSet<>())) {
+  private Kind kindOf(Class<?> type) {
+    if (type.isRecord() && hidesFields) {
+      return Kind.UNKNOWN;
+    } else if (isImmutable(type, new HashSet<>())) {
       return Kind.IMMUTABLE;
     } else if (type.isRecord() || FROZEN.contains(type)) {
       return Kind.FROZEN;
     } else if (VIEWS.contains(type)) {
       return Kind.VIEW;
+    } else if (type.isArray() || MUTABLE.contains(type)) {
+      return Kind.MUTABLE;
     }
-    return type.isArray() || MUTABLE.contains(type) ? Kind.MUTABLE : Kind.UNKNOWN;
+    // What must be closed has state outside the heap.
+    boolean isFinal =
+        !hidesFields
+            && !type.getModule().isNamed()
+            && !AutoCloseable.class.isAssignableFrom(type)
+            && Stream.of(fields).allMatch(field -> Modifier.isFinal(field.getModifiers()));
+    return isFinal ? Kind.FINAL : Kind.UNKNOWN;
   }
 
   private static boolean isImmutable(Type type, Set<Class<?>> seen) {
@@ -217,11 +266,14 @@ final class RowClass {
           || Stream.of(plain.getRecordComponents())
               .allMatch(each -> isImmutable(each.getGenericType(), seen));
     } else {
-      return plain.isPrimitive()
-          || Enum.class.isAssignableFrom(plain)
-          || VALUES.contains(plain)
-          || (!plain.isArray() && plain.getPackageName().equals("java.time"));
+      return plain.isPrimitive() || Enum.class.isAssignableFrom(plain) || isValue(plain);
     }
+  }
+
+  private static boolean isValue(Type type) {
+    return type instanceof Class<?> plain
+        && (VALUES.contains(plain)
+            || (!plain.isArray() && plain.getPackageName().equals("java.time")));
   }
 
   private static Set<Class<?>> classesOf(Object... examples) {

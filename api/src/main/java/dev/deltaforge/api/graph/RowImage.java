@@ -52,7 +52,9 @@ public final class RowImage {
       return writeText(text);
     }
     RowClass type = RowClass.of(value.getClass());
-    if (type.kind() == RowClass.Kind.UNKNOWN || type.kind() == RowClass.Kind.MUTABLE) {
+    if (type.kind() == RowClass.Kind.UNKNOWN
+        || type.kind() == RowClass.Kind.FINAL
+        || type.kind() == RowClass.Kind.MUTABLE) {
       return false;
     } else if (value instanceof Record) {
       return writeAll(type.partsOf(value), depth);

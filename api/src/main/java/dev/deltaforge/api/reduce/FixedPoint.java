@@ -1,5 +1,6 @@
 package dev.deltaforge.api.reduce;
 
+import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Scales;
@@ -12,6 +13,7 @@ import java.util.List;
  */
 public final class FixedPoint {
   private static final int LONG_DIGITS = 18;
+  private static final Codec<WideSum> WIDE_SUMS = Codec.of(WideSum.class);
 
   private final boolean isDecimal;
   private long unscaled;
@@ -25,7 +27,8 @@ public final class FixedPoint {
   public boolean tryToRead(RowReader in) {
     if (!isDecimal) {
       unscaled = in.readLong();
-      return true;
+      long carry = in.readLong();
+      return carry == 0;
     }
     BigDecimal value = in.readDecimal();
     scale = ScaledSum.readOnlyScale(in);
@@ -49,7 +52,7 @@ public final class FixedPoint {
   /** Appends the sum of so many rows of one scale, as the reducer's codec would. */
   public void write(RowWriter out, long unscaledSum, int commonScale, long rows) {
     if (!isDecimal) {
-      out.writeLong(unscaledSum);
+      WIDE_SUMS.write(out, new WideSum(unscaledSum, 0));
       return;
     }
     out.writeDecimal(Scales.drop(BigDecimal.valueOf(unscaledSum, commonScale)));

@@ -19,7 +19,7 @@ public final class Reducers {
   private static final Codec<Double> DOUBLES = Codec.of(Double.class);
 
   // By these, BuiltInReducers knows the sums that need no reducer to be added.
-  static final BinaryOperator<Long> ADD_LONGS = Long::sum;
+  static final BinaryOperator<WideSum> ADD_LONGS = WideSum::plus;
   static final BinaryOperator<BigDecimal> ADD_DECIMALS = BigDecimal::add;
 
   private Reducers() {}
@@ -29,9 +29,9 @@ public final class Reducers {
     return ofCount(LONGS, rows -> rows);
   }
 
-  /** Sums 64-bit integers, wrapping around as Java's do. */
+  /** Sums 64-bit integers. A total that does not fit fails the run, but a subtotal need not fit. */
   public static <T> Reducer.Invertible<T, ?, Long> sum(ToLongFunction<? super T> value) {
-    return invertible(Long.class, value::applyAsLong, 0L, ADD_LONGS, sum -> -sum);
+    return ofLongs(value, LONGS, (sum, rows) -> sum.toLong());
   }
 
   /** Sums decimals exactly, as money needs. A sum has the largest scale among its live rows. */
@@ -60,14 +60,7 @@ public final class Reducers {
 
   /** Sums 64-bit integers and counts them, with one saved row for both. */
   public static <T> Reducer.Invertible<T, ?, Tally> tally(ToLongFunction<? super T> value) {
-    return new InvertibleOf<T, Long, Tally>(
-        LONGS,
-        value::applyAsLong,
-        0L,
-        ADD_LONGS,
-        sum -> -sum,
-        Codec.of(Tally.class),
-        (sum, rows) -> new Tally(rows, sum));
+    return ofLongs(value, Codec.of(Tally.class), (sum, rows) -> new Tally(rows, sum.toLong()));
   }
 
   /** The result of {@link #tally}. */
@@ -130,6 +123,18 @@ public final class Reducers {
         a -> unit,
         results,
         (sum, rows) -> result.apply(rows));
+  }
+
+  private static <T, R> InvertibleOf<T, WideSum, R> ofLongs(
+      ToLongFunction<? super T> value, Codec<R> results, BiFunction<WideSum, Long, R> result) {
+    return new InvertibleOf<>(
+        Codec.of(WideSum.class),
+        row -> new WideSum(value.applyAsLong(row), 0),
+        WideSum.ZERO,
+        ADD_LONGS,
+        WideSum::negate,
+        results,
+        result);
   }
 
   private static <T> InvertibleOf<T, BigDecimal, Double> ofDoubles(

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.operator;
 
+import dev.deltaforge.api.graph.RowRefusedException;
 import dev.deltaforge.engine.job.JobLoader;
 import dev.deltaforge.engine.watch.Heap;
 import dev.deltaforge.engine.watch.TaskMonitor;
@@ -63,6 +64,9 @@ public final class OperatorFailures {
 
   /** The failure passes through every map above the function, so the first name stays. */
   private static RuntimeException in(String function, RuntimeException thrown) {
+    if (thrown instanceof RowRefusedException refusal) {
+      return refused(refusal);
+    }
     return thrown instanceof DeltaForgeException || thrown instanceof FunctionFailed
         ? thrown
         : new FunctionFailed(function, thrown);
@@ -173,14 +177,11 @@ public final class OperatorFailures {
         "the job is non-deterministic, as this record gave different rows twice in a row. An exception that tryMap collected may have left a buffer dirty: reset it before use");
   }
 
-  /** Says that several steps read a row which can be neither copied nor made again. */
-  public static DeltaForgeException cannotShare(String content) {
+  /** Says that a row can be neither copied nor made again, for which no record is blamed. */
+  public static DeltaForgeException refused(RowRefusedException refusal) {
     return new DeltaForgeException(
         ErrorCode.USER_CODE,
-        """
-        Several steps read one row that holds %s. Nothing was published, and the batches stay \
-        pending. Map the row to an immutable record before those steps."""
-            .formatted(content));
+        refusal.getMessage() + " Nothing was published, and the batches stay pending.");
   }
 
   /** Says that a costly map was never called for a value that a row now has. */

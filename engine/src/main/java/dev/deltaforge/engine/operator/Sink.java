@@ -2,6 +2,7 @@ package dev.deltaforge.engine.operator;
 
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Takes rows as objects, on their way from an operator through the job's maps to a channel. */
 @FunctionalInterface
@@ -10,10 +11,17 @@ public interface Sink<T> {
 
   /**
    * Returns sinks that together do this sink's work, and of which each needs rows of its own.
-   * Whoever makes rows with a function of the job's calls that function once for each lane.
+   * Whoever makes or decodes rows does so once for each lane.
    */
   default List<Sink<T>> lanes() {
     return List.of(this);
+  }
+
+  /** Gives each lane a row of its own. */
+  default void acceptNew(Supplier<? extends T> rows, long weight) {
+    for (Sink<T> lane : lanes()) {
+      lane.accept(rows.get(), weight);
+    }
   }
 
   /** Returns false if it drops all rows, so that nobody need make them. */

@@ -9,7 +9,6 @@ import dev.deltaforge.store.model.Table;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.ZSetCursor;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -83,6 +82,8 @@ public record TableWriter(String table, Shape.Struct shape, List<Fed> totals) im
     private final long[] byField = new long[shape.fields().size()];
     private final RowReader in = new RowReader();
     private final RowWriter out = new RowWriter();
+    private final List<RunningSums> byTotals =
+        totals.stream().map(fed -> new RunningSums(fed.summed().size())).toList();
     private long count;
 
     Sums() {
@@ -94,28 +95,31 @@ public record TableWriter(String table, Shape.Struct shape, List<Fed> totals) im
       in.reset(row.row(), Partitions.PREFIX);
       for (int field = 0, end = wanted.length(); field < end; field++) {
         if (wanted.get(field)) {
-          byField[field] += row.weight() * in.readLong();
+          byField[field] = in.readLong();
         } else {
           shape.fields().get(field).shape().skip(in);
+        }
+      }
+      for (int i = 0; i < totals.size(); i++) {
+        List<Integer> summed = totals.get(i).summed();
+        for (int sum = 0; sum < summed.size(); sum++) {
+          byTotals.get(i).add(sum, byField[summed.get(sum)], row.weight());
         }
       }
     }
 
     void send(RowWriter key, OperatorContext context) {
-      for (Fed fed : totals) {
-        out.truncate(0).writeBytes(key.bytes(), 0, key.length());
-        out.writeLong(count);
-        long anyBits = count;
-        for (int field : fed.summed()) {
-          out.writeLong(byField[field]);
-          anyBits |= byField[field];
+      for (int i = 0; i < totals.size(); i++) {
+        RunningSums sums = byTotals.get(i);
+        if (count != 0 || !sums.areZero()) {
+          out.truncate(0).writeBytes(key.bytes(), 0, key.length());
+          out.writeLong(count);
+          sums.writeSubtotals(out);
+          context.send(totals.get(i).channel(), out, 1);
         }
-        if (anyBits != 0) {
-          context.send(fed.channel(), out, 1);
-        }
+        sums.reset();
       }
       count = 0;
-      Arrays.fill(byField, 0);
     }
   }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandleInfo;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -66,6 +67,22 @@ final class FieldTracer implements Opcodes {
     require(capturesNothing && lambda.getReferenceKind() != H_NEWINVOKESPECIAL);
     String descriptor = lambda.getMethodType().descriptorString();
     return call(lambda.getDeclaringClass(), lambda.getName(), descriptor, List.of(row));
+  }
+
+  /** Returns whether each record in a type gives back the very fields that it is made of. */
+  static boolean keepsFields(java.lang.reflect.Type type) {
+    if (type instanceof ParameterizedType generic) {
+      return Stream.of(generic.getActualTypeArguments()).allMatch(FieldTracer::keepsFields);
+    } else if (type instanceof Class<?> record && record.isRecord()) {
+      try {
+        new FieldTracer().asRecord(new Instance(), record);
+      } catch (Opaque | LinkageError e) {
+        return false;
+      }
+      return Stream.of(record.getRecordComponents())
+          .allMatch(it -> keepsFields(it.getGenericType()));
+    }
+    return true;
   }
 
   /** Returns what the accessors of a record give. */

@@ -195,7 +195,7 @@ final class Flow<T> implements Sink.Factory<T> {
           : (attempt, weight) -> lanes.forEach(lane -> lane.accept(attempt, weight));
     }
     TaskMonitor monitor = TaskMonitor.current();
-    return monitor.wasRestartedFor(this::position)
+    return lanes.size() <= Fork.MOST_LANES && monitor.wasRestartedFor(this::position)
         ? Fork.divided(lanes)
         : Fork.copying(lanes, () -> monitor.restartFor(this::position));
   }

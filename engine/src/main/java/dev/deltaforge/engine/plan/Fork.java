@@ -1,88 +1,101 @@
 package dev.deltaforge.engine.plan;
 
 import dev.deltaforge.api.graph.RowCopier;
+import dev.deltaforge.api.graph.RowRefusedException;
+import dev.deltaforge.api.graph.RowWatch;
 import dev.deltaforge.engine.operator.OperatorFailures;
 import dev.deltaforge.engine.operator.Sink;
+import dev.deltaforge.engine.watch.TaskMonitor;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Passes each row to several consumers, none of which can see what another does to the row.
  *
  * <p>All consumers but the last get a copy of the row's mutable parts. If a row cannot be copied,
- * or many rows point to one large array, the task starts again with the fork {@linkplain #divided
- * divided}. The function before the fork is then called once for each consumer.
+ * or many rows point to one large collection, the task starts again with the fork {@linkplain
+ * #divided divided}. The row is then made once for each consumer.
  */
 final class Fork<T> implements Sink<T> {
-  /** Up to this size on average, copying a row is taken to cost less than making it again. */
-  private static final long BYTES_A_COPY = 256 << 10;
+  /** Branches that are united and divided again multiply their lanes. No wider fork is divided. */
+  static final int MOST_LANES = 4096;
+
+  // So much copying, for each input record or key and for each of its further rows, is taken to
+  // cost less than making the rows again.
+  private static final long BYTES_A_KEY = 256 << 10;
+  private static final long BYTES_A_ROW = 16 << 10;
 
   private static final long LARGEST_COPY_BYTES = 16 << 20;
 
-  /** Branches that are united and divided again multiply their consumers. */
-  private static final int MOST_LANES = 4096;
-
+  private final TaskMonitor monitor = TaskMonitor.current();
+  private final RowCopier copier =
+      RowCopier.forConsumers().allow(LARGEST_COPY_BYTES, LARGEST_COPY_BYTES);
   private final List<Sink<T>> consumers;
-  private final boolean isDivided;
-  private final Consumer<String> onCannotCopy;
-  private final RowCopier copier;
+  private final Runnable divide;
+  private long key;
 
-  private Fork(List<Sink<T>> consumers, boolean isDivided, Consumer<String> onCannotCopy) {
+  private Fork(List<Sink<T>> consumers, Runnable divide) {
     this.consumers = consumers;
-    this.isDivided = isDivided;
-    this.onCannotCopy = onCannotCopy;
-    copier = isDivided ? RowCopier.forSavableRows() : RowCopier.forConsumers();
-    copier.allow(LARGEST_COPY_BYTES, LARGEST_COPY_BYTES);
+    this.divide = divide;
   }
 
   /** Returns a fork that calls {@code divide} for a row that it cannot copy, and drops that row. */
   static <T> Sink<T> copying(List<Sink<T>> consumers, Runnable divide) {
-    return new Fork<>(consumers, false, type -> divide.run());
+    return new Fork<>(consumers, divide);
   }
 
-  /**
-   * Returns a fork whose consumers are its {@linkplain #lanes lanes}. A reducer cannot make a row
-   * again, and passes it to the fork as a whole. Such a row has a codec, and is copied whatever its
-   * size.
-   */
+  /** Returns a sink whose consumers are its {@linkplain Sink#lanes lanes}. */
   static <T> Sink<T> divided(List<Sink<T>> consumers) {
-    if (consumers.size() > MOST_LANES) {
-      throw OperatorFailures.cannotShare(
-          "a mutable object, and takes over " + MOST_LANES + " paths");
-    }
-    return consumers.size() == 1
-        ? consumers.get(0)
-        : new Fork<>(
-            consumers,
-            true,
-            type -> {
-              throw OperatorFailures.cannotShare("a " + type + ", which cannot be copied");
-            });
+    return consumers.size() == 1 ? consumers.get(0) : new Divided<>(consumers);
   }
 
-  @Override
-  public List<Sink<T>> lanes() {
-    return isDivided ? consumers : List.of(this);
+  private record Divided<T>(List<Sink<T>> lanes) implements Sink<T> {
+    @Override
+    public void accept(T row, long weight) {
+      throw new AssertionError("Each lane needs a row of its own.");
+    }
   }
 
   @Override
   public void accept(T row, long weight) {
+    boolean canDivide = consumers.size() <= MOST_LANES;
+    long bytes = key == monitor.keyMark() ? BYTES_A_ROW : BYTES_A_KEY;
+    key = monitor.keyMark();
     int last = consumers.size() - 1;
+    int served = 0;
     try {
-      T copy = null;
-      for (int i = 0; i < last; i++) {
-        copy = copy == row ? row : copyOf(row);
-        consumers.get(i).accept(copy, weight);
+      for (T copy = null; served < last; served++) {
+        if (copy != row) {
+          copy =
+              canDivide
+                  ? copier.allow(bytes, LARGEST_COPY_BYTES).copy(row)
+                  : copier.allow(Long.MAX_VALUE, Long.MAX_VALUE).copy(row);
+        }
+        consumers.get(served).accept(copy, weight);
       }
       consumers.get(last).accept(row, weight);
     } catch (RowCopier.CannotCopy e) {
-      onCannotCopy.accept(e.getMessage());
+      if (canDivide) {
+        divide.run();
+      } else {
+        share(row, weight, consumers.subList(served, consumers.size()));
+      }
     }
   }
 
-  private T copyOf(T row) throws RowCopier.CannotCopy {
-    return isDivided
-        ? copier.allow(Long.MAX_VALUE, Long.MAX_VALUE).copy(row)
-        : copier.allow(BYTES_A_COPY, LARGEST_COPY_BYTES).copy(row);
+  /** Gives all consumers the same object, for as long as none changes it. */
+  private static <T> void share(T row, long weight, List<Sink<T>> consumers) {
+    RowWatch watch = new RowWatch();
+    watch.add(row);
+    for (Sink<T> consumer : consumers) {
+      watch.changed().ifPresent(Fork::refuse);
+      consumer.accept(row, weight);
+    }
+  }
+
+  private static void refuse(String type) {
+    throw OperatorFailures.refused(
+        new RowRefusedException(
+            "A step changes a %s that cannot be copied, and that takes over %d paths through the job. Map the row to an immutable record before it branches."
+                .formatted(type, MOST_LANES)));
   }
 }

@@ -23,7 +23,9 @@ final class TotalsRules {
   TotalsRules(Graph graph) {
     allTables = graph.tables();
     for (Graph.Table<?> table : graph.tables()) {
-      if (table.rows() instanceof Node.Totals<?, ?, ?> totals && totals.keyFields() > 0) {
+      if (table.rows() instanceof Node.Totals<?, ?, ?> totals
+          && totals.keyFields() > 0
+          && FieldTracer.keepsFields(totals.type())) {
         tables.putIfAbsent(totals, table);
       }
     }
@@ -42,6 +44,10 @@ final class TotalsRules {
       if (tables.containsKey(totals)) {
         planAsTable(step, totals, tables.get(totals));
         return true;
+      } else if (totals.keyFields() > 0 && !FieldTracer.keepsFields(totals.type())) {
+        step.skipped(
+            "'%s' cannot be saved as a table, because %s has a constructor or accessors of its own.",
+            totals.name(), totals.type().getSimpleName());
       } else if (totals.keyFields() > 0) {
         step.skipped(
             "'%s' is not published unchanged. If it were, its table would be its only saved state.",

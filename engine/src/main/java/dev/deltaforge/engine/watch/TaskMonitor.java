@@ -209,6 +209,11 @@ public final class TaskMonitor implements AutoCloseable {
     return before;
   }
 
+  /** Returns a number that changes whenever the task moves to another key or record. */
+  public long keyMark() {
+    return stepsBeforeKey;
+  }
+
   /**
    * Drops this attempt at the task, whatever becomes of it, and has the task start again. The
    * attempt ends at its next record or key, so that no function of the job's is cut short.

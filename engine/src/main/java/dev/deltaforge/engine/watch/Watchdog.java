@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.watch;
 
 import com.sun.management.ThreadMXBean;
+import dev.deltaforge.api.graph.RowCopier;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -10,9 +11,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Looks at one task ten times a second. If it finds the task in the same record as before, it
  * charges that record with the CPU time and the allocation of the task's thread in between. So a
- * record is not charged for garbage collection, for waiting on a disk, or for a busy machine. Since
- * no task makes progress while the collector is {@linkplain GcThrashingDetector thrashing}, the
- * watchdog stops the task then too.
+ * record is not charged for garbage collection, for copies of its rows, for waiting on a disk, or
+ * for a busy machine. Since no task makes progress while the collector is {@linkplain
+ * GcThrashingDetector thrashing}, the watchdog stops the task then too.
  */
 final class Watchdog implements Runnable {
   static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -150,9 +151,15 @@ final class Watchdog implements Runnable {
     // A look at the stack pauses all threads, so it waits until the record has become slow. It also
     // allocates, which would hold up the samples that are to tell whether the collector thrashes.
     boolean isSlow = charges.cpuNanos() > MOST_NANOS_A_SAMPLE && !thrashing.isSuspected();
-    if ((isSlow || alarm != null) && ClassInitializers.areIn(task.getStackTrace())) {
-      charges = new Charges(position, allocatedBytes());
-      return;
+    if (isSlow || alarm != null) {
+      StackTraceElement[] stack = task.getStackTrace();
+      if (ClassInitializers.areIn(stack)) {
+        charges = new Charges(position, allocatedBytes());
+        return;
+      } else if (RowCopier.isAtWorkIn(stack)) {
+        charges.refundSample();
+        alarm = charges.alarm();
+      }
     }
     if (alarm != null) {
       monitor.raise(position, alarm);
@@ -204,6 +211,7 @@ final class Watchdog implements Runnable {
     private boolean sawRoom = Heap.liveShare() <= heapLimit;
     private long ownNanos;
     private long flushNanos;
+    private long spent;
 
     Charges(long position, long allocatedBefore) {
       this.allocatedBefore = allocatedBefore;
@@ -212,10 +220,14 @@ final class Watchdog implements Runnable {
 
     void add(boolean flushing) {
       long now = THREADS.getThreadCpuTime(task.getId());
-      long spent = Math.min(now - lastCpuNanos, MOST_NANOS_A_SAMPLE);
+      spent = Math.min(now - lastCpuNanos, MOST_NANOS_A_SAMPLE);
       lastCpuNanos = now;
       ownNanos += flushing ? 0 : spent;
       flushNanos += flushing ? spent : 0;
+    }
+
+    void refundSample() {
+      ownNanos -= spent;
     }
 
     /** Flushes count only against a record that has filled the buffer by itself. */

@@ -121,7 +121,7 @@ class SharedSortRuleTest {
 
   private <T> Optional<List<Integer>> summedIn(Node<T> rows, Class<T> type) {
     var byShop = new Node.Grouped<String, Sale>(sales, Codec.of(String.class), new Shop());
-    var totals = new Node.Totals<>("totals", byShop, List.of(new Net()), Codec.of(Total.class));
+    var totals = new Node.Totals<>("totals", byShop, List.of(new Net()), Total.class);
     var table = new Graph.Table<>("table", rows, Codec.of(type), 1);
     return SharedSortRule.find(totals, List.of(table)).map(SharedSortRule::summed);
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.deltaforge.engine.job.Declarations;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.lifecycle.backfill.BackfillReport;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.store.Store;
@@ -438,6 +439,78 @@ class ModulesTest {
     assertThatThrownBy(this::deployer)
         .isInstanceOf(DeltaForgeException.class)
         .hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          (long n) { public long n() { return -n; } } | new Row(2) | row.n() | -2
+          (Map<String, String> m) {} | new Row(noCase("x")) | row.m().get("KEY") | x
+          (Map<String, Kind> m) {} | new Row(noCase(Kind.B)) | row.m().get("KEY") == Kind.B | true
+          (Map<String, List<String>> m) {} | new Row(Collections.unmodifiableMap(noCase(List.of("x")))) | row.m().get("KEY") | [x]
+          (List<Set<String>> s) {} | new Row(List.of(noCase(1).descendingKeySet())) | row.s().get(0).contains("KEY") | true
+          (Set<Note> s) {} | new Row(byId(note)) | row.s().contains(new Note(row.s().iterator().next().id(), "")) | true
+          (Set<Kind> s) { Row { s = Set.copyOf(s); } } | new Row(EnumSet.allOf(Kind.class)) | row.s().size() | 4
+          (Map<Kind, byte[]> m) { Row { m = new HashMap<>(m); } } | new Row(Map.of(Kind.A, new byte[1], Kind.C, new byte[2])) | row.m().get(Kind.C).length | 2
+          (String s) { Row { s = s.trim(); } } | new Row(" x ") | row.s() | x
+          """)
+  void aRowBehavesInTheNextModuleAsInItsOwn(String type, String made, String read, String word)
+      throws IOException {
+    handOver(type, made, read);
+
+    assertThat(words.words()).contains("\"word\":\"%s\"".formatted(word));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          (String s) { Row { s = s + "!"; } } | new Row("a")
+          (byte[] s) { Row { s[0]++; } }      | new Row(new byte[1])
+          """)
+  void aRowThatItsConstructorWouldChangeAgainIsRefusedByName(String type, String made) {
+    assertThatThrownBy(() -> handOver(type, made, "1"))
+        .isNotInstanceOf(PoisonRecordException.class)
+        .hasMessageContainingAll("cannot hand Row", "constructor");
+  }
+
+  private void handOver(String type, String made, String read) throws IOException {
+    sources.put(
+        "Count.java",
+        """
+        enum Kind { A, B, C, D }
+        record Note(String id, String text) {}
+        record Row%s
+        public class Count implements JobModule<Rows<Row>> {
+          static <V> TreeMap<String, V> noCase(V value) {
+            TreeMap<String, V> map = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+            map.put("key", value);
+            return map;
+          }
+          static Set<Note> byId(Note note) {
+            Set<Note> set = new TreeSet<>(Comparator.comparing(Note::id));
+            set.add(note);
+            return set;
+          }
+          public Rows<Row> define(Pipeline job) {
+            return job.input(Input.of("notes", Note.class, "id")).map(Row.class, note -> %s);
+          }
+        }"""
+            .formatted(type, made));
+    sources.put(
+        "Whole.java",
+        """
+        public class Whole implements Job {
+          record Word(String word, long count) {}
+          public void define(Pipeline job) {
+            job.output("words", job.include(Count.class).map(Word.class, row -> new Word("" + (%s), 1)), "word");
+          }
+        }"""
+            .formatted(read));
+    build();
   }
 
   private void countBy(String setUp, String key) {

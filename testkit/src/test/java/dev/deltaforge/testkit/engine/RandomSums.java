@@ -8,11 +8,15 @@ import dev.deltaforge.api.reduce.Reducers;
 import java.math.BigDecimal;
 import java.util.Random;
 
-/** Built-in sums of terms that have mixed scales, large weights, and sums that overflow a long. */
+/**
+ * Built-in sums of terms that have mixed scales, large weights, and subtotals that overflow a long.
+ */
 final class RandomSums implements Job {
   record Term(int id, int group, long whole, BigDecimal amount) {}
 
   record Total(int group, long whole, BigDecimal amount) {}
+
+  record Counted(int group, long count, long whole) {}
 
   static Term anyTerm(Random random) {
     long whole = random.nextLong() >> (random.nextBoolean() ? random.nextInt(8) : 60);
@@ -37,15 +41,26 @@ final class RandomSums implements Job {
   }
 
   private static void sum(Pipeline pipeline, String name, Rows<Term> terms) {
+    // Each of these may overflow, but their union does not.
+    Rows<Term> balanced =
+        terms.union(
+            terms
+                .map(
+                    Term.class,
+                    it ->
+                        new Term(it.id(), it.group(), (it.whole() >> 20) - it.whole(), it.amount()))
+                .groupAll()
+                .semiJoin("later " + name, terms.groupAll()));
+    var byGroup = balanced.groupBy(Integer.class, Term::group);
     pipeline.output(
         name,
-        terms
-            .groupBy(Integer.class, Term::group)
-            .aggregate(
-                "add " + name,
-                Total.class,
-                Reducers.sum(Term::whole),
-                Reducers.decimalSum(Term::amount)),
+        byGroup.aggregate(
+            "add " + name,
+            Total.class,
+            Reducers.sum(Term::whole),
+            Reducers.decimalSum(Term::amount)),
         "group");
+    pipeline.output(
+        name + "_totals", byGroup.totals("total " + name, Counted.class, Term::whole), "group");
   }
 }

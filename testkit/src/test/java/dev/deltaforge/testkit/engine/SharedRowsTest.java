@@ -11,8 +11,15 @@ import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.api.reduce.Reducers;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.errors.PoisonRecordException;
+import dev.deltaforge.store.Store;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,9 +27,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Scanner;
 import java.util.Set;
@@ -33,11 +43,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every consumer sees a row as it was emitted, whatever the row is made of. */
 class SharedRowsTest {
@@ -149,7 +162,7 @@ class SharedRowsTest {
   }
 
   @Test
-  void aReducersMapWithItsOwnLookUpsIsRefusedAndNotReplaced() {
+  void aReducersMapWithItsOwnLookUpsIsMadeAgainAndNotReplaced() {
     record Headers(Map<String, String> byName) {}
     @SuppressWarnings("serial")
     class AnyKey extends HashMap<String, String> {
@@ -194,7 +207,7 @@ class SharedRowsTest {
               merged.map(Line.class, (all, it) -> new Line("" + it.byName().get("b"))));
         };
 
-    assertThatThrownBy(() -> lines(steps)).hasMessageContainingAll("AnyKey", "immutable record");
+    assertThat(lines(steps)).containsExactly("found", "found");
   }
 
   private static String firstThenCleared(List<String> words) {
@@ -407,7 +420,14 @@ class SharedRowsTest {
   @Test
   void aTriedFunctionThatCannotBeRepeatedLosesNoRowsSilently() {
     BiConsumer<Scanner, Consumer<Box>> useUp =
-        (words, out) -> words.forEachRemaining(word -> out.accept(Holder.UNKNOWN_CLASS.of(word)));
+        (words, out) -> {
+          Box box = Holder.UNKNOWN_CLASS.of("?");
+          words.forEachRemaining(
+              word -> {
+                swap(box, word);
+                out.accept(box);
+              });
+        };
 
     assertThatThrownBy(
             () ->
@@ -419,6 +439,352 @@ class SharedRowsTest {
                                 .tryFlatMap(Box.class, useUp)
                                 .results())))
         .hasMessageContaining("use up its argument");
+  }
+
+  @Test
+  void aDescendingSetKeepsItsClassAndItsComparator() {
+    record Tags(NavigableSet<String> sorted, Set<String> plain) {}
+    BiConsumer<Text, Consumer<Tags>> parse =
+        (text, out) -> {
+          TreeSet<String> tags = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+          tags.addAll(text.words());
+          out.accept(new Tags(tags.descendingSet(), tags.descendingSet()));
+        };
+    Function<Tags, String> show = tags -> tags.sorted().first() + tags.plain().contains("A");
+
+    assertThat(lines(texts -> readTwice(texts.tryFlatMap(Tags.class, parse).results(), show)))
+        .containsExactly("ctrue", "ctrue");
+    assertThat(lines(texts -> readTwice(texts.flatMap(Tags.class, parse), show)))
+        .containsExactly("ctrue", "ctrue");
+  }
+
+  @Test
+  void aMapThatAConstructorHasThinnedOutKeepsItsOrder() {
+    record Thinned(Map<Integer, Integer> counts) {
+      Thinned {
+        counts = new HashMap<>(counts);
+        counts.keySet().retainAll(Set.of(3, 64));
+      }
+    }
+    Map<Integer, Integer> all = new HashMap<>();
+    IntStream.range(0, 100).forEach(n -> all.put(n, n));
+
+    assertThat(
+            lines(
+                texts ->
+                    readTwice(
+                        texts.map(Thinned.class, text -> new Thinned(all)),
+                        row -> "" + row.counts().keySet())))
+        .containsExactly("[3, 64]", "[3, 64]");
+  }
+
+  @Test
+  void mapsKeepTheirOrderWhenTheirReadersUseThem() {
+    record Maps(Map<Integer, Integer> hashed, Map<Integer, Integer> byAccess) {}
+    Function<Text, Maps> make =
+        text -> {
+          Maps maps = new Maps(new HashMap<>(), new LinkedHashMap<>(16, 1, true));
+          maps.hashed().put(2, 2);
+          maps.byAccess().put(1, 1);
+          maps.byAccess().put(2, 2);
+          return maps;
+        };
+    Function<Maps, String> use =
+        maps -> {
+          maps.hashed().put(1, maps.byAccess().get(1));
+          return "" + maps.hashed().keySet() + maps.byAccess().keySet();
+        };
+
+    assertThat(lines(texts -> readTwice(texts.map(Maps.class, make), use)))
+        .containsExactly("[1, 2][2, 1]", "[1, 2][2, 1]");
+  }
+
+  static final class Fixed {
+    final String word;
+
+    Fixed(String word) {
+      this.word = word;
+    }
+  }
+
+  static final class Bean {
+    String word;
+
+    Bean(String word) {
+      this.word = word;
+    }
+  }
+
+  @Test
+  void anImmutableObjectIsSharedByAnyNumberOfBranches() {
+    AtomicInteger made = new AtomicInteger();
+    Function<Text, Fixed> make =
+        text -> {
+          made.incrementAndGet();
+          return new Fixed(text.words().get(0));
+        };
+
+    assertThat(
+            lines(
+                texts ->
+                    branches(texts.map(Fixed.class, make), row -> true)
+                        .map(Line.class, row -> new Line(row.word))))
+        .containsExactly("a");
+    assertThat(made).hasValueLessThan(20);
+  }
+
+  @Test
+  void soIsAMutableOneUntilAStepChangesIt() {
+    Function<Predicate<Bean>, List<String>> through =
+        test ->
+            lines(
+                texts ->
+                    branches(texts.map(Bean.class, text -> new Bean("a")), test)
+                        .map(Line.class, row -> new Line(row.word)));
+
+    assertThat(through.apply(row -> true)).containsExactly("a");
+    assertThatThrownBy(() -> through.apply(row -> !(row.word += "!").isEmpty()))
+        .hasMessageContainingAll("changes a", "Bean", "4096 paths");
+  }
+
+  private static <T> Rows<T> branches(Rows<T> first, Predicate<T> test) {
+    Rows<T> rows = first;
+    for (int i = 0; i < 13; i++) {
+      rows = rows.filter(test).union(rows.filter(test.negate()));
+    }
+    return rows;
+  }
+
+  @Test
+  void eachReaderGetsItsOwnResultOfAReducerWithItsOwnCodec() {
+    Codec<Bean> beans =
+        Codec.from(
+            Codec.of(String.class).shape(),
+            (out, bean) -> out.writeString(bean.word),
+            in -> new Bean(in.readString()));
+    Reducer<Text, Bean> least =
+        new Reducer.Mergeable<Text, Bean, Bean>() {
+          @Override
+          public Codec<Bean> values() {
+            return beans;
+          }
+
+          @Override
+          public Codec<Bean> results() {
+            return beans;
+          }
+
+          @Override
+          public Bean valueOf(Text text) {
+            return new Bean(text.words().get(0));
+          }
+
+          @Override
+          public Bean merge(Bean a, Bean b) {
+            return a.word.compareTo(b.word) < 0 ? a : b;
+          }
+
+          @Override
+          public Bean result(Bean merged) {
+            return merged;
+          }
+        };
+
+    assertThat(
+            lines(
+                texts -> {
+                  var results = texts.groupAll().reduce("least", least);
+                  return results
+                      .map(Line.class, (all, bean) -> new Line(bean.word += "!"))
+                      .union(results.map(Line.class, (all, bean) -> new Line(bean.word += "!")));
+                }))
+        .containsExactly("a!", "a!");
+  }
+
+  @Test
+  void aMapThatManyRowsPointToIsNotCopiedForEach() {
+    record Token(Map<Integer, Integer> counts) {}
+    Set<Object> seen =
+        Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
+    BiConsumer<Text, Consumer<Token>> split =
+        (text, out) -> {
+          Map<Integer, Integer> counts = new HashMap<>();
+          IntStream.range(0, 2000).forEach(n -> counts.put(n, n));
+          IntStream.range(0, 1000).forEach(n -> out.accept(new Token(counts)));
+        };
+
+    Function<Token, String> note =
+        token -> {
+          seen.add(token.counts());
+          return "read";
+        };
+    Job job =
+        pipeline ->
+            pipeline.output(
+                "lines",
+                readTwice(
+                    pipeline.input(Input.of("texts", Text.class, "id")).flatMap(Token.class, split),
+                    note),
+                "text");
+    try (JobDriver driver = JobDriver.of(job)) {
+      driver.submit("texts", List.of(Change.upsert(new Text(1, List.of()))));
+      driver.run();
+
+      assertThat(driver.rows("lines", Line.class)).hasSize(2000);
+    }
+    assertThat(seen.size()).isLessThan(1000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LIST", "UNKNOWN_CLASS", "HUGE_ARRAY"})
+  void noLaterStepRunsInsideATriedFunction(Holder holder) {
+    ThreadLocal<StringBuilder> scratch = ThreadLocal.withInitial(StringBuilder::new);
+    for (boolean refills : List.of(false, true)) {
+      BiConsumer<Text, Consumer<Box>> letters =
+          (text, out) -> {
+            StringBuilder buffer = scratch.get().delete(0, 9).append(String.join("", text.words()));
+            Box reused = holder.of("?");
+            for (int i = 0; i < text.words().size(); i++) {
+              Box box = refills ? reused : holder.of("?");
+              swap(box, buffer.substring(i, i + 1));
+              out.accept(box);
+            }
+          };
+      Function<Box, Line> quote =
+          box -> new Line("" + scratch.get().delete(0, 9).append("<<<" + swap(box, "z")));
+
+      assertThat(
+              lines(texts -> texts.tryFlatMap(Box.class, letters).results().map(Line.class, quote)))
+          .containsExactlyInAnyOrder("<<<a", "<<<b", "<<<c");
+    }
+  }
+
+  @Test
+  void aTriedFunctionMayUndoItsChangeToAResult() {
+    BiConsumer<Text, Consumer<Bean>> refill =
+        (text, out) -> {
+          Bean bean = new Bean("?");
+          for (String word : List.of("a", "b", "a")) {
+            bean.word = word;
+            out.accept(bean);
+          }
+        };
+
+    assertThat(
+            lines(
+                texts ->
+                    texts
+                        .tryFlatMap(Bean.class, refill)
+                        .results()
+                        .map(Line.class, bean -> new Line(bean.word))))
+        .containsExactlyInAnyOrder("a", "b", "a");
+  }
+
+  @Test
+  void aResultThatCanBeNeitherHeldNorMadeAgainIsRefusedByName() {
+    BiConsumer<Text, Consumer<Bean>> wipe =
+        (text, out) -> {
+          Bean bean = new Bean("a");
+          try {
+            out.accept(bean);
+          } finally {
+            bean.word = "";
+          }
+        };
+
+    assertThatThrownBy(
+            () ->
+                lines(
+                    texts ->
+                        texts
+                            .tryFlatMap(Bean.class, wipe)
+                            .results()
+                            .map(Line.class, bean -> new Line(bean.word))))
+        .isNotInstanceOf(PoisonRecordException.class)
+        .hasMessageContainingAll("tryFlatMap", "Bean");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the watch has no time to compare a huge array for each result",
+      withExceptions = AssertionError.class)
+  void aTriedFunctionMayUndoItsChangeToAHugeArrayThatManyResultsHold() {
+    BiConsumer<Text, Consumer<byte[]>> blink =
+        (text, out) -> {
+          byte[] pixels = new byte[20 << 20];
+          for (int i = 0; i < 40; i++) {
+            pixels[0] = (byte) (i == 30 ? 1 : 0);
+            out.accept(pixels);
+          }
+        };
+
+    assertThat(
+            lines(
+                texts ->
+                    texts
+                        .tryFlatMap(byte[].class, blink)
+                        .results()
+                        .map(Line.class, pixels -> new Line("" + pixels[0]))))
+        .containsOnlyOnce("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a record is saved by its accessors, and read by its constructor",
+      withExceptions = AssertionError.class)
+  void anAccessorIsNotAppliedTwiceToARowThatIsSaved() {
+    record Refund(long cents) {
+      @Override
+      public long cents() {
+        return -cents;
+      }
+    }
+
+    assertThat(
+            lines(
+                texts ->
+                    texts
+                        .map(Refund.class, text -> new Refund(2))
+                        .groupAll()
+                        .semiJoin("saved", texts.groupAll())
+                        .map(Line.class, it -> new Line("" + it.cents()))))
+        .containsExactly("-2");
+  }
+
+  /** Only the copier calls its constructor with an {@code ArrayList}. */
+  record SlowToCopy(List<String> words) {
+    SlowToCopy {
+      ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+      long end = threads.getCurrentThreadCpuTime() + Duration.ofSeconds(3).toNanos();
+      while (words instanceof ArrayList && threads.getCurrentThreadCpuTime() < end) {
+        Thread.onSpinWait();
+      }
+    }
+  }
+
+  @Test
+  void theTimeOfACopyIsNotChargedToItsRecord(@TempDir Path folder) {
+    Job job =
+        pipeline ->
+            pipeline.output(
+                "lines",
+                readTwice(
+                    pipeline
+                        .input(Input.of("texts", Text.class, "id"))
+                        .map(SlowToCopy.class, text -> new SlowToCopy(Arrays.asList("a"))),
+                    row -> row.words().get(0)),
+                "text");
+    Store store = Drivers.newStore(folder, 1);
+    try (JobDriver driver =
+        new JobDriver(
+            job,
+            store,
+            new ThreadRunner(store.storage(), 1).withRecordBudget(Duration.ofMillis(1500)))) {
+      driver.submit("texts", List.of(Change.upsert(new Text(1, List.of()))));
+      driver.run();
+
+      assertThat(driver.rows("lines", Line.class)).hasSize(2);
+    }
   }
 
   private static <T> Rows<Line> readTwice(Rows<T> rows, Function<T, String> show) {

@@ -2,6 +2,7 @@ package dev.deltaforge.testkit.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
@@ -19,19 +20,21 @@ import dev.deltaforge.testkit.engine.RandomJob.Item;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TotalsTest {
   record Cell(String tag, long column) {}
 
   record CellCount(String tag, long column, long count) {}
 
-  record CellSums(String tag, long column, long count, long amount, long wrapping) {}
+  record CellSums(String tag, long column, long count, long amount, long large) {}
 
   record TagSum(String tag, long count, long amount) {}
 
@@ -48,7 +51,7 @@ class TotalsTest {
       var cells = items.groupBy(Cell.class, item -> new Cell(item.tag(), item.id() % 9));
       Rows<CellCount> counts = cells.totals("counts", CellCount.class);
       Rows<CellSums> sums =
-          cells.totals("sums", CellSums.class, Item::amount, item -> item.id() << 60);
+          cells.totals("sums", CellSums.class, Item::amount, item -> item.id() << 36);
       Rows<CellCount> unpublished = cells.totals("unpublished", CellCount.class);
       pipeline.output(
           "most",
@@ -126,6 +129,77 @@ class TotalsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Pipeline.graphOf(job))
         .withMessageContaining("'tags', TagSum must have the fields of the key");
+  }
+
+  record AtLeastZero(String tag, long count, long amount) {
+    AtLeastZero {
+      amount = Math.max(0, amount);
+    }
+  }
+
+  @Test
+  void publishedTotalsPassThroughTheirRecordsConstructor() {
+    Job job =
+        pipeline ->
+            pipeline.output(
+                "tags",
+                pipeline
+                    .input(Input.of("left", Item.class, "id"))
+                    .groupBy(String.class, Item::tag)
+                    .totals("tags", AtLeastZero.class, Item::amount),
+                "tag");
+    try (JobDriver driver = JobDriver.of(job)) {
+      driver.submit("left", List.of(Change.upsert(new Item(1, "a", -5))));
+      driver.run();
+      assertThat(driver.rows("tags", TagSum.class)).containsExactly(new TagSum("a", 1, 0));
+
+      driver.submit("left", List.of(Change.upsert(new Item(2, "a", 7))));
+      driver.run(Mode.INCREMENTAL);
+      assertThat(driver.rows("tags", TagSum.class)).containsExactly(new TagSum("a", 2, 2));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sum", "tally", "totals", "shared sort"})
+  void onlyATotalThatDoesNotFitFailsTheRun(String kind) {
+    Job job =
+        pipeline -> {
+          Rows<Item> items = pipeline.input(Input.of("left", Item.class, "id"));
+          Rows<TagSum> terms = items.map(TagSum.class, it -> new TagSum(it.tag(), 1, it.amount()));
+          if (kind.equals("shared sort")) {
+            pipeline.output("terms", terms, "tag");
+          }
+          var byTag = terms.groupBy(String.class, TagSum::tag);
+          Rows<TagSum> sums =
+              switch (kind) {
+                case "sum" ->
+                    byTag.aggregate(
+                        "add", TagSum.class, Reducers.count(), Reducers.sum(TagSum::amount));
+                case "tally" ->
+                    byTag
+                        .reduce("add", Reducers.tally(TagSum::amount))
+                        .map(TagSum.class, (tag, it) -> new TagSum(tag, it.count(), it.sum()));
+                default -> byTag.totals("add", TagSum.class, TagSum::amount);
+              };
+          pipeline.output("tags", sums, "tag");
+        };
+    IntFunction<Change> term =
+        id -> Change.upsert(new Item(id, "huge", id < 3 ? Long.MAX_VALUE : Long.MIN_VALUE));
+    try (JobDriver driver = JobDriver.of(job)) {
+      driver.submit("left", IntStream.range(0, 6).mapToObj(term).toList());
+      driver.run();
+      assertThat(driver.rows("tags", TagSum.class)).containsExactly(new TagSum("huge", 6, -3));
+
+      driver.submit("left", List.of(Change.delete(term.apply(0).record())));
+      for (Mode mode : List.of(Mode.INCREMENTAL, Mode.FULL)) {
+        assertThatThrownBy(() -> driver.run(mode))
+            .hasMessageContainingAll("huge", "-9223372036854775810 does not fit");
+      }
+
+      driver.submit("left", List.of(Change.delete(term.apply(5).record())));
+      driver.run(Mode.INCREMENTAL);
+      assertThat(driver.rows("tags", TagSum.class)).containsExactly(new TagSum("huge", 4, -2));
+    }
   }
 
   private static JobDriver onEightShards(Path folder, long memoryBytes) {

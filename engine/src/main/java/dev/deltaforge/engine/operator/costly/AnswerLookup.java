@@ -118,7 +118,7 @@ public record AnswerLookup<A>(
 
     private void pass(GroupCursor key, Cursor answer, int weight) {
       ValueKey value = AnswerSets.KEYS.read(key.readKey());
-      sink.accept(new Pair<>(value, codec.read(key.readValue(answer))), weight);
+      sink.acceptNew(() -> new Pair<>(value, codec.read(key.readValue(answer))), weight);
     }
 
     private long usesOf(GroupCursor key) {

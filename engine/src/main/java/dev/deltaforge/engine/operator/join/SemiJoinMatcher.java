@@ -74,7 +74,7 @@ final class SemiJoinMatcher<L> implements Matcher {
 
   private void emit(Supplier<L> row, long weight) {
     if (weight != 0) {
-      sink.accept(row.get(), weight);
+      sink.acceptNew(row, weight);
     }
   }
 }

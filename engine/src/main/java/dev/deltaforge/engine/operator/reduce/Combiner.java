@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.operator.reduce;
 
+import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.operator.GroupCursor;
@@ -23,6 +24,9 @@ public interface Combiner<V, R> {
   default boolean canBeSplit() {
     return true;
   }
+
+  /** Returns the codec of the values. */
+  Codec<V> values();
 
   /** Appends a value to a key, as it is sent and saved. */
   void writeValue(RowWriter row, V value);

@@ -40,14 +40,14 @@ public record Count<K, V, R>(
   @Override
   public void run(Cursor delta, OperatorContext context) {
     ZSetCursor saved = context.saved(set());
-    ResultEmitter<K, R> results = new ResultEmitter<>(keys, output.open(context));
+    ResultEmitter<K, R> results = new ResultEmitter<>(keys, output.open(context).lanes());
     GroupCursor group = new GroupCursor(delta, keys.shape()).savedTo(context.changes(set()));
     context.forEachKey(
         group,
         () -> {
           long before = group.in(saved).next() ? saved.weight() : 0;
           long after = Weights.plus(before, group.next() ? group.weight() : 0);
-          results.replace(group, resultOf(before), resultOf(after));
+          results.replace(group, () -> resultOf(before), () -> resultOf(after));
         });
   }
 

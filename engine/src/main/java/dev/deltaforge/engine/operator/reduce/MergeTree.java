@@ -5,6 +5,7 @@ import static dev.deltaforge.engine.operator.reduce.MergeTree.FAN_OUT;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Scales;
@@ -62,6 +63,11 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
     for (int level = 0; level < DEPTH; level++) {
       row.bytes()[path + level] = (byte) (hash >>> 8 * level & FAN_OUT - 1);
     }
+  }
+
+  @Override
+  public Codec<V> values() {
+    return reducer.values();
   }
 
   @Override

@@ -58,7 +58,7 @@ public record Sum<K, V, R>(
   public void run(Cursor delta, OperatorContext context) {
     ZSetCursor saved = context.saved(set());
     SetWriter changes = context.changes(set());
-    ResultEmitter<K, R> results = new ResultEmitter<>(keys, output.open(context));
+    ResultEmitter<K, R> results = new ResultEmitter<>(keys, output.open(context).lanes());
     GroupCursor group = new GroupCursor(delta, keys.shape());
     Total total = new Total(group);
     RowWriter oldRow = new RowWriter();
@@ -66,10 +66,10 @@ public record Sum<K, V, R>(
     context.forEachKey(
         group,
         () -> {
-          R before = total.reset().add(group.in(saved)).settle(oldRow);
-          R after = total.add(group).settle(newRow);
+          total.reset().add(group.in(saved)).settle(oldRow);
+          total.add(group).settle(newRow);
           changes.replace(oldRow, newRow);
-          results.replace(group, before, after);
+          results.replace(group, () -> total.resultOf(oldRow), () -> total.resultOf(newRow));
         });
   }
 
@@ -156,21 +156,23 @@ public record Sum<K, V, R>(
       }
     }
 
-    /**
-     * Writes the row to save, or none, and returns the result, or null. The result comes from the
-     * sum as it is read back, as the next run's will.
-     */
-    R settle(RowWriter row) {
+    /** Writes the row to save, or none. */
+    void settle(RowWriter row) {
       row.truncate(0);
       if (rows < 0) {
         throw OperatorFailures.belowZero();
+      } else if (rows > 0) {
+        write(row);
       }
-      if (rows == 0) {
+    }
+
+    /** Returns null for no row. It reads the sum back, as the next run will. */
+    R resultOf(RowWriter row) {
+      if (row.length() == 0) {
         return null;
       }
-      write(row);
-      in.reset(row.bytes(), group.key().length()).readLong();
-      return ResultEmitter.given(reducer.result(reducer.values().read(in), rows));
+      long count = in.reset(row.bytes(), group.key().length()).readLong();
+      return ResultEmitter.given(reducer.result(reducer.values().read(in), count));
     }
 
     void write(RowWriter row) {

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.operator.reduce;
 
+import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.reduce.Reducer;
@@ -36,6 +37,11 @@ public record TopKCombiner<V, R>(Reducer.Ordered<?, V, R> reducer) implements Co
   @Override
   public void writeValue(RowWriter row, V value) {
     reducer.values().write(row, value);
+  }
+
+  @Override
+  public Codec<V> values() {
+    return reducer.values();
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.OperatorFailures;
 import dev.deltaforge.engine.operator.PrefetchingCursor.Lookups;
+import dev.deltaforge.engine.operator.RunningSums;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.topk.TopKFilter;
 import dev.deltaforge.engine.shuffle.Channel;
@@ -20,7 +21,6 @@ import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.ZSetCursor;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -161,7 +161,7 @@ public record Totals<T>(
       if (row.length() > 0) {
         digest.add(row.bytes(), row.length(), weight);
         if (sink.wantsRows()) {
-          sink.accept(results.read(in.reset(row.bytes(), Partitions.PREFIX)), weight);
+          sink.acceptNew(() -> results.read(in.reset(row.bytes(), Partitions.PREFIX)), weight);
         }
         for (int i = 0; i < filters.size(); i++) {
           filters.get(i).accept(row, weight);
@@ -174,7 +174,7 @@ public record Totals<T>(
   public static final class Subtotal {
     private final GroupCursor group;
     private final RowReader in = new RowReader();
-    private final long[] sums;
+    private final RunningSums sums;
     private long count;
 
     /** A row of {@link Totals}, sent or saved: a key, a count of rows, and so many sums. */
@@ -192,12 +192,12 @@ public record Totals<T>(
 
     Subtotal(GroupCursor group, Format format) {
       this.group = group;
-      this.sums = new long[format.sums()];
+      this.sums = new RunningSums(format.sums());
     }
 
     Subtotal reset() {
       count = 0;
-      Arrays.fill(sums, 0);
+      sums.reset();
       return this;
     }
 
@@ -205,9 +205,7 @@ public record Totals<T>(
       while (rows.next()) {
         in.reset(rows.row(), group.key().length());
         count = Weights.plus(count, Weights.times(rows.weight(), in.readLong()));
-        for (int i = 0; i < sums.length; i++) {
-          sums[i] += rows.weight() * in.readLong();
-        }
+        sums.addRow(in, rows.length(), rows.weight());
       }
       return this;
     }
@@ -219,16 +217,19 @@ public record Totals<T>(
       } else if (count == 0) {
         row.truncate(0);
       } else {
-        write(row);
+        writeKeyAndCount(row);
+        sums.writeTotals(row);
       }
     }
 
     private void write(RowWriter row) {
+      writeKeyAndCount(row);
+      sums.writeSubtotals(row);
+    }
+
+    private void writeKeyAndCount(RowWriter row) {
       row.truncate(0).writeBytes(group.key().bytes(), 0, group.key().length());
       row.writeLong(count);
-      for (long sum : sums) {
-        row.writeLong(sum);
-      }
     }
   }
 }
