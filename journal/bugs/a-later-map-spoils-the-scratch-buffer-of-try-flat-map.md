@@ -1,11 +1,13 @@
 # A later map spoiled the scratch buffer of `tryFlatMap`
 
-**Found by** an independent trial of [passing its results on at once](try-flat-map-gives-every-row-the-last-contents-of-a-refilled-buffer.md).
+**Found by** an independent trial of the bugs of earlier releases.
 
-**How it showed.** The function and a later map used one thread-local buffer, and each reset it before use. The run stopped as non-deterministic, or published garbled rows.
+**How it showed.** `</a/b>` was published as `<</a>/b>`.
 
-**Cause.** The later map ran inside the function's call.
+**Cause.** Results that could not be copied were passed on from inside a second call of the function.
 
-**Fix.** That change was undone, and the results are held back again.
+**Fix.** They are held as they are, and watched. If the function changes one, each is made again by a call that ends right after it. See [exact rows](../exact-rows.md).
 
-**Test.** `JobMistakesTest.aTriedFunctionIsCalledOnceAndEndsBeforeItsResultsAreUsed`, and the script of this name.
+**Test.** `SharedRowsTest.noLaterStepRunsInsideATriedFunction`.
+
+**Cost.** All results of a call are in memory, as in 0.2.0, and the watch holds a second copy of their arrays. A function that refills an unknown object takes quadratic time.
