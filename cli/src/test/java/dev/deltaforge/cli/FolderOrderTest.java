@@ -23,8 +23,6 @@ import org.junit.jupiter.api.Test;
 
 /** A folder's files count once each, and keep their places. */
 class FolderOrderTest extends SourceCase {
-  private long seconds;
-
   @Test
   void correctedFilesKeepTheirPlacesAheadOfThoseThatWaited() throws IOException {
     arrive("monday.jsonl", "a=1 c=one");
@@ -214,14 +212,5 @@ class FolderOrderTest extends SourceCase {
                   new SourcePosition("old", at.at(), "", at.input(), point, segments, null, null))
               .alone("old"));
     }
-  }
-
-  private void take(String name, String items) throws IOException {
-    arrive(name, items);
-    synced(store);
-  }
-
-  private void arrive(String name, String items) throws IOException {
-    write(name, items, ++seconds);
   }
 }

@@ -22,6 +22,9 @@ abstract class SourceCase {
   Path store;
   Path drop;
 
+  /** The time of the last file that has arrived. */
+  long seconds;
+
   @BeforeEach
   void watchAFolder() throws IOException {
     store = init("store");
@@ -71,6 +74,15 @@ abstract class SourceCase {
   void setRepeats(String choice) {
     json("source", "remove", store, "in");
     json("source", "add", store, "in", "--from", drop, "--option", "repeats=" + choice);
+  }
+
+  void take(String name, String items) throws IOException {
+    arrive(name, items);
+    synced(store);
+  }
+
+  void arrive(String name, String items) throws IOException {
+    write(name, items, ++seconds);
   }
 
   /** Also gives the file a time of modification. */

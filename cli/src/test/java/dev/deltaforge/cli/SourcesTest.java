@@ -70,7 +70,8 @@ class SourcesTest extends SourceCase {
     write("b.jsonl", "b=20");
     sync(store).failed(2, "b.jsonl has changed");
     assertThat(synced(store, "--replay-changed")).isEqualTo("a=1 b=20 c=3");
-    assertThat(synced(store, "--reload")).isEqualTo("a=10 b=20 c=3");
+    sync(store, "--reload").failed(2, "a.jsonl as it was", "b.jsonl as it was");
+    assertThat(synced(store, "--reload-remaining")).isEqualTo("a=1 b=20 c=3");
   }
 
   @ParameterizedTest

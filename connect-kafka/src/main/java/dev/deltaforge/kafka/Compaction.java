@@ -26,8 +26,14 @@ final class Compaction {
 
   private static final Duration USUAL_RETENTION = Duration.ofDays(1);
 
+  /** How often a quiet topic's time is saved within its retention. Each makes a version. */
+  private static final int RENEWALS = 4;
+
+  private static final Duration SHORTEST_RENEWAL = Duration.ofSeconds(5);
+
   private final Admin admin;
   private final ConfigResource topic;
+  private long lastAskedMillis;
 
   Compaction(Admin admin, String topic) {
     this.admin = admin;
@@ -67,22 +73,43 @@ final class Compaction {
   /** Returns whether a tombstone that was written at that time may be gone. */
   boolean mayHaveRemoved(long writtenMillis) throws InterruptedException, ExecutionException {
     long ageMillis = System.currentTimeMillis() - writtenMillis;
+    OptionalLong retention = retentionMillis();
+    if (retention.isEmpty() && ageMillis >= USUAL_RETENTION.toMillis()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The source is over a day behind, and cannot tell whether compaction has removed tombstones of the topic '%s'. Nothing was skipped. Give its user the right DescribeConfigs on the topic."
+              .formatted(topic.name()));
+    }
+    return ageMillis >= retention.orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns whether a source that lacks nothing should save that, so that the next process does not
+   * take a quiet topic for one that nobody has read.
+   */
+  boolean isStale(long savedMillis, long nowMillis) throws InterruptedException, ExecutionException {
+    if (nowMillis - Math.max(savedMillis, lastAskedMillis) < SHORTEST_RENEWAL.toMillis()) {
+      return false;
+    }
+    lastAskedMillis = nowMillis;
+    long retention = retentionMillis().orElse(USUAL_RETENTION.toMillis());
+    return retention > SHORTEST_RENEWAL.toMillis() && nowMillis - savedMillis >= retention / RENEWALS;
+  }
+
+  /** Returns how long the topic keeps tombstones, unless the user may not ask. */
+  private OptionalLong retentionMillis() throws InterruptedException, ExecutionException {
     Config config;
     try {
       config = admin.describeConfigs(List.of(topic)).all().get().get(topic);
     } catch (ExecutionException e) {
-      if (!(e.getCause() instanceof AuthorizationException)) {
-        throw e;
-      } else if (ageMillis < USUAL_RETENTION.toMillis()) {
-        return false;
+      if (e.getCause() instanceof AuthorizationException) {
+        return OptionalLong.empty();
       }
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "The source is over a day behind, and cannot tell whether compaction has removed tombstones of the topic '%s'. Nothing was skipped. Give its user the right DescribeConfigs on the topic."
-              .formatted(topic.name()),
-          e);
+      throw e;
     }
-    return config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value().contains("compact")
-        && ageMillis >= Long.parseLong(config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value());
+    return OptionalLong.of(
+        config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value().contains("compact")
+            ? Long.parseLong(config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value())
+            : Long.MAX_VALUE);
   }
 }

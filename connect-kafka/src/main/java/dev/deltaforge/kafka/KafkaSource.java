@@ -116,6 +116,12 @@ final class KafkaSource implements Source {
       take(intake, from, ends, startMillis);
       lastEnds = ends;
     }
+    if (Offsets.hasBegun(intake.position())
+        && compaction.isStale(Compaction.caughtUpMillis(intake.position(), startMillis), startMillis)) {
+      Map<String, String> renewed = new HashMap<>(intake.position());
+      renewed.put(Compaction.CAUGHT_UP, Long.toString(startMillis));
+      intake.accept(SourceBatch.ofFiles(renewed, List.of(), checksums -> Map.of()));
+    }
     lastPosition = intake.position();
     lastStartMillis = startMillis;
   }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.time.DateTimeException;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,7 @@ import org.slf4j.LoggerFactory;
 /** Finds what each message says by itself. For one thread. */
 final class MessageConverter {
   private static final Logger LOG = LoggerFactory.getLogger(MessageConverter.class);
+  private static final Pattern TOPIC_OF_A_TABLE = Pattern.compile(".+\\.[^.]+\\.[^.]+");
 
   private final MessageFormat format;
   private final boolean skipsPartialUpdates;
@@ -144,6 +146,9 @@ final class MessageConverter {
     if (!isComplete(change, row.value())) {
       return;
     } else if (event == null || isDelete || !keys.areAllIn(row)) {
+      if (event == null && mayBeUnmarkedEvent(change)) {
+        events.checkUnmarked(row);
+      }
       change.line = json;
       return;
     }
@@ -154,6 +159,11 @@ final class MessageConverter {
               + Stops.START_FROM_TABLE);
     }
     events.upsert(event, change);
+  }
+
+  /** The topic's name and the key's form are all that Debezium leaves on such an event. */
+  private boolean mayBeUnmarkedEvent(Change change) {
+    return !format.isPlain() && change.keyForm == Form.OBJECT && TOPIC_OF_A_TABLE.matcher(change.message.topic()).matches();
   }
 
   /** An input that declares Debezium's mark gets a delete as it is. */

@@ -23,6 +23,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * The options that say how messages become records.
  *
  * @param isFlattened whether records are Debezium's flattened events, even without its marks
+ * @param isPlain whether the operator has said that records without those marks are no events
  * @param keys "text" or "json" if the operator has said how keys are written, and otherwise empty
  * @param skipsPartialUpdates whether every read does what {@code --skip-changed} does. A replay or
  *     reload can pass such an update in no other way
@@ -32,6 +33,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 record MessageFormat(
     boolean isDebezium,
     boolean isFlattened,
+    boolean isPlain,
     Tombstones tombstones,
     String keys,
     ConnectorSettings connector,
@@ -70,6 +72,7 @@ record MessageFormat(
     return new MessageFormat(
         format.equals("debezium"),
         format.equals("debezium-flattened"),
+        format.equals("json"),
         tombstones.isEmpty()
             ? Tombstones.CHECK
             : Tombstones.valueOf(tombstones.toUpperCase(Locale.ROOT)),

@@ -184,6 +184,28 @@ class MessageConverterTest {
         .hasMessageNotContaining("skip=3:5");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          shop.public.items | {'id':1} | tags |      | true
+          shop.public.items | {'id':1} | tags | json | false
+          shop.public.items | {'id':1} | text |      | false
+          shop.public.items | 1        | tags |      | false
+          items             | {'id':1} | tags |      | false
+          """)
+  void aNullIsDoubtedInWhatLooksLikeAFlattenedEvent(
+      String topic, String key, String column, String format, boolean stops) {
+    byte[] value = json("{'id':1,'%s':null}".formatted(column));
+    Change change =
+        converter(format == null ? Map.of() : Map.of("format", format), Resume.NONE)
+            .convert(new ConsumerRecord<>(topic, 0, 0, json(key), value));
+    assertThat(String.valueOf(change.refusal).contains("format=json")).isEqualTo(stops);
+    assertThat(change.refusal != null).isEqualTo(stops);
+  }
+
   /** The events here leave out the columns that do not matter to them. */
   private static MessageConverter converter(Map<String, String> options, Resume choice) {
     Map<String, String> all = new HashMap<>(options);

@@ -57,6 +57,13 @@ record Contents(Intake intake, WatchedFolder folder) {
     }
   }
 
+  /** Returns the mark by which a content is known from now on, unless it has one. */
+  Map<String, String> noting(Content content) {
+    return content.checksum.equals(FileMark.NO_CHECKSUM) || intake.mark(content.key()).isPresent()
+        ? Map.of()
+        : Map.of(content.key(), content.path);
+  }
+
   /** Returns the marked files that have these bytes. */
   List<Content> withBytes(String checksum) {
     return withBytes(checksum, key -> intake.mark(key).stream());

@@ -14,8 +14,10 @@ record FileMark(String stamp, Fate fate, Place place, String checksum) {
 
   enum Fate {
     TAKEN,
-    /** It was taken, and a later change was skipped. */
-    EDITED,
+    /** It was taken, a rollback undid that, and the operator went on without it. */
+    SKIPPED,
+    /** It was taken, and a reload went without it, which left its records in the input. */
+    GONE,
     /** It was skipped as a repeat. */
     COPY,
     /** The operator left it out. */
@@ -28,9 +30,9 @@ record FileMark(String stamp, Fate fate, Place place, String checksum) {
    * A file's place in the order in which files count.
    *
    * @param step in which the file was first taken, or {@link #NEXT}
-   * @param nanos its time of modification when it was first found finished
+   * @param rank its turn in that step. Until then, and in format 6, its time of modification when it was first found finished
    */
-  record Place(long step, long nanos) implements Comparable<Place> {
+  record Place(long step, long rank) implements Comparable<Place> {
     static final long NEXT = Long.MAX_VALUE;
 
     static Place ofNew(Found file) {
@@ -48,16 +50,16 @@ record FileMark(String stamp, Fate fate, Place place, String checksum) {
     }
 
     String text() {
-      return (isNew() ? "" : Long.toString(step)) + ":" + Long.toString(nanos, 36);
+      return (isNew() ? "" : Long.toString(step)) + ":" + Long.toString(rank, 36);
     }
 
     @Override
     public int compareTo(Place other) {
-      return step == other.step ? Long.compare(nanos, other.nanos) : Long.compare(step, other.step);
+      return step == other.step ? Long.compare(rank, other.rank) : Long.compare(step, other.step);
     }
   }
 
-  /** Takes the step at which the text was first saved, and what gives a bare stamp's time. */
+  /** A bare stamp needs the step at which it was first saved, and what gives its time. */
   static FileMark parse(String text, long step, ToLongFunction<String> timeOf) {
     String[] words = text.split(" ", -1);
     String stamp = words[0] + " " + words[1];
@@ -65,20 +67,19 @@ record FileMark(String stamp, Fate fate, Place place, String checksum) {
       return new FileMark(
           stamp, Fate.UNKNOWN, new Place(step, timeOf.applyAsLong(stamp)), NO_CHECKSUM);
     }
-    Place place = Place.parse(words[3]);
-    return new FileMark(
-        stamp,
-        Fate.valueOf(words[2]),
-        place.isNew() ? new Place(step, place.nanos) : place,
-        words[4]);
+    return new FileMark(stamp, Fate.valueOf(words[2]), Place.parse(words[3]), words[4]);
   }
 
   boolean gaveRecords() {
     return fate != Fate.COPY && fate != Fate.OUT;
   }
 
-  FileMark restamped(String other) {
-    return new FileMark(other, fate, place, checksum);
+  FileMark as(Fate other) {
+    return new FileMark(stamp, other, place, checksum);
+  }
+
+  boolean wasEmpty() {
+    return stamp.startsWith("0 ");
   }
 
   String text() {

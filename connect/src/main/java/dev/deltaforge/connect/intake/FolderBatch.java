@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class FolderBatch {
   private static final Logger LOG = LoggerFactory.getLogger(FolderBatch.class);
   private static final String FILES = "files";
+  private static final String IF_LATE = "`source sync --replay-changed` takes it now, which may undo newer values, and `source sync --skip-changed` goes on without it.";
 
   private final Intake intake;
   private final WatchedFolder folder;
@@ -51,9 +52,7 @@ final class FolderBatch {
   /** If a file needs the operator's word, this accepts those before it, and throws. */
   void add(Entry entry) throws IOException {
     Found file = entry.file();
-    if (entry.kind() == Kind.PASSED) {
-      passed.putAll(marks.settling(file.path(), entry.mark()));
-    } else if (entry.kind() == Kind.NEW || entry.kind() == Kind.AGAIN) {
+    if (entry.kind() == Kind.NEW || entry.kind() == Kind.AGAIN) {
       toRead.add(entry);
     } else if (entry.kind() == Kind.CHANGED
         && repeats != Repeats.TAKE
@@ -73,16 +72,10 @@ final class FolderBatch {
           entry.kind() == Kind.CHANGED
               ? "%s has changed since it was taken, so the source has stopped. `source sync --replay-changed` takes all changed files again, and `source sync --skip-changed` goes on without their changes."
                   .formatted(folder.nameOf(file.path()))
-              : "%s has come back after newer files were taken, so the source has stopped. `source sync --replay-changed` takes it now, which may undo newer values, and `source sync --skip-changed` goes on without it."
-                  .formatted(folder.nameOf(file.path())));
-    } else if (entry.kind() == Kind.LATE) {
-      skip(file, Fate.OUT, entry.place(), folder.checksumOf(file));
+              : "%s has come back after newer files were taken, so the source has stopped. %s"
+                  .formatted(folder.nameOf(file.path()), IF_LATE));
     } else {
-      skip(
-          file,
-          entry.mark().gaveRecords() ? Fate.EDITED : Fate.OUT,
-          entry.mark().place(),
-          folder.checksumOf(file));
+      skip(file, Fate.OUT, entry.place(), folder.checksumOf(file));
     }
   }
 
@@ -140,15 +133,17 @@ final class FolderBatch {
       copies.forEach(it -> skip(it.file(), Fate.COPY, it.place(), contentOf.apply(it).checksum()));
       throw new HasRepeats();
     }
-    for (Entry entry : toRead) {
+    if (!toRead.isEmpty()) {
+      Entry last = toRead.get(toRead.size() - 1);
+      marks.overtaking((place, path) -> last.compareTurn(place, path) > 0).forEach(all::putIfAbsent);
+    }
+    for (int turn = 0; turn < toRead.size(); turn++) {
+      Entry entry = toRead.get(turn);
+      Place place = entry.place().isNew() ? new Place(intake.nextStep(), turn) : entry.place();
       var mark =
-          new FileMark(
-              folder.stampOf(entry.file()),
-              Fate.TAKEN,
-              entry.place(),
-              contentOf.apply(entry).ofBytes());
+          new FileMark(folder.stampOf(entry.file()), Fate.TAKEN, place, contentOf.apply(entry).ofBytes());
       all.putAll(marks.settling(entry.path(), mark));
-      all.put(FolderMarks.LAST, entry.path());
+      all.put(FolderMarks.LAST, place.text());
     }
     return all;
   }
@@ -163,6 +158,18 @@ final class FolderBatch {
         known.stream()
             .filter(it -> !it.path().equals(entry.path()) && contents.agree(it, content))
             .findFirst();
+    if (first.isEmpty() && entry.place().isNew()) {
+      // A replay or reload went without this content, so the input may or may not have it.
+      first =
+          contents.everWithBytes(content.ofBytes()).stream()
+              .filter(it -> contents.agree(it, content))
+              .findFirst();
+      if (first.isPresent() && intake.choice() != Resume.SKIP_CHANGED) {
+        throw stop(
+            "%s has the content of the earlier file %s, which a replay or reload went without, so the source has stopped. %s"
+                .formatted(folder.nameOf(entry.path()), folder.nameOf(first.get().path()), IF_LATE));
+      }
+    }
     if (first.isPresent() && rule == Repeats.STOP) {
       throw stop(
           """
@@ -186,10 +193,8 @@ final class FolderBatch {
     passed.putAll(
         marks.settling(
             file.path(), new FileMark(folder.stampOf(file), fate, place, content.ofBytes())));
-    if (!checksum.equals(FileMark.NO_CHECKSUM)
-        && intake.mark(content.key()).isEmpty()
-        && fate != Fate.COPY) {
-      passed.putIfAbsent(content.key(), file.path());
+    if (fate != Fate.COPY) {
+      contents.noting(content).forEach(passed::putIfAbsent);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.deltaforge.connect.intake;
 
+import dev.deltaforge.connect.intake.FileMark.Fate;
 import dev.deltaforge.connect.intake.FileMark.Place;
 import dev.deltaforge.connect.intake.WatchedFolder.Found;
 import dev.deltaforge.connect.source.Intake;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /** The marks of a folder's files, during one read. A key that starts with a slash is no path. */
@@ -19,8 +21,27 @@ final class FolderMarks {
   /** Followed by a path, it has the place of a file that is still to be taken. */
   private static final String WAITS = "/waits ";
 
-  /** Has the path of the last file that gave records. */
+  /** Stands for the place of a file that was away when its turn came. */
+  private static final String LATE = "late";
+
+  /** Followed by a place and a path, it has the mark of a taken file whose name has been reused. */
+  private static final String FORMER = "/former ";
+
+  /** Has the place of the last file that gave records. */
   static final String LAST = "/last";
+
+  /** Has the {@linkplain WatchedFolder#identity folder} whose files the marks describe. */
+  static final String FOLDER = "/folder";
+
+  /** Has the step that began the last reload. */
+  private static final String RELOAD = "/reload";
+
+  /** A mark with its key, which is not its path if another file has had that name since. */
+  record Marked(String key, String path, FileMark mark) {
+    boolean hasItsName() {
+      return key.equals(path);
+    }
+  }
 
   private final Intake intake;
   private final WatchedFolder folder;
@@ -44,10 +65,22 @@ final class FolderMarks {
     return get(path).map(text -> parse(path, text, intake.markHistory(path)));
   }
 
-  /** Returns a file's mark from before the replay or reload that is about to begin. */
-  Optional<FileMark> left(String path) {
-    List<Mark> history = intake.markHistory(path);
-    return newest(history).map(it -> parse(path, it.value(), history));
+  /** Returns a file's mark from before the replay or reload that is about to begin, if any is. */
+  Optional<FileMark> left(String key) {
+    List<Mark> history = intake.markHistory(key);
+    Optional<FileMark> mark = newest(history).map(it -> parse(key, it.value(), history));
+    return mark.isEmpty() && !history.isEmpty() && isReload(history.get(history.size() - 1).step())
+        ? everOf(key).stream().findFirst().filter(FileMark::gaveRecords).map(it -> it.as(Fate.GONE))
+        : mark;
+  }
+
+  /** Returns whether the source was reading another folder before this replay or reload. */
+  boolean leftAnotherFolder(String identity) {
+    return newest(intake.markHistory(FOLDER)).filter(it -> !it.value().equals(identity)).isPresent();
+  }
+
+  void noteReload() {
+    unsaved.put(RELOAD, Long.toString(intake.nextStep()));
   }
 
   /** Returns all the marks that a path has had, the newest first. */
@@ -61,27 +94,60 @@ final class FolderMarks {
     return marks;
   }
 
-  void forEachPath(Consumer<String> visitor) {
+  /** Visits all that {@link #left} has. */
+  void forEachLeft(Consumer<Marked> visitor) {
     intake.forEachMarkKey(
         "",
         key -> {
-          if (!key.startsWith("/")) {
-            visitor.accept(key);
+          String path = key.startsWith(FORMER) ? key.split(" ", 3)[2] : key;
+          if (!path.startsWith("/")) {
+            left(key).ifPresent(it -> visitor.accept(new Marked(key, path, it)));
           }
         });
   }
 
   Optional<Place> lastPlace() {
-    return get(LAST).flatMap(this::of).map(FileMark::place);
+    return get(LAST).map(Place::parse);
   }
 
   Optional<Place> reservedFor(String path) {
-    return get(WAITS + path).map(Place::parse);
+    return get(WAITS + path).filter(it -> !it.equals(LATE)).map(Place::parse);
   }
 
-  /** Returns the step that last reserved a place for a path. */
-  long reservedAt(String path) {
-    return newest(intake.markHistory(WAITS + path)).map(Mark::step).orElse(Place.NEXT);
+  boolean isLate(String path) {
+    return get(WAITS + path).filter(LATE::equals).isPresent();
+  }
+
+  void makeLate(String path) {
+    unsaved.put(WAITS + path, LATE);
+  }
+
+  /** Returns the marks that make late the waiting files whose turn has passed. */
+  Map<String, String> overtaking(BiPredicate<Place, String> hasPassed) {
+    Map<String, String> late = new HashMap<>();
+    intake.forEachMarkKey(
+        WAITS,
+        key -> {
+          String path = key.substring(WAITS.length());
+          if (reservedFor(path).filter(it -> hasPassed.test(it, path)).isPresent()) {
+            late.put(key, LATE);
+          }
+        });
+    return late;
+  }
+
+  /** Has a file taken at a place, whatever mark it has. */
+  void reopen(String path, Place place) {
+    if (of(path).isPresent()) {
+      unsaved.putAll(retiring(path, of(path)));
+      unsaved.put(path, "");
+    }
+    reserve(path, place);
+  }
+
+  /** Keeps a taken file's mark apart from its name. */
+  void retire(String path, FileMark mark) {
+    unsaved.putAll(retiring(path, Optional.of(mark)));
   }
 
   void reserve(String path, Place place) {
@@ -104,11 +170,28 @@ final class FolderMarks {
     unsaved.put(key, value);
   }
 
-  /** Returns the marks that record a file's fate. */
+  void setAll(Map<String, String> values) {
+    unsaved.putAll(values);
+  }
+
+  /** Returns the marks that record a file's fate, and end its wait. */
   Map<String, String> settling(String path, FileMark mark) {
-    return reservedFor(path).isEmpty()
-        ? Map.of(path, mark.text())
-        : Map.of(path, mark.text(), WAITS + path, "");
+    Map<String, String> all = rewriting(path, mark);
+    get(WAITS + path).ifPresent(it -> all.put(WAITS + path, ""));
+    return all;
+  }
+
+  /** Returns a path's new mark, with the one that keeps what was taken under that name before. */
+  Map<String, String> rewriting(String path, FileMark mark) {
+    Map<String, String> all =
+        new HashMap<>(
+            retiring(
+                path,
+                of(path)
+                    .or(() -> left(path).filter(it -> it.fate() == Fate.GONE))
+                    .filter(it -> !it.place().equals(mark.place()))));
+    all.put(path, mark.text());
+    return all;
   }
 
   /** Has the intake accept a batch, with the marks that are not yet saved. */
@@ -122,6 +205,16 @@ final class FolderMarks {
     if (!unsaved.isEmpty()) {
       accept(SourceBatch.ofFiles(intake.position(), List.of(), checksums -> Map.of()));
     }
+  }
+
+  private static Map<String, String> retiring(String path, Optional<FileMark> mark) {
+    return mark.filter(FileMark::gaveRecords)
+        .map(it -> Map.of(FORMER + it.place().text() + " " + path, it.text()))
+        .orElse(Map.of());
+  }
+
+  private boolean isReload(long step) {
+    return intake.markHistory(RELOAD).contains(new Mark(step, Long.toString(step)));
   }
 
   private Optional<String> get(String key) {

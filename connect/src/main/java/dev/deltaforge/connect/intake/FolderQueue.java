@@ -18,31 +18,33 @@ import java.util.TreeSet;
 final class FolderQueue {
   private static final int FILES_IN_MEMORY = 100_000;
   private static final Comparator<Entry> IN_TURN =
-      Comparator.comparing(Entry::place).thenComparing(Entry::path, BatchFiles.BYTE_ORDER);
+      (one, other) -> one.compareTurn(other.place(), other.path());
 
   enum Kind {
     /** It is taken unless it is a repeat. */
     NEW,
     /** It was taken before, and a rollback or a reload has undone that. */
     AGAIN,
-    /** It gives no records, and only gets its mark back. */
-    PASSED,
     /** It is not as it was when the source took it. */
     CHANGED,
     /** It was gone when its turn came, and later files have been taken. */
     LATE
   }
 
-  /** {@code mark} is the one that a {@code PASSED} file gets, or that a {@code CHANGED} one has. */
+  /** {@code mark} is the one that a {@code CHANGED} file has. */
   record Entry(Found file, Kind kind, Place place, boolean isPlaceSaved, FileMark mark) {
     String path() {
       return file.path();
     }
+
+    int compareTurn(Place otherPlace, String otherPath) {
+      return place.equals(otherPlace)
+          ? BatchFiles.BYTE_ORDER.compare(path(), otherPath)
+          : place.compareTo(otherPlace);
+    }
   }
 
-  private final WatchedFolder folder;
   private final FolderMarks marks;
-  private final Contents contents;
   private final Optional<Place> last;
   private final NavigableSet<Entry> entries = new TreeSet<>(IN_TURN);
   private final WaitingFiles waiting;
@@ -53,12 +55,9 @@ final class FolderQueue {
   FolderQueue(
       WatchedFolder folder,
       FolderMarks marks,
-      Contents contents,
       Entry after,
       WaitingFiles waiting) {
-    this.folder = folder;
     this.marks = marks;
-    this.contents = contents;
     this.waiting = waiting;
     last = marks.lastPlace();
     folder.forEachByPath(
@@ -90,48 +89,28 @@ final class FolderQueue {
     if (reserved.isPresent() && !reserved.get().isNew()) {
       return Optional.of(at(file, Kind.AGAIN, reserved.get()));
     }
-    Optional<Place> kept = reserved.filter(it -> !wasOvertaken(file, it));
-    Place place = kept.orElse(Place.ofNew(file));
-    List<FileMark> ever = marks.everOf(file.path());
-    String stamp = folder.stampOf(file);
-    Optional<FileMark> same = ever.stream().filter(it -> it.stamp().equals(stamp)).findFirst();
+    Place place = reserved.orElse(Place.ofNew(file));
     Optional<FileMark> now = marks.of(file.path());
     if (now.isPresent()) {
-      // A replay repeats what the operator chose for this very change.
-      return Optional.of(
-          same.filter(it -> it.place().equals(now.get().place()))
-              .map(it -> passed(file, it))
-              .orElse(new Entry(file, Kind.CHANGED, place, kept.isPresent(), now.get())));
+      return Optional.of(new Entry(file, Kind.CHANGED, place, reserved.isPresent(), now.get()));
+    } else if (reserved.isPresent()) {
+      return Optional.of(new Entry(file, Kind.NEW, place, true, null));
     }
-    FileMark former = reserved.isPresent() || ever.isEmpty() ? null : ever.get(0);
-    if (former != null && former.gaveRecords()) {
-      return Optional.of(
-          at(file, former.fate() == Fate.UNKNOWN ? Kind.NEW : Kind.AGAIN, former.place()));
-    } else if (former != null
-        && (former.stamp().equals(stamp) || contents.isUnchanged(file, former))) {
-      return Optional.of(passed(file, former.restamped(stamp)));
-    } else if (file.status().bytes() == 0 && kept.isEmpty()) {
+    boolean isLate = marks.isLate(file.path());
+    Optional<FileMark> undone =
+        marks.everOf(file.path()).stream().findFirst().filter(FileMark::gaveRecords);
+    if (undone.isPresent() && !isLate) {
+      return undone.map(it -> at(file, it.fate() == Fate.UNKNOWN ? Kind.NEW : Kind.AGAIN, it.place()));
+    } else if (file.status().bytes() == 0) {
       waiting.add(file.path(), "is empty");
       return Optional.empty();
     }
-    return Optional.of(
-        new Entry(
-            file, reserved.equals(kept) ? Kind.NEW : Kind.LATE, place, reserved.isPresent(), null));
+    return Optional.of(new Entry(file, isLate ? Kind.LATE : Kind.NEW, place, isLate, null));
   }
 
   private Entry at(Found file, Kind kind, Place place) {
     return last.filter(it -> it.compareTo(place) > 0).isPresent()
         ? new Entry(file, Kind.LATE, Place.ofNew(file), true, null)
         : new Entry(file, kind, place, true, null);
-  }
-
-  private static Entry passed(Found file, FileMark mark) {
-    return new Entry(file, Kind.PASSED, mark.place(), true, mark);
-  }
-
-  private boolean wasOvertaken(Found file, Place reserved) {
-    return last.filter(
-            it -> it.nanos() > reserved.nanos() && it.step() > marks.reservedAt(file.path()))
-        .isPresent();
   }
 }

@@ -15,9 +15,6 @@ import java.util.stream.IntStream;
 
 /** One read of a folder. No file is taken before one that was finished earlier. */
 final class FolderRead {
-  /** The mark that has the inode of a local folder. */
-  private static final String INODE = "/inode";
-
   private static final int FILES_IN_A_BATCH = 1000;
   private static final long BYTES_IN_A_BATCH = 16L << 30;
   private static final int MOST_OUTDATED_LISTINGS = 5;
@@ -26,11 +23,14 @@ final class FolderRead {
   private final WatchedFolder folder;
   private final FolderMarks marks;
   private final FolderBatch batch;
+  private final Repeats repeats;
   private WaitingFiles waiting;
+  private List<Entry> lastListed = List.of();
 
   FolderRead(Intake intake, WatchedFolder folder, Repeats repeats) {
     this.intake = intake;
     this.folder = folder;
+    this.repeats = repeats;
     marks = new FolderMarks(intake, folder);
     batch = new FolderBatch(intake, folder, marks, repeats);
     waiting = new WaitingFiles(folder);
@@ -38,36 +38,38 @@ final class FolderRead {
 
   void run() throws IOException {
     folder.checkIsThere();
+    String identity = folder.identity();
     if (intake.rewind().isPresent()) {
-      new FolderRewind(intake, folder, marks).prepare();
+      new FolderRewind(intake, folder, marks, repeats, identity).prepare();
     }
-    checkIsTheSameFolder();
+    Optional<String> saved = intake.mark(FolderMarks.FOLDER).filter(it -> intake.rewind().isEmpty());
+    if (saved.isEmpty()) {
+      marks.set(FolderMarks.FOLDER, identity);
+    }
+    Optional<String> other = saved.filter(it -> !it.equals(identity));
+    other.ifPresent(this::checkIsMounted);
     try {
       takeAll();
     } finally {
       intake.waiting(waiting.lines());
     }
-    if (intake.rewind().isPresent()) {
+    // The marks describe another folder once none of its files contradicts them.
+    if (other.isPresent()
+        && lastListed.stream().allMatch(it -> it.kind() != Kind.CHANGED || marks.isSettled(it.file()))) {
+      marks.set(FolderMarks.FOLDER, identity);
+      marks.save();
+    } else if (intake.rewind().isPresent()) {
       marks.save();
     }
   }
 
   /** A server that lacks a mount sees another folder under the path, which is empty. */
-  private void checkIsTheSameFolder() throws IOException {
-    Optional<String> inode = folder.inode();
-    Optional<String> saved = intake.mark(INODE);
-    if (inode.isEmpty() || inode.equals(saved)) {
-      return;
-    }
-    marks.set(INODE, inode.get());
-    if (saved.filter(folder::hasPathOf).isPresent()
-        && intake.rewind().isEmpty()
-        && folder.storage().list("").isEmpty()) {
+  private void checkIsMounted(String other) {
+    if (folder.hasPathOf(other) && folder.storage().list("").isEmpty()) {
       Sources.require(
           intake.choice() == Resume.SKIP_CHANGED,
           "%s is empty, and is not the folder that the source has read. Check that this machine has its mount. If the folder was made anew, its first file or `source sync --skip-changed` resumes the source."
               .formatted(folder.nameOf("")));
-      marks.save();
     }
   }
 
@@ -99,7 +101,9 @@ final class FolderRead {
 
   private FolderQueue list(Entry after) {
     waiting = new WaitingFiles(folder);
-    return new FolderQueue(folder, marks, new Contents(intake, folder), after, waiting);
+    var queue = new FolderQueue(folder, marks, after, waiting);
+    lastListed = queue.entries();
+    return queue;
   }
 
   /** An operator who is told of a bad file will edit it, which renews its time. */

@@ -2,17 +2,20 @@ package dev.deltaforge.connect.intake;
 
 import dev.deltaforge.connect.intake.Contents.Content;
 import dev.deltaforge.connect.intake.FileMark.Fate;
+import dev.deltaforge.connect.intake.FileMark.Place;
+import dev.deltaforge.connect.intake.FolderMarks.Marked;
 import dev.deltaforge.connect.intake.WatchedFolder.Found;
 import dev.deltaforge.connect.source.Intake;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
- * Prepares a folder's replay or reload. Each file that it must take again has to be there, or else
- * a copy, as in an archive within the folder. A file that an operator skipped stays out.
+ * Prepares a folder's replay or reload. Each content that was taken comes back at its place, from
+ * its file, a correction of that file or a copy, or else is named as missing. What an operator left
+ * out stays out.
  */
 final class FolderRewind {
   private static final int FILES_AT_ONCE = 10_000;
@@ -23,31 +26,62 @@ final class FolderRewind {
   private final WatchedFolder folder;
   private final FolderMarks marks;
   private final Contents contents;
+  private final Repeats repeats;
 
-  /** The files that are gone, and for which a copy stands in. */
-  private final Set<String> replaced = new HashSet<>();
+  /** In another folder, other bytes under an old name are no correction. */
+  private final boolean isAnotherFolder;
+
+  /** Files are taken in the order of their places, so the input lacks those after this one. */
+  private final Place reached;
+
+  /** The places of the copies that stand in, by their paths. */
+  private final Map<String, Place> standIns = new HashMap<>();
+
+  /** The files of another folder that have only the name of a taken file. */
+  private final List<Found> namesakes = new ArrayList<>();
 
   private final List<String> named = new ArrayList<>();
   private long missing;
+  private boolean retakesAny;
 
-  FolderRewind(Intake intake, WatchedFolder folder, FolderMarks marks) {
+  /** Is null until one is needed. */
+  private Copies copies;
+
+  FolderRewind(Intake intake, WatchedFolder folder, FolderMarks marks, Repeats repeats, String identity) {
     this.intake = intake;
     this.rewind = intake.rewind().orElseThrow();
     this.folder = folder;
     this.marks = marks;
     this.contents = new Contents(intake, folder);
+    this.repeats = repeats;
+    isAnotherFolder = marks.leftAnotherFolder(identity);
+    reached = marks.lastPlace().orElse(new Place(rewind.step(), Long.MAX_VALUE));
   }
 
   /** Throws if files are missing, unless the operator has accepted that. */
   void prepare() {
     marks.keepReservations();
-    checkAll();
-    if (missing > 0) {
-      folder.forEachByPath(FILES_AT_ONCE, this::offerAsCopy, unfinished -> {});
+    if (intake.reloads()) {
+      marks.noteReload();
     }
-    if (!replaced.isEmpty()) {
-      checkAll();
+    List<Marked> undone = new ArrayList<>();
+    marks.forEachLeft(
+        it -> {
+          if (!marks.of(it.key()).equals(Optional.of(it.mark()))) {
+            undone.add(it);
+          }
+          if (undone.size() == FILES_AT_ONCE) {
+            planEach(undone);
+          }
+        });
+    planEach(undone);
+    for (Found file : namesakes) {
+      marks.reopen(file.path(), Place.ofNew(file));
+      if (retakesAny || !intake.reloads()) {
+        marks.makeLate(file.path());
+      }
     }
+    standIns.forEach(marks::reopen);
     if (missing > 0) {
       intake.missing(
           "These files under %s are gone: %s%s"
@@ -58,62 +92,101 @@ final class FolderRewind {
     }
   }
 
-  private void checkAll() {
-    missing = 0;
-    named.clear();
-    List<String> paths = new ArrayList<>();
-    marks.forEachPath(
-        path -> {
-          if (undone(path).isPresent()) {
-            paths.add(path);
-          }
-          if (paths.size() == FILES_AT_ONCE) {
-            checkEach(paths);
-          }
-        });
-    checkEach(paths);
-  }
-
-  private void checkEach(List<String> paths) {
-    List<Optional<Found>> files = folder.storage().each(paths, folder::find);
-    for (int i = 0; i < paths.size(); i++) {
-      check(paths.get(i), files.get(i));
+  private void planEach(List<Marked> undone) {
+    List<Optional<Found>> files =
+        folder.storage().each(undone, it -> it.hasItsName() ? folder.find(it.path()) : Optional.empty());
+    for (int i = 0; i < undone.size(); i++) {
+      plan(undone.get(i), files.get(i));
     }
-    paths.clear();
+    undone.clear();
   }
 
-  private void check(String path, Optional<Found> file) {
-    FileMark mark = undone(path).orElseThrow();
-    if (stoodInForAKeptFile(mark)) {
-      marks.set(path, new FileMark(mark.stamp(), Fate.COPY, mark.place(), mark.checksum()).text());
-    } else if (wasSkipped(mark)) {
-      marks.set(path, new FileMark(mark.stamp(), Fate.OUT, mark.place(), mark.checksum()).text());
-      if (marks.everOf(path).stream().anyMatch(it -> it.gaveRecords() && !wasSkipped(it))) {
-        miss(path + " as it was before its skipped change");
+  private void plan(Marked left, Optional<Found> file) {
+    FileMark mark = left.mark();
+    if (!mark.gaveRecords()) {
+      if (mark.fate() == Fate.OUT || file.isPresent()) {
+        settle(left, mark.fate());
       }
-    } else if (file.isEmpty()) {
-      if (!replaced.contains(path)) {
-        miss(path);
+    } else if (staysSkipped(mark)) {
+      settle(left, Fate.SKIPPED);
+    } else if (!isInTheInput(mark)) {
+      bringBack(left, file);
+    } else if (file.isPresent()
+        && marks.of(left.path()).isEmpty()
+        && !contents.withBytes(mark.checksum()).isEmpty()) {
+      // It stood in for a file whose own mark is back.
+      settle(left, Fate.COPY);
+    }
+  }
+
+  private void bringBack(Marked taken, Optional<Found> file) {
+    String path = taken.path();
+    FileMark mark = taken.mark();
+    if (mark.fate() == Fate.UNKNOWN
+        && marks.everOf(path).stream()
+            .anyMatch(it -> it.fate() == Fate.UNKNOWN && !it.place().equals(mark.place()))) {
+      miss(path + " as it was before a change that may have been skipped");
+    }
+    boolean isIntact = file.filter(it -> hasStampOf(it, mark) || contents.isUnchanged(it, mark)).isPresent();
+    Optional<String> copy = isIntact ? Optional.empty() : copies().claimFor(taken);
+    if (isIntact || (file.isPresent() && !isAnotherFolder)) {
+      copy.ifPresent(
+          it ->
+              miss(
+                  "%s as %s has it (if it is no correction of that, but new data, rename it)"
+                      .formatted(path, it)));
+      retakesAny = true;
+      // Any other file finds its place in its marks' history, which takes no memory.
+      if (marks.of(path).isPresent() || marks.reservedFor(path).isPresent() || marks.isLate(path)) {
+        marks.reopen(path, mark.place());
       }
       return;
-    } else if (marks.of(path).filter(it -> !contents.isUnchanged(file.get(), it)).isPresent()) {
-      // What was undone is a change that the operator had the source take.
-      marks.reserve(path, mark.place());
     }
-    if (mark.fate() == Fate.EDITED && !intake.reloads()) {
-      miss(path + " as it was before its skipped change");
+    file.ifPresent(namesakes::add);
+    if (copy.isEmpty()) {
+      goWithout(taken, file);
+      return;
+    }
+    retakesAny = true;
+    standIns.put(copy.get(), mark.place());
+    settle(taken, Fate.COPY);
+  }
+
+  private void goWithout(Marked taken, Optional<Found> namesake) {
+    FileMark mark = taken.mark();
+    boolean wasAccepted = mark.fate() == Fate.GONE && intake.reloads();
+    if (!wasAccepted && !mark.wasEmpty()) {
+      miss(taken.path() + (taken.hasItsName() && namesake.isEmpty() ? "" : " as it was when it was taken"));
+    }
+    if (intake.reloads() && namesake.isPresent()) {
+      marks.retire(taken.path(), mark.as(Fate.GONE));
+    } else if (!intake.reloads() && mark.fate() == Fate.GONE && marks.of(taken.key()).isEmpty()) {
+      marks.set(taken.key(), "");
     }
   }
 
-  /** A copy that was taken in a file's place is a mere copy again once that file's mark is back. */
-  private boolean stoodInForAKeptFile(FileMark mark) {
-    return contents.withBytes(mark.checksum()).stream()
-        .flatMap(it -> marks.of(it.path()).stream())
-        .anyMatch(it -> it.gaveRecords() && it.place().equals(mark.place()));
+  private void settle(Marked left, Fate fate) {
+    marks.setAll(marks.rewriting(left.key(), left.mark().as(fate)));
+    if (fate != Fate.COPY) {
+      marks.setAll(contents.noting(new Content(left.path(), left.mark().checksum())));
+    }
   }
 
-  private boolean wasSkipped(FileMark mark) {
-    return rewind.skipped().stream().anyMatch(it -> it.has(mark.place().step()));
+  /** A rollback to before a skip undoes the skip too. */
+  private boolean staysSkipped(FileMark mark) {
+    long step = mark.place().step();
+    return (mark.fate() == Fate.SKIPPED && (intake.reloads() || step <= rewind.step()))
+        || rewind.skipped().stream().anyMatch(it -> it.has(step));
+  }
+
+  private boolean isInTheInput(FileMark mark) {
+    return mark.fate() == Fate.GONE
+        ? mark.place().step() <= rewind.step()
+        : mark.place().compareTo(reached) <= 0;
+  }
+
+  private boolean hasStampOf(Found file, FileMark mark) {
+    return folder.stampOf(file).equals(mark.stamp());
   }
 
   private void miss(String name) {
@@ -122,38 +195,32 @@ final class FolderRewind {
     }
   }
 
-  /** Returns a file's mark if it gave records that the source must now take again. */
-  private Optional<FileMark> undone(String path) {
-    return marks
-        .left(path)
-        .filter(FileMark::gaveRecords)
-        .filter(it -> !marks.of(path).map(FileMark::place).equals(Optional.of(it.place())));
+  private Copies copies() {
+    if (copies == null) {
+      copies = new Copies(contents);
+      folder.forEachByPath(FILES_AT_ONCE, this::offerAsCopy, unfinished -> {});
+    }
+    return copies;
   }
 
   private void offerAsCopy(Found file) {
-    Optional<FileMark> own = marks.left(file.path()).filter(it -> it.fate() != Fate.UNKNOWN);
-    if (marks.of(file.path()).isPresent() || own.filter(it -> it.fate() != Fate.COPY).isPresent()) {
+    Optional<FileMark> own = marks.left(file.path());
+    boolean isSpare =
+        own.map(it -> !it.gaveRecords() || it.fate() == Fate.UNKNOWN || staysSkipped(it))
+            .orElse(repeats != Repeats.TAKE);
+    if (!isSpare) {
       return;
     }
-    // The operator may have corrected the copy, so its mark counts before its bytes.
-    var copy =
-        new Content(
-            file.path(), own.map(FileMark::checksum).orElseGet(() -> folder.checksumOf(file)));
-    for (Content original : contents.everWithBytes(copy.ofBytes())) {
-      Optional<FileMark> mark =
-          undone(original.path())
-              .filter(it -> !wasSkipped(it))
-              .filter(
-                  it ->
-                      it.fate() == Fate.UNKNOWN
-                          || (it.fate() == Fate.TAKEN && it.checksum().equals(copy.ofBytes())));
-      if (mark.isPresent()
-          && contents.agree(original, copy)
-          && folder.find(original.path()).isEmpty()
-          && replaced.add(original.path())) {
-        marks.reserve(file.path(), mark.get().place());
-        return;
-      }
+    String checksum =
+        own.filter(it -> it.fate() != Fate.UNKNOWN && hasStampOf(file, it))
+            .map(FileMark::checksum)
+            .orElseGet(() -> folder.checksumOf(file));
+    if (own.filter(it -> it.fate() == Fate.COPY).isPresent()
+        && !isAnotherFolder
+        && contents.everWithBytes(checksum).isEmpty()) {
+      copies.addCorrected(new Content(file.path(), own.get().checksum()));
+    } else {
+      copies.add(new Content(file.path(), checksum));
     }
   }
 }

@@ -167,6 +167,11 @@ final class StoreIntake implements Intake, AutoCloseable {
   }
 
   @Override
+  public long nextStep() {
+    return point().step() + 1;
+  }
+
+  @Override
   public Optional<String> mark(String key) {
     return readingMarks(() -> marks.get(key));
   }
@@ -204,10 +209,11 @@ final class StoreIntake implements Intake, AutoCloseable {
   @Override
   public Optional<Rewind> rewind() {
     if (!rewinds || at == null || !at.prefix().equals(subject.prefix())) {
-      return Optional.of(new Rewind(Map.of(), Map.of(), false, List.of())).filter(it -> rewinds);
+      return Optional.of(new Rewind(start.step(), Map.of(), Map.of(), false, List.of())).filter(it -> rewinds);
     }
     return Optional.of(
         new Rewind(
+ start.step(),
             point().position(),
             isOwn(reflected()) ? reflected().position() : Map.of(),
             at.lost() != null,
@@ -487,9 +493,5 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   private List<Segment> segments() {
     return at == null ? List.of() : at.marks();
-  }
-
-  private long nextStep() {
-    return point().step() + 1;
   }
 }

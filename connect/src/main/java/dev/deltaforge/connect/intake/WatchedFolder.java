@@ -80,15 +80,13 @@ record WatchedFolder(Storage storage, boolean isRenamed) {
     }
   }
 
-  /** Returns a local folder's inode and path. */
-  Optional<String> inode() throws IOException {
-    return BatchFiles.isUrl(storage.location())
-        ? Optional.empty()
-        : Optional.of(Files.getAttribute(Path.of(nameOf("")), "unix:ino") + " " + nameOf(""));
+  /** Returns the folder's inode, if it is local, and its location. */
+  String identity() throws IOException {
+    return (BatchFiles.isUrl(storage.location()) ? "-" : Files.getAttribute(Path.of(nameOf("")), "unix:ino")) + " " + nameOf("");
   }
 
-  boolean hasPathOf(String inode) {
-    return inode.split(" ", 2)[1].equals(nameOf(""));
+  boolean hasPathOf(String identity) {
+    return identity.split(" ", 2)[1].equals(nameOf(""));
   }
 
   /**

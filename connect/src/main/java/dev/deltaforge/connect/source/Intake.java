@@ -21,6 +21,9 @@ public interface Intake {
   /** Returns where the last accepted batch ended, which at the start is an empty map. */
   Map<String, String> position();
 
+  /** Returns the number of the next batch. No replay or reload uses a number again. */
+  long nextStep();
+
   /**
    * Returns what the accepted batches last {@linkplain SourceBatch#marking marked} a key with. Ask
    * in the order of the keys if there are many.
@@ -84,12 +87,14 @@ public interface Intake {
   /**
    * Where a source stood before a replay or reload. A position is empty if there was none.
    *
+   * @param step the batch after which it goes on, which for a reload is 0
    * @param left how far it had read
    * @param reflected how much of that the input has
    * @param wasLost whether the position had been {@linkplain #lost lost}
    * @param skipped for a reload, the steps whose records an operator left out after a rollback
    */
   record Rewind(
+      long step,
       Map<String, String> left,
       Map<String, String> reflected,
       boolean wasLost,

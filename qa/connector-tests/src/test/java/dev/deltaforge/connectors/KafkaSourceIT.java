@@ -245,6 +245,27 @@ class KafkaSourceIT {
   }
 
   @Test
+  void aLookThatFoundNothingCountsForTheNextProcess() throws Exception {
+    topic += "-quiet";
+    url = kafka.create(topic, 1, Map.of("cleanup.policy", "compact", "delete.retention.ms", "40000"));
+    add(Map.of());
+    put(0, "a", "1");
+    library.syncSource("in", null);
+    try (var producer = kafka.producer(Map.of("transactional.id", topic))) {
+      producer.initTransactions();
+      Thread.sleep(40_000);
+      library.syncSource("in", null);
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, 0, "b", book("b", "1"))).get();
+      producer.abortTransaction();
+    }
+    put(0, "c", "1");
+    kafka.awaitEnd(topic, 0, 4);
+    library.syncSource("in", null);
+    assertThat(published()).isEqualTo("a=1 c=1");
+  }
+
+  @Test
   void aTopicThatIsMadeAnewStopsTheSource() throws Exception {
     put(0, "a", "1");
     synced(Resume.NONE);
