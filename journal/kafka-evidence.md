@@ -36,6 +36,6 @@ In each row, both causes send the same bytes. The guide states these as requirem
 | Under another index as the identity, a delete whose indexed value is zero, or a change of the key alone | a delete of row 0, or a plain update |
 | Under a deferrable key, a new row takes a key and leaves it, while the old row stays | an insert and a delete |
 | A default in place of a null, without schemas | that value |
-| A flattened event without headers, `__op` or `__deleted` | a plain record |
+| A flattened event without headers, `__op` or `__deleted`, whose topic or key was also rewritten | a plain record |
 | A `TRUNCATE` under the default `skipped.operations` | nothing |
 | A `numeric` NaN, or an array of two dimensions, as one trial saw | a null |

@@ -6,7 +6,7 @@ Trials gave 25 scripts against sources, with two causes. A folder's order came f
 
 ## What was decided
 
-**Each file has a place:** the step in which it was first taken, and its time when it was first found finished. A replay or reload follows the places, and repeats the operator's earlier choices. Format 6's marks already have a step and, except on S3, a time, so nothing is migrated.
+**Each file has a place:** the step in which it was first taken, and its turn in that step. A replay or reload follows the places, and repeats the operator's earlier choices. Format 6's marks already have a step and, except on S3, a time, so nothing is migrated.
 
 **A replay or reload is a view until its first batch commits.** Before that, the source says what it cannot bring back. A skip and a proven loss are saved at once.
 
@@ -31,9 +31,14 @@ A source that stops commits its places, which makes a version with no change. Sp
 
 `RandomSourcesTest` found a needless stop at seed 23: an archived copy that a reload had taken counted as undone when the reload was rolled back.
 
+An independent trial then broke the first rules in six ways, with two causes. A path had one mark, though it can have had several contents. And facts were inferred from times, which tie and go backwards. Now each taken content has a mark and a place of its own, and lateness and the folder's identity are saved. A place once held the file's time, so an archived copy could change its turn among files of the same second.
+
+Keeping the marks of deleted files through a reload would take memory for millions of them. So the reload notes its step, by which a later replay finds them in the marks' history.
+
 ## What remains
 
 - A writer that the server cannot see, and that pauses for a minute at a line end, looks like one that has finished.
+- In a replay or reload, a file that was overwritten with new data, and of which no copy is left, looks like a correction until the operator has decided on its change.
 - A replay of a compacted topic cannot tell which tombstones Kafka has dropped.
 - A restored broker goes unnoticed if no look saw the loss, the epoch is the same, and the last taken message's offset now has no readable message.
 - Skips, and moves to another input, left no trace in format 6.

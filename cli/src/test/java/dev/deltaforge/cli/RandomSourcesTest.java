@@ -7,43 +7,58 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * A plain model of a folder meets random corrections, rollbacks, skips, reloads and deployments,
- * and a second store follows the first one's table. Replay one case with {@code -Dseed=N}.
+ * A plain model of a folder meets random corrections, reused names, rollbacks, skips, reloads,
+ * deployments and rival leaders, and a second store follows the first one's table. The model says
+ * where a source must stop, and every other sync must succeed. Replay one case with {@code
+ * -Dseed=N}. {@code RandomTopicIT} does the same for Kafka.
  */
 class RandomSourcesTest extends SourceCase {
   private static final int STEPS = 25;
 
-  /** The numbers of the files that count, in their order. */
-  private final List<Integer> taken = new ArrayList<>();
+  /** What a file gave. */
+  private static final class Content {
+    String items;
 
-  private final List<String> paths = new ArrayList<>();
-  private final List<String> items = new ArrayList<>();
+    /** Is null while the folder does not have the content. */
+    String path;
 
-  /** For some versions, how many of {@link #taken} they have. */
-  private final TreeMap<Long, Integer> versions = new TreeMap<>();
+    /** Whether a reload has gone without it. */
+    boolean isExcused;
+  }
 
-  private Random random;
-  private long clock = 1000;
-  private Path next;
+  /** The rows of a version, and how many of {@link #taken} it has. */
+  private record State(Map<String, String> rows, int files) {}
+
+  /** The contents that count, in their order. */
+  private final List<Content> taken = new ArrayList<>();
+
+  private final TreeMap<Long, State> versions = new TreeMap<>();
   private final Set<Path> coloured = new HashSet<>();
+  private final List<Integer> choices = new ArrayList<>();
+  private Map<String, String> rows = new TreeMap<>();
+  private Random random;
+  private long clock = 10_000;
+  private Path next;
 
   static LongStream seeds() {
     Long only = Long.getLong("seed");
     return only != null
         ? LongStream.of(only)
-        : LongStream.range(0, Integer.getInteger("seeds", Boolean.getBoolean("allSeeds") ? 40 : 3));
+        : LongStream.range(0, Integer.getInteger("seeds", Boolean.getBoolean("allSeeds") ? 200 : 4));
   }
 
   @ParameterizedTest
@@ -53,75 +68,230 @@ class RandomSourcesTest extends SourceCase {
     setRepeats("skip");
     next = init("next");
     json("source", "add", next, "in", "--from", "deltaforge:" + store + "#large");
-    arrive(++clock);
-    for (int step = 0; step < STEPS; step++) {
-      assertThat(synced(store)).as("the folder's input in step %d", step).isEqualTo(expected());
-      assertThat(synced(next)).as("the chained input in step %d", step).isEqualTo(expected());
-      versions.put(versionOf(store), taken.size());
-      switch (random.nextInt(11)) {
-        case 0 -> arrive(random.nextInt(1000));
-        case 1 -> correctABadFile();
-        case 2 -> archive(anyOf(taken));
-        case 3 -> save(anyOf(taken), ++clock);
-        case 4, 5 -> rollBack();
-        case 6 -> sync(anyOf(List.of(store, next)), "--reload").succeeded();
-        case 7 -> deploy(anyOf(List.of(store, next)));
-        case 8 -> rollBackTheChain();
-        default -> arrive(++clock);
+    count(land(++clock));
+    check();
+    try {
+      for (int step = 0; step < STEPS; step++) {
+        act();
+        check();
       }
+    } catch (AssertionError e) {
+      throw new AssertionError("Seed %d after %s: %s".formatted(seed, choices, e.getMessage()), e);
+    }
+  }
+
+  private void check() {
+    assertThat(syncedByAnyLeader(store)).as("the folder's input").isEqualTo(expected());
+    assertThat(syncedByAnyLeader(next)).as("the chained input").isEqualTo(expected());
+    versions.put(versionOf(store), new State(Map.copyOf(rows), taken.size()));
+  }
+
+  /** Each command starts from the store alone, as a new leader does. The old one may still run. */
+  private String syncedByAnyLeader(Path target) {
+    if (random.nextInt(4) > 0) {
+      return synced(target);
+    }
+    var rival = CompletableFuture.supplyAsync(() -> sync(target), it -> new Thread(it).start());
+    Stream.of(sync(target), rival.join()).forEach(Cli.Result::succeeded);
+    return published(target);
+  }
+
+  private void act() throws IOException {
+    int choice = present(taken).isEmpty() ? 0 : random.nextInt(19);
+    choices.add(choice);
+    switch (choice) {
+      case 0 -> count(land(random.nextInt(1000)));
+      case 1 -> correctABadFile();
+      case 2 -> passCopy(archive(anyOf(present(taken))));
+      case 3 -> save(anyOf(present(taken)), ++clock);
+      case 4, 5, 6 -> rollBack();
+      case 7, 8 -> reload();
+      case 9 -> deploy(anyOf(List.of(store, next)));
+      case 10 -> rewindTheChain();
+      case 11 -> bringBackABadFile();
+      case 12, 13 -> reuseAName();
+      case 14 -> delete(anyOf(present(taken)));
+      case 15 -> findALostFile();
+      case 16 -> changeTheFolder();
+      default -> landTogether();
+    }
+  }
+
+  private void landTogether() throws IOException {
+    long time = ++clock;
+    for (int more = random.nextInt(1, 4); more > 0; more--) {
+      count(land(time));
     }
   }
 
   private void correctABadFile() throws IOException {
-    int bad = arrive(++clock);
-    write(paths.get(bad), "a=bad", clock);
+    Content bad = land(++clock);
+    count(bad);
+    write(bad.path, "a=bad", clock);
     for (int more = random.nextInt(1, 3); more > 0; more--) {
-      arrive(++clock);
-      sync(store).failed(2, paths.get(bad));
+      count(land(++clock));
+      sync(store).failed(2, bad.path);
     }
-    if (random.nextBoolean()) {
-      sync(store, "--reload").failed(2, paths.get(bad));
+    if (random.nextBoolean() && present(taken).equals(taken)) {
+      sync(store, "--reload").failed(2, bad.path);
+      taken.forEach(this::apply);
     }
     save(bad, ++clock);
   }
 
+  private void bringBackABadFile() throws IOException {
+    long time = ++clock;
+    Content bad = land(time);
+    write(bad.path, "a=bad", time);
+    count(land(time + random.nextInt(2)));
+    sync(store).failed(2, bad.path);
+    Files.delete(drop.resolve(bad.path));
+    sync(store).succeeded();
+    if (random.nextBoolean()) {
+      count(land(random.nextInt(1000)));
+      sync(store).succeeded();
+    }
+    if (random.nextInt(3) == 0) {
+      reload();
+    }
+    save(bad, ++clock);
+    decideOn(bad, "has come back");
+  }
+
+  private void reuseAName() throws IOException {
+    Content old = anyOf(present(taken));
+    String name = old.path;
+    if (random.nextInt(3) == 0) {
+      delete(old);
+    } else {
+      archive(old);
+    }
+    if (random.nextBoolean() || old.isExcused) {
+      passCopy(old);
+    }
+    decideOn(land(name, ++clock), "has changed");
+  }
+
+  private void decideOn(Content file, String reason) {
+    sync(store).failed(2, file.path + " " + reason);
+    if (random.nextInt(3) == 0) {
+      sync(store, "--skip-changed").succeeded();
+    } else {
+      sync(store, "--replay-changed").succeeded();
+      count(file);
+    }
+  }
+
+  private void findALostFile() throws IOException {
+    for (Content lost : taken.stream().filter(it -> it.path == null).limit(1).toList()) {
+      lost.path = "found/" + ++clock + ".jsonl";
+      save(lost, ++clock);
+      passCopy(lost);
+    }
+  }
+
+  private void passCopy(Content copy) {
+    Cli.Result result = sync(store);
+    if (copy.isExcused && result.code() != 0) {
+      result.failed(2, copy.path, "went without");
+      result = sync(store, "--skip-changed");
+    }
+    result.succeeded();
+  }
+
+  private void changeTheFolder() throws IOException {
+    Path old = drop;
+    drop = folder.resolve("drop" + ++clock);
+    if (random.nextBoolean()) {
+      Files.move(old, drop);
+      setRepeats("skip");
+      return;
+    }
+    List<String> names = new ArrayList<>(present(taken).stream().map(it -> it.path).toList());
+    Collections.shuffle(names, random);
+    taken.forEach(it -> it.path = null);
+    for (String name : names) {
+      count(land(name, ++clock));
+    }
+    setRepeats("skip");
+    if (random.nextBoolean()) {
+      sync(store).failed(2, "has changed");
+    }
+    reload();
+  }
+
+  private void reload() {
+    List<Content> gone = taken.stream().filter(it -> it.path == null).toList();
+    Cli.Result result = sync(store, "--reload");
+    boolean hasAsked = result.code() != 0;
+    // A rollback may have undone the operator's last answer.
+    if (gone.stream().anyMatch(it -> !it.isExcused || hasAsked)) {
+      result.failed(2, "--reload-remaining");
+      result = sync(store, "--reload-remaining");
+    }
+    result.succeeded();
+    gone.forEach(it -> it.isExcused = true);
+    present(taken).forEach(this::apply);
+  }
+
   private void rollBack() throws IOException {
-    long version = anyOf(List.copyOf(versions.tailMap(versions.lastKey() - 2).keySet()));
-    List<Integer> undone = taken.subList(versions.get(version), taken.size());
+    long version = anyOf(List.copyOf(versions.tailMap(versions.lastKey() - 5).keySet()));
+    State then = versions.get(version);
+    List<Content> undone = taken.subList(then.files(), taken.size());
     versions.tailMap(version, false).clear();
+    int answer = present(undone).isEmpty() ? -1 : random.nextInt(6);
+    if (answer == 1) {
+      correct(anyOf(present(undone)));
+      sync(store).failed(2, "has changed");
+    }
     json("rollback", store, "--to", version, "--confirm");
-    int answer = undone.isEmpty() ? -1 : random.nextInt(4);
+    rows = new TreeMap<>(then.rows());
     if (answer == 0) {
       // A rollback to before this one would undo the skip too.
       versions.clear();
     }
     if (random.nextBoolean()) {
       json("run", store);
-      versions.put(versionOf(store), taken.size() - undone.size());
+      versions.put(versionOf(store), then);
     }
     if (answer == 0) {
       undone.clear();
       sync(store, "--skip").succeeded();
       return;
-    } else if (answer == 1) {
-      int wrong = undone.remove(random.nextInt(undone.size()));
-      Files.delete(drop.resolve(paths.get(wrong)));
-      sync(store, "--replay").failed(2, wrong + ".jsonl");
-      sync(store, "--replay-remaining").succeeded();
-      return;
     } else if (answer == 2) {
-      int wrong = anyOf(undone);
-      items.set(wrong, newItems());
-      save(wrong, ++clock);
+      correct(anyOf(present(undone)));
     } else if (answer == 3) {
-      archive(anyOf(undone));
+      delete(anyOf(present(undone)));
+    } else if (answer == 4) {
+      archive(anyOf(present(undone)));
     }
-    sync(store, "--replay").succeeded();
+    Cli.Result result = sync(store, "--replay");
+    if (undone.removeIf(it -> it.path == null)) {
+      result.failed(2, "are gone", "--replay-remaining");
+      result = sync(store, "--replay-remaining");
+    }
+    // The rollback may have undone the operator's answer about a file that was found again.
+    String stop = result.err();
+    if (taken.subList(0, then.files()).stream()
+        .anyMatch(it -> it.isExcused && stop.contains(it.path + " has come back"))) {
+      result = sync(store, "--skip-changed");
+    }
+    result.succeeded();
+    undone.forEach(this::apply);
   }
 
-  private void rollBackTheChain() {
-    json("rollback", next, "--to", Math.max(1, versionOf(next) - 1), "--confirm");
-    sync(next, "--replay").succeeded();
+  private void rewindTheChain() {
+    boolean rollsBack = random.nextInt(3) > 0;
+    if (rollsBack) {
+      json("rollback", next, "--to", Math.max(1, versionOf(next) - random.nextInt(1, 3)), "--confirm");
+      sync(next).failed(2, "paused");
+    }
+    if (rollsBack && random.nextInt(3) > 0) {
+      sync(next, "--replay").succeeded();
+    } else {
+      sync(next, "--skip").succeeded();
+      sync(next, "--reload").succeeded();
+    }
   }
 
   private void deploy(Path target) throws IOException {
@@ -130,40 +300,64 @@ class RandomSourcesTest extends SourceCase {
     json("deploy", target, "--jar", jar);
   }
 
-  private int arrive(long seconds) throws IOException {
-    int file = paths.size();
-    paths.add(file + ".jsonl");
-    items.add(newItems());
-    taken.add(file);
-    save(file, seconds);
+  private Content land(long time) throws IOException {
+    return land(++clock + ".jsonl", time);
+  }
+
+  private Content land(String path, long time) throws IOException {
+    var file = new Content();
+    file.path = path;
+    file.items = newItems();
+    save(file, time);
     return file;
   }
 
-  private void archive(int file) throws IOException {
-    Path from = drop.resolve(paths.set(file, "done/" + paths.get(file)));
-    Path to = drop.resolve(paths.get(file));
-    Files.createDirectories(to.getParent());
-    Files.move(from, to);
+  private void correct(Content file) throws IOException {
+    file.items = newItems();
+    save(file, ++clock);
   }
 
-  private void save(int file, long seconds) throws IOException {
-    write(paths.get(file), items.get(file), seconds);
+  private Content archive(Content file) throws IOException {
+    Path from = drop.resolve(file.path);
+    file.path = "done/" + ++clock + ".jsonl";
+    Files.createDirectories(drop.resolve("done"));
+    Files.move(from, drop.resolve(file.path));
+    return file;
+  }
+
+  private void delete(Content file) throws IOException {
+    Files.delete(drop.resolve(file.path));
+    file.path = null;
+  }
+
+  private void save(Content file, long time) throws IOException {
+    write(file.path, file.items, time);
   }
 
   private String newItems() {
-    return "k%d=%d k%d=%d".formatted(random.nextInt(4), ++clock, random.nextInt(4), ++clock);
+    return "k%d=%d k%d=%d".formatted(random.nextInt(3), ++clock, random.nextInt(12), ++clock);
+  }
+
+  private void count(Content file) {
+    taken.add(file);
+    apply(file);
+  }
+
+  private void apply(Content file) {
+    Stream.of(file.items.split(" ", -1))
+        .forEach(item -> rows.put(item.substring(0, item.indexOf('=') + 1), item));
   }
 
   private String expected() {
-    Map<String, String> rows = new TreeMap<>();
-    taken.stream()
-        .flatMap(file -> Stream.of(items.get(file).split(" ", -1)))
-        .forEach(item -> rows.put(item.substring(0, item.indexOf('=')), item));
     return String.join(" ", rows.values());
   }
 
   private <T> T anyOf(List<T> all) {
     return all.get(random.nextInt(all.size()));
+  }
+
+  private static List<Content> present(List<Content> files) {
+    return files.stream().filter(it -> it.path != null).toList();
   }
 
   private static long versionOf(Path target) {

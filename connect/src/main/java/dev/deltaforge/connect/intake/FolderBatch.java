@@ -123,6 +123,9 @@ final class FolderBatch {
                 Content content = contentOf.apply(entry);
                 if (isCopy(entry, content, known)) {
                   copies.add(entry);
+                  if (known.isEmpty()) {
+                    contents.noting(content).forEach(passed::putIfAbsent);
+                  }
                 } else if (intake.mark(content.key()).isEmpty()
                     && all.putIfAbsent(content.key(), entry.path()) == null) {
                   known.add(content);

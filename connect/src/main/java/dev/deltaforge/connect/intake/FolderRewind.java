@@ -104,7 +104,9 @@ final class FolderRewind {
   private void plan(Marked left, Optional<Found> file) {
     FileMark mark = left.mark();
     if (!mark.gaveRecords()) {
-      if (mark.fate() == Fate.OUT || file.isPresent()) {
+      if (isAnotherFolder && file.isPresent() && !isIntact(file, mark)) {
+        namesakes.add(file.get());
+      } else if (mark.fate() == Fate.OUT || file.isPresent()) {
         settle(left, mark.fate());
       }
     } else if (staysSkipped(mark)) {
@@ -127,7 +129,7 @@ final class FolderRewind {
             .anyMatch(it -> it.fate() == Fate.UNKNOWN && !it.place().equals(mark.place()))) {
       miss(path + " as it was before a change that may have been skipped");
     }
-    boolean isIntact = file.filter(it -> hasStampOf(it, mark) || contents.isUnchanged(it, mark)).isPresent();
+    boolean isIntact = isIntact(file, mark);
     Optional<String> copy = isIntact ? Optional.empty() : copies().claimFor(taken);
     if (isIntact || (file.isPresent() && !isAnotherFolder)) {
       copy.ifPresent(
@@ -183,6 +185,10 @@ final class FolderRewind {
     return mark.fate() == Fate.GONE
         ? mark.place().step() <= rewind.step()
         : mark.place().compareTo(reached) <= 0;
+  }
+
+  private boolean isIntact(Optional<Found> file, FileMark mark) {
+    return file.filter(it -> hasStampOf(it, mark) || contents.isUnchanged(it, mark)).isPresent();
   }
 
   private boolean hasStampOf(Found file, FileMark mark) {
