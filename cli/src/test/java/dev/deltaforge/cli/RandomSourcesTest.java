@@ -58,7 +58,8 @@ class RandomSourcesTest extends SourceCase {
     Long only = Long.getLong("seed");
     return only != null
         ? LongStream.of(only)
-        : LongStream.range(0, Integer.getInteger("seeds", Boolean.getBoolean("allSeeds") ? 200 : 4));
+        : LongStream.range(
+            0, Integer.getInteger("seeds", Boolean.getBoolean("allSeeds") ? 200 : 4));
   }
 
   @ParameterizedTest
@@ -283,7 +284,12 @@ class RandomSourcesTest extends SourceCase {
   private void rewindTheChain() {
     boolean rollsBack = random.nextInt(3) > 0;
     if (rollsBack) {
-      json("rollback", next, "--to", Math.max(1, versionOf(next) - random.nextInt(1, 3)), "--confirm");
+      json(
+          "rollback",
+          next,
+          "--to",
+          Math.max(1, versionOf(next) - random.nextInt(1, 3)),
+          "--confirm");
       sync(next).failed(2, "paused");
     }
     if (rollsBack && random.nextInt(3) > 0) {

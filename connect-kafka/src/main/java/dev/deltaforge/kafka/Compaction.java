@@ -87,13 +87,15 @@ final class Compaction {
    * Returns whether a source that lacks nothing should save that, so that the next process does not
    * take a quiet topic for one that nobody has read.
    */
-  boolean isStale(long savedMillis, long nowMillis) throws InterruptedException, ExecutionException {
+  boolean isStale(long savedMillis, long nowMillis)
+      throws InterruptedException, ExecutionException {
     if (nowMillis - Math.max(savedMillis, lastAskedMillis) < SHORTEST_RENEWAL.toMillis()) {
       return false;
     }
     lastAskedMillis = nowMillis;
     long retention = retentionMillis().orElse(USUAL_RETENTION.toMillis());
-    return retention > SHORTEST_RENEWAL.toMillis() && nowMillis - savedMillis >= retention / RENEWALS;
+    return retention > SHORTEST_RENEWAL.toMillis()
+        && nowMillis - savedMillis >= retention / RENEWALS;
   }
 
   /** Returns how long the topic keeps tombstones, unless the user may not ask. */

@@ -13,7 +13,8 @@ import java.util.Map;
 /** Converts those of Debezium's events that show a whole row and its key. For one thread. */
 final class EventConverter {
   private static final ConnectorSettings USUAL =
-      ConnectorSettings.of(Map.of(ConnectorSettings.BINARY, "bytes", ConnectorSettings.DECIMAL, "precise"));
+      ConnectorSettings.of(
+          Map.of(ConnectorSettings.BINARY, "bytes", ConnectorSettings.DECIMAL, "precise"));
 
   private final List<String> fields;
   private final InputLines lines;
@@ -51,7 +52,9 @@ final class EventConverter {
   void checkUnmarked(Payload row) throws DoubtException {
     for (Map.Entry<String, JsonSpan> column : row.value().fields().entrySet()) {
       Shape shape = column.getValue().isNull() ? lines.shapeOf(column.getKey()) : null;
-      if (shape != null && !settings.takesNulls() && !ConnectType.UNKNOWN.hasOnlyTrueNulls(shape, USUAL)) {
+      if (shape != null
+          && !settings.takesNulls()
+          && !ConnectType.UNKNOWN.hasOnlyTrueNulls(shape, USUAL)) {
         throw new DoubtException(
             "may be a flattened event of Debezium, whose null in '%s' can stand for a large value that an update left alone"
                 .formatted(column.getKey()),

@@ -117,7 +117,8 @@ final class KafkaSource implements Source {
       lastEnds = ends;
     }
     if (Offsets.hasBegun(intake.position())
-        && compaction.isStale(Compaction.caughtUpMillis(intake.position(), startMillis), startMillis)) {
+        && compaction.isStale(
+            Compaction.caughtUpMillis(intake.position(), startMillis), startMillis)) {
       Map<String, String> renewed = new HashMap<>(intake.position());
       renewed.put(Compaction.CAUGHT_UP, Long.toString(startMillis));
       intake.accept(SourceBatch.ofFiles(renewed, List.of(), checksums -> Map.of()));

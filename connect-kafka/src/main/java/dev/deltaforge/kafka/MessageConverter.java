@@ -163,7 +163,9 @@ final class MessageConverter {
 
   /** The topic's name and the key's form are all that Debezium leaves on such an event. */
   private boolean mayBeUnmarkedEvent(Change change) {
-    return !format.isPlain() && change.keyForm == Form.OBJECT && TOPIC_OF_A_TABLE.matcher(change.message.topic()).matches();
+    return !format.isPlain()
+        && change.keyForm == Form.OBJECT
+        && TOPIC_OF_A_TABLE.matcher(change.message.topic()).matches();
   }
 
   /** An input that declares Debezium's mark gets a delete as it is. */

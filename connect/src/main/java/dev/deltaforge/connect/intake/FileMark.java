@@ -30,7 +30,8 @@ record FileMark(String stamp, Fate fate, Place place, String checksum) {
    * A file's place in the order in which files count.
    *
    * @param step in which the file was first taken, or {@link #NEXT}
-   * @param rank its turn in that step. Until then, and in format 6, its time of modification when it was first found finished
+   * @param rank its turn in that step. Until then, and in format 6, its time of modification when
+   *     it was first found finished
    */
   record Place(long step, long rank) implements Comparable<Place> {
     static final long NEXT = Long.MAX_VALUE;

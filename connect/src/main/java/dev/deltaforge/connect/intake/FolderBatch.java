@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
 final class FolderBatch {
   private static final Logger LOG = LoggerFactory.getLogger(FolderBatch.class);
   private static final String FILES = "files";
-  private static final String IF_LATE = "`source sync --replay-changed` takes it now, which may undo newer values, and `source sync --skip-changed` goes on without it.";
+  private static final String IF_LATE =
+      "`source sync --replay-changed` takes it now, which may undo newer values, and `source sync --skip-changed` goes on without it.";
 
   private final Intake intake;
   private final WatchedFolder folder;
@@ -138,13 +139,16 @@ final class FolderBatch {
     }
     if (!toRead.isEmpty()) {
       Entry last = toRead.get(toRead.size() - 1);
-      marks.overtaking((place, path) -> last.compareTurn(place, path) > 0).forEach(all::putIfAbsent);
+      marks
+          .overtaking((place, path) -> last.compareTurn(place, path) > 0)
+          .forEach(all::putIfAbsent);
     }
     for (int turn = 0; turn < toRead.size(); turn++) {
       Entry entry = toRead.get(turn);
       Place place = entry.place().isNew() ? new Place(intake.nextStep(), turn) : entry.place();
       var mark =
-          new FileMark(folder.stampOf(entry.file()), Fate.TAKEN, place, contentOf.apply(entry).ofBytes());
+          new FileMark(
+              folder.stampOf(entry.file()), Fate.TAKEN, place, contentOf.apply(entry).ofBytes());
       all.putAll(marks.settling(entry.path(), mark));
       all.put(FolderMarks.LAST, place.text());
     }
@@ -170,7 +174,8 @@ final class FolderBatch {
       if (first.isPresent() && intake.choice() != Resume.SKIP_CHANGED) {
         throw stop(
             "%s has the content of the earlier file %s, which a replay or reload went without, so the source has stopped. %s"
-                .formatted(folder.nameOf(entry.path()), folder.nameOf(first.get().path()), IF_LATE));
+                .formatted(
+                    folder.nameOf(entry.path()), folder.nameOf(first.get().path()), IF_LATE));
       }
     }
     if (first.isPresent() && rule == Repeats.STOP) {

@@ -76,7 +76,9 @@ final class FolderMarks {
 
   /** Returns whether the source was reading another folder before this replay or reload. */
   boolean leftAnotherFolder(String identity) {
-    return newest(intake.markHistory(FOLDER)).filter(it -> !it.value().equals(identity)).isPresent();
+    return newest(intake.markHistory(FOLDER))
+        .filter(it -> !it.value().equals(identity))
+        .isPresent();
   }
 
   void noteReload() {

@@ -52,11 +52,7 @@ final class FolderQueue {
   /**
    * Lists the folder in bounded memory. {@code after} is null, or the end of the previous queue.
    */
-  FolderQueue(
-      WatchedFolder folder,
-      FolderMarks marks,
-      Entry after,
-      WaitingFiles waiting) {
+  FolderQueue(WatchedFolder folder, FolderMarks marks, Entry after, WaitingFiles waiting) {
     this.marks = marks;
     this.waiting = waiting;
     last = marks.lastPlace();
@@ -100,7 +96,8 @@ final class FolderQueue {
     Optional<FileMark> undone =
         marks.everOf(file.path()).stream().findFirst().filter(FileMark::gaveRecords);
     if (undone.isPresent() && !isLate) {
-      return undone.map(it -> at(file, it.fate() == Fate.UNKNOWN ? Kind.NEW : Kind.AGAIN, it.place()));
+      return undone.map(
+          it -> at(file, it.fate() == Fate.UNKNOWN ? Kind.NEW : Kind.AGAIN, it.place()));
     } else if (file.status().bytes() == 0) {
       waiting.add(file.path(), "is empty");
       return Optional.empty();

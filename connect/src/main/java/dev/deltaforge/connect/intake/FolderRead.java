@@ -42,7 +42,8 @@ final class FolderRead {
     if (intake.rewind().isPresent()) {
       new FolderRewind(intake, folder, marks, repeats, identity).prepare();
     }
-    Optional<String> saved = intake.mark(FolderMarks.FOLDER).filter(it -> intake.rewind().isEmpty());
+    Optional<String> saved =
+        intake.mark(FolderMarks.FOLDER).filter(it -> intake.rewind().isEmpty());
     if (saved.isEmpty()) {
       marks.set(FolderMarks.FOLDER, identity);
     }
@@ -55,7 +56,8 @@ final class FolderRead {
     }
     // The marks describe another folder once none of its files contradicts them.
     if (other.isPresent()
-        && lastListed.stream().allMatch(it -> it.kind() != Kind.CHANGED || marks.isSettled(it.file()))) {
+        && lastListed.stream()
+            .allMatch(it -> it.kind() != Kind.CHANGED || marks.isSettled(it.file()))) {
       marks.set(FolderMarks.FOLDER, identity);
       marks.save();
     } else if (intake.rewind().isPresent()) {

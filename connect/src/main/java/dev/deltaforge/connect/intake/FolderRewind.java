@@ -47,7 +47,8 @@ final class FolderRewind {
   /** Is null until one is needed. */
   private Copies copies;
 
-  FolderRewind(Intake intake, WatchedFolder folder, FolderMarks marks, Repeats repeats, String identity) {
+  FolderRewind(
+      Intake intake, WatchedFolder folder, FolderMarks marks, Repeats repeats, String identity) {
     this.intake = intake;
     this.rewind = intake.rewind().orElseThrow();
     this.folder = folder;
@@ -94,7 +95,9 @@ final class FolderRewind {
 
   private void planEach(List<Marked> undone) {
     List<Optional<Found>> files =
-        folder.storage().each(undone, it -> it.hasItsName() ? folder.find(it.path()) : Optional.empty());
+        folder
+            .storage()
+            .each(undone, it -> it.hasItsName() ? folder.find(it.path()) : Optional.empty());
     for (int i = 0; i < undone.size(); i++) {
       plan(undone.get(i), files.get(i));
     }
@@ -158,7 +161,9 @@ final class FolderRewind {
     FileMark mark = taken.mark();
     boolean wasAccepted = mark.fate() == Fate.GONE && intake.reloads();
     if (!wasAccepted && !mark.wasEmpty()) {
-      miss(taken.path() + (taken.hasItsName() && namesake.isEmpty() ? "" : " as it was when it was taken"));
+      miss(
+          taken.path()
+              + (taken.hasItsName() && namesake.isEmpty() ? "" : " as it was when it was taken"));
     }
     if (intake.reloads() && namesake.isPresent()) {
       marks.retire(taken.path(), mark.as(Fate.GONE));

@@ -209,11 +209,12 @@ final class StoreIntake implements Intake, AutoCloseable {
   @Override
   public Optional<Rewind> rewind() {
     if (!rewinds || at == null || !at.prefix().equals(subject.prefix())) {
-      return Optional.of(new Rewind(start.step(), Map.of(), Map.of(), false, List.of())).filter(it -> rewinds);
+      return Optional.of(new Rewind(start.step(), Map.of(), Map.of(), false, List.of()))
+          .filter(it -> rewinds);
     }
     return Optional.of(
         new Rewind(
- start.step(),
+            start.step(),
             point().position(),
             isOwn(reflected()) ? reflected().position() : Map.of(),
             at.lost() != null,

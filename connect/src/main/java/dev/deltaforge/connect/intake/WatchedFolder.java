@@ -82,7 +82,11 @@ record WatchedFolder(Storage storage, boolean isRenamed) {
 
   /** Returns the folder's inode, if it is local, and its location. */
   String identity() throws IOException {
-    return (BatchFiles.isUrl(storage.location()) ? "-" : Files.getAttribute(Path.of(nameOf("")), "unix:ino")) + " " + nameOf("");
+    return (BatchFiles.isUrl(storage.location())
+            ? "-"
+            : Files.getAttribute(Path.of(nameOf("")), "unix:ino"))
+        + " "
+        + nameOf("");
   }
 
   boolean hasPathOf(String identity) {

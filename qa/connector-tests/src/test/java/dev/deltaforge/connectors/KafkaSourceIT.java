@@ -247,7 +247,8 @@ class KafkaSourceIT {
   @Test
   void aLookThatFoundNothingCountsForTheNextProcess() throws Exception {
     topic += "-quiet";
-    url = kafka.create(topic, 1, Map.of("cleanup.policy", "compact", "delete.retention.ms", "40000"));
+    url =
+        kafka.create(topic, 1, Map.of("cleanup.policy", "compact", "delete.retention.ms", "40000"));
     add(Map.of());
     put(0, "a", "1");
     library.syncSource("in", null);

@@ -70,7 +70,8 @@ class RandomTopicIT {
     Long only = Long.getLong("seed");
     return only != null
         ? LongStream.of(only)
-        : LongStream.range(0, Integer.getInteger("seeds", Boolean.getBoolean("allSeeds") ? 200 : 3));
+        : LongStream.range(
+            0, Integer.getInteger("seeds", Boolean.getBoolean("allSeeds") ? 200 : 3));
   }
 
   @ParameterizedTest
@@ -89,7 +90,8 @@ class RandomTopicIT {
           case 0, 1, 2 -> rollBack();
           case 3 -> reload();
           case 4 -> expire();
-          case 5 -> library.deployBooksOf("String id, String text, java.util.Optional<Long> n" + step);
+          case 5 ->
+              library.deployBooksOf("String id, String text, java.util.Optional<Long> n" + step);
           default -> send(producer, step == 0 || random.nextInt(4) > 0);
         }
         check("seed %d, step %d".formatted(seed, step));
@@ -100,7 +102,8 @@ class RandomTopicIT {
   private void check(String where) throws Exception {
     var rival =
         random.nextBoolean()
-            ? CompletableFuture.runAsync(() -> library.syncSource("in", null), it -> new Thread(it).start())
+            ? CompletableFuture.runAsync(
+                () -> library.syncSource("in", null), it -> new Thread(it).start())
             : CompletableFuture.completedFuture(null);
     sync(Resume.NONE);
     rival.join();
@@ -136,7 +139,11 @@ class RandomTopicIT {
 
   private void expire() throws Exception {
     first = random.nextLong(first, end + 1);
-    kafka.admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(first))).all().get();
+    kafka
+        .admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(first)))
+        .all()
+        .get();
   }
 
   private void rollBack() {
