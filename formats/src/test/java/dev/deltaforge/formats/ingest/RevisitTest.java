@@ -10,6 +10,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadWait;
+import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
@@ -105,8 +106,7 @@ class RevisitTest {
     site.file("edit", Site.page(URL, "edited"));
     site.submit(Submission.fresh().withKind(Submission.Kind.CONFIRMED_SNAPSHOT), "edit");
     publish();
-
-    assertUnconfirmed(revisit(URL, "a", 1));
+    assertStale(revisit(URL, "a", 1));
     assertStale(revisit(URL + 2, "a", 1));
   }
 
@@ -316,6 +316,57 @@ class RevisitTest {
     assertThat(site.records().at("/0/at").asText()).isEqualTo("2020-01-02T00:00:00Z");
   }
 
+  @Test
+  void a304WithTheTagOfAnErrorIsAMissingPage() throws IOException {
+    String etag = "ETag: \"1\"\r\n";
+    send(record("response", URL, "", OK.replace("200 OK\r\n", "404 Gone\r\n" + etag)));
+
+    assertUnconfirmed(notModified(etag, 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SNAPSHOT,",
+    "SNAPSHOT,INCREMENTAL",
+    "CONFIRMED_SNAPSHOT,",
+    "CONFIRMED_SNAPSHOT,FULL"
+  })
+  void aSnapshotKeepsWhatRevisitsAreJudgedBy(Submission.Kind kind, Mode each) throws IOException {
+    mode = each;
+    send(response(URL, "a", "open", 1) + response(URL + 2, "a", "open", 1));
+    site.file("dump", Site.page(URL, "open") + Site.page(URL + 2, "edited"));
+    site.submit(Submission.fresh().withKind(kind), "dump");
+    publish();
+
+    assertStale(revisit(URL + 2, "a", 1));
+    assertThat(send(revisitOn(3, URL, "a")).refetch().count()).isZero();
+    send(response(URL, "b", "older", 2));
+    assertThat(site.publish()).containsEntry(URL, "open");
+  }
+
+  @Test
+  void anExportHasTheDateOfARevisitBesideThatOfItsRecord() throws IOException {
+    record Fetched(String url, Instant at, String html) {}
+    Input<Fetched> input = Input.of("in", Fetched.class, "url").orderedBy("at");
+    site.close();
+    site = new Site(folder.resolve("old"), input, "url");
+    send(response(URL, "a", "open", 1) + revisitOn(3, URL, "a"));
+
+    try (Site copy = new Site(folder.resolve("new"), input, "url")) {
+      copy.file("export.jsonl", site.export("in", Format.JSONL));
+      copy.file("late.warc", response(URL, "b", "older", 2));
+      copy.submit("export.jsonl");
+      copy.publish();
+      copy.submit("late.warc");
+
+      assertThat(copy.publish()).containsEntry(URL, "open");
+    }
+  }
+
+  private static String revisitOn(int day, String url, String payload) {
+    return record("revisit", url, digest(payload) + date("WARC-Date", day), OK);
+  }
+
   /** One fetch. It has no page if its status is not 200. */
   private record Fetch(String url, int day, int status, String payload, boolean isRevisit) {
     String text() {
@@ -468,7 +519,12 @@ class RevisitTest {
     site.file("store/inbox/tuesday.warc", revisit(URL, "a", 1));
     takeOver(tuesday, "inbox/tuesday.warc");
 
-    assertThatThrownBy(() -> takeOver(tuesday, "inbox/other")).hasMessageNotContaining(URL);
+    assertThatThrownBy(() -> takeOver(tuesday, "inbox/other"))
+        .isInstanceOfSatisfying(
+            DeltaForgeException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.NOT_FOUND))
+        .hasMessageContaining("inbox/other")
+        .hasMessageNotContaining(URL);
+    assertThat(site.store.accepted()).isOne();
     assertThat(takeOver(tuesday, "inbox/tuesday.warc").urls()).containsExactly(URL);
     assertThat(site.submit(tuesday, "store/inbox/*.warc").refetch().urls()).containsExactly(URL);
   }

@@ -11,6 +11,9 @@ import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.run.Phases;
+import dev.deltaforge.engine.scan.Split;
+import dev.deltaforge.formats.export.Exporter;
+import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
@@ -122,6 +125,14 @@ public final class Site implements AutoCloseable {
 
   public Submitted submit(Submission submission, String... names) {
     return ingest.submit(submission, Stream.of(names).map(folder::resolve).toList());
+  }
+
+  /** Returns the one file of an export of the input. */
+  byte[] export(String input, Format format) throws IOException {
+    Split split = Split.ofInput(store, store.head().number(), job, input, 0, 1);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    Exporter.write(split, out, format, store.storage(), table -> split.segments());
+    return out.toByteArray();
   }
 
   Batch lastBatch() {

@@ -454,6 +454,76 @@ class OrderedInputTest {
     assertThat(site.keptInput()).isEqualTo(export);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {ROW, DECLARING})
+  void aLineThatLacksTheFieldIsRefusedButANullWins(String row) {
+    site.deployOrdered(row, "at");
+    site.submit("{'id':1,'v':'new','at':5}");
+
+    for (String line : List.of("{'id':1,'v':'old','seen':4}", "{'id':1,'deleted':true}")) {
+      assertThatThrownBy(() -> site.submit(line))
+          .hasMessageContainingAll("line 1", "no \"at\" field", "null");
+    }
+
+    site.submit("{'id':1,'deleted':true,'AT':null}");
+    assertThat(published()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyAConfirmedSnapshotLowersValues(boolean runsBetween) {
+    String[] late = {"{'id':1,'v':'late','at':7}", "{'id':2,'v':'late','at':7}"};
+    site.deployOrdered(ROW, "at");
+    site.submit("{'id':1,'v':'a','at':9}", "{'id':2,'deleted':true,'at':9}");
+    if (runsBetween) {
+      site.run();
+    }
+
+    site.submit(snapshot(), "{'id':1,'v':'a','at':5}");
+    site.submit(late);
+    assertThat(published()).containsExactly("{'id':1,'v':'a'}");
+
+    site.submit(
+        Submission.fresh().withKind(Submission.Kind.CONFIRMED_SNAPSHOT), "{'id':1,'v':'a','at':5}");
+    site.submit(late);
+    assertThat(published()).containsExactly(late);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ROW, DECLARING})
+  void aValueDoesNotOutliveItsField(String row) {
+    site.deployOrdered(row, "at");
+    site.submit("{'id':1,'v':'a','at':9000}", "{'id':2,'deleted':true,'at':9000}");
+    site.run();
+    site.deploy(row);
+    site.run();
+    site.submit("{'id':1,'v':'b','at':1}");
+    site.run();
+    site.deployOrdered(row, "at");
+    site.run();
+
+    site.submit("{'id':1,'v':'new','at':2}", "{'id':2,'v':'new','at':2}");
+
+    assertThat(published()).hasSize(2).allMatch(it -> it.contains("new"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"java.time.Instant", "String"})
+  void recordsFromBeforeTheOrderSetItsKind(String type) {
+    String row = "record Row(long id, String v, " + type + " at) {}";
+    site.deploy(row);
+    site.submit(AT_A_TIME);
+    site.run();
+    site.deployOrdered(row, "at");
+    site.run();
+
+    assertThatThrownBy(() -> site.submit("{'id':1,'deleted':true,'at':1700000000000}"))
+        .hasMessageContaining("has numbers");
+
+    site.submit("{'id':1,'v':'newer','at':'2025-01-03T00:00:00Z'}");
+    assertThat(published()).singleElement().asString().contains("newer");
+  }
+
   private static InputStream streamOf(String... lines) {
     return new ByteArrayInputStream(ChangingStore.bytesOf(lines));
   }
