@@ -10,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Writes the declared columns of rows and keys as lines of an input. For one thread. */
@@ -18,6 +19,7 @@ final class InputLines {
   static final String DEFAULT_MARKER = "deleted";
 
   private final String deleteMarker;
+  private final Optional<String> orderField;
   private final ConnectorSettings settings;
 
   /** The shapes of the fields that the parser reads. It decides whether their case matters. */
@@ -32,7 +34,8 @@ final class InputLines {
     if (!deleteMarker.equals(DEFAULT_MARKER)) {
       shapes.put(deleteMarker, Shape.Scalar.BOOLEAN);
     }
-    input.orderField().ifPresent(name -> shapes.put(name, Shape.Scalar.STRING));
+    orderField = input.orderField();
+    orderField.ifPresent(name -> shapes.put(name, Shape.Scalar.STRING));
     fields.fields().forEach(field -> shapes.put(field.name(), field.shape()));
   }
 
@@ -43,15 +46,27 @@ final class InputLines {
 
   byte[] upsertOf(Payload row) throws IOException {
     writeColumns(row, settings);
+    if (lacksOrder(row) && settings.absentColumns().contains(orderField.orElseThrow())) {
+      writeNullOrder();
+    }
     out.write('}');
     return out.toByteArray();
   }
 
   byte[] deleteOf(Payload key) throws IOException {
     writeColumns(key, settings.forKey(key));
+    if (lacksOrder(key)) {
+      // A delete has no value of its own, so its place in the topic decides.
+      writeNullOrder();
+    }
     writeName(deleteMarker);
     out.write("true}".getBytes(UTF_8));
     return out.toByteArray();
+  }
+
+  /** Returns whether the input is ordered by a field that this row or key does not have. */
+  boolean lacksOrder(Payload row) {
+    return orderField.filter(name -> row.value().nameInAnyCase(name) == null).isPresent();
   }
 
   /** Returns the JSON that a line would have for this value of a key's column. */
@@ -73,6 +88,11 @@ final class InputLines {
     if (out.size() == 0) {
       throw new IOException("has none of the input's fields");
     }
+  }
+
+  private void writeNullOrder() throws IOException {
+    writeName(orderField.orElseThrow());
+    out.write("null".getBytes(UTF_8));
   }
 
   private void writeName(String name) throws IOException {

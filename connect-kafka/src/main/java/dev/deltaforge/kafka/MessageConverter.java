@@ -138,7 +138,7 @@ final class MessageConverter {
     }
     ChangeEvent event = ChangeEvent.ofFlattened(change.message, row, format);
     boolean isDelete = event != null && event.after() == null;
-    if (isDelete && !readsDeletesItself(row.value())) {
+    if (isDelete && (!readsDeletesItself(row.value()) || lines.lacksOrder(row))) {
       delete(event, change);
       return;
     }

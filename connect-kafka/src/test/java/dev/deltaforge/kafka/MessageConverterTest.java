@@ -43,6 +43,18 @@ class MessageConverterTest {
   }
 
   @Test
+  void aDeleteInAnOrderedInputHasANullValue() {
+    Input<Item> input = Input.of("items", Item.class, "id").orderedBy("seen");
+    converter =
+        new MessageConverter(
+            input, input.shape(), MessageFormat.of(Map.of("format", "debezium")), Resume.NONE);
+
+    assertThat(line("{'id':7}", null))
+        .isEqualTo("{'id':7,'seen':null,'deleted':true}")
+        .isEqualTo(line("{'id':7}", "{'op':'d','before':{'id':7}}"));
+  }
+
+  @Test
   void aTableWithAnotherKeyIsRefused() {
     assertThatThrownBy(() -> line("{'shop':2,'id':1}", "{'op':'u','after':{'id':1}}"))
         .hasMessageContainingAll("[shop, id]", "is [id]");

@@ -76,7 +76,11 @@ public record Change(Record record, boolean deleted, Optional<Object> order) {
 
   private String orderAsJson(Input<?> input) {
     if (order.isEmpty()) {
-      return "";
+      return input
+          .orderField()
+          .filter(field -> !input.shape().names().contains(field))
+          .map(",\"%s\":null"::formatted)
+          .orElse("");
     }
     String field =
         input

@@ -5,6 +5,8 @@ import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.zset.Cursor;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Decides which of one key's lines count, given in the order of the log. These are all the rules,
@@ -14,6 +16,10 @@ import java.util.Arrays;
  *   <li>A line whose value is less than its key's changes nothing.
  *   <li>Any other upsert or delete wins, and gives the key its value if it has one.
  *   <li>A touch gives the key its value, if it shares a validator with the key's record or delete.
+ *   <li>A batch that is ordered by another field, or by none, drops the value. A web archive's date
+ *       stays.
+ *   <li>A snapshot's lines compete only with each other. Afterwards the key has the greater of its
+ *       earlier value and the snapshot's, unless the snapshot was confirmed or changed their kind.
  * </ul>
  *
  * <p>The key's validators are kept XORed with the fingerprint of the record that they came with, so
@@ -28,6 +34,13 @@ public final class KeyOrder {
 
   /** The first half of the record's fingerprint, or 0 without a record. */
   private long record;
+
+  private int eventsPassed;
+
+  /** Within a snapshot, the value that the key has at least once that ends. */
+  private Stamp floor = Stamp.NONE;
+
+  private boolean awaitsSnapshotLine;
 
   /** What becomes of a line. */
   public enum Outcome {
@@ -48,6 +61,7 @@ public final class KeyOrder {
    * @param orderRow its row of {@link SetNames#order}
    */
   public void start(Cursor recordRow, Cursor orderRow, int keyEnd) {
+    rewind();
     hasRecord = recordRow != null;
     record = hasRecord ? ByteBuffer.wrap(recordRow.row()).getLong(keyEnd) : 0;
     stamp = orderRow == null ? Stamp.NONE : Stamp.read(orderRow.row(), keyEnd, orderRow.length());
@@ -55,9 +69,15 @@ public final class KeyOrder {
 
   /** Starts on a key, from what {@link #toBytes} gave in any process. */
   public void start(byte[] saved) {
+    rewind();
     hasRecord = saved[0] != 0;
     record = ByteBuffer.wrap(saved).getLong(1);
     stamp = Stamp.read(saved, 1 + Long.BYTES, saved.length);
+  }
+
+  private void rewind() {
+    eventsPassed = 0;
+    awaitsSnapshotLine = false;
   }
 
   /** Returns all that it knows of the key. */
@@ -74,9 +94,46 @@ public final class KeyOrder {
     stamp = saved;
   }
 
-  /** Forgets the key's record and stamp, as the start of a snapshot does. */
+  /** Starts on a key that has neither a record nor a stamp. */
   public void reset() {
     start(null, null, 0);
+  }
+
+  /** Takes those of the input's events that come before this part's lines, each once. */
+  public void advanceTo(int part, List<OrderEvent> events) {
+    advanceTo(part, events, event -> {});
+  }
+
+  /** As the other {@code advanceTo}, and announces each event before it takes effect. */
+  public void advanceTo(int part, List<OrderEvent> events, Consumer<OrderEvent> announce) {
+    while (eventsPassed < events.size() && events.get(eventsPassed).partsBefore() <= part) {
+      OrderEvent event = events.get(eventsPassed++);
+      announce.accept(event);
+      pass(event);
+    }
+  }
+
+  private void pass(OrderEvent event) {
+    if (stamp.hasValue() && !event.spares(stamp)) {
+      stamp =
+          Stamp.NONE.withValidators(
+              Arrays.stream(stamp.validators()).filter(it -> it != record).toArray());
+    }
+    if (event instanceof OrderEvent.SnapshotStart) {
+      floor = stamp;
+      stamp = Stamp.NONE.withValidators(stamp.validators());
+      awaitsSnapshotLine = true;
+    } else if (event instanceof OrderEvent.SnapshotEnd) {
+      if (!stamp.hasValue() || stamp.isOlderThan(floor)) {
+        stamp = floor.withValidators(stamp.validators());
+      }
+      if (awaitsSnapshotLine) {
+        awaitsSnapshotLine = false;
+        hasRecord = false;
+        record = 0;
+        stamp = stamp.hasValue() ? stamp : Stamp.NONE;
+      }
+    }
   }
 
   /** Takes the key's next line: what follows the key in a row of a part's index. */
@@ -95,6 +152,7 @@ public final class KeyOrder {
       return Outcome.TOUCHES;
     }
     long before = record;
+    awaitsSnapshotLine = false;
     hasRecord = kind == PartLayout.Kind.UPSERT;
     record = hasRecord ? ByteBuffer.wrap(row).getLong(keyEnd) : 0;
     if (!line.isEmpty()) {
@@ -104,9 +162,9 @@ public final class KeyOrder {
     return Outcome.WINS;
   }
 
-  /** Gives the key this value of the field, unless it has a greater one. */
-  public void raiseTo(String field, Stamp value) {
-    if (value.hasValue() && (!stamp.hasValueOf(field) || stamp.isOlderThan(value))) {
+  /** Gives the key the value that its record holds, unless a revisit has given it a later date. */
+  public void adopt(Stamp value) {
+    if (value.hasValue() && (!stamp.isArchiveDate() || stamp.isOlderThan(value))) {
       stamp = value.withValidators(stamp.validators());
     }
   }
@@ -145,8 +203,9 @@ public final class KeyOrder {
     return record;
   }
 
+  /** Within a snapshot, returns whether that has given the key a record. */
   public boolean hasRecord() {
-    return hasRecord;
+    return hasRecord && !awaitsSnapshotLine;
   }
 
   /** Returns whether both keys have the same record, or both have none. */

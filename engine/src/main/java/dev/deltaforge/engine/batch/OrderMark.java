@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Names, within a batch's content, the field that ordered its input when it was accepted. */
 public final class OrderMark {
@@ -14,6 +17,9 @@ public final class OrderMark {
 
   /** Is in the content of batches from format 6 on. Earlier ones had stamps without a mark. */
   public static final String SINCE_FORMAT_6 = "!!";
+
+  /** Is in the content of a snapshot that lowers no value. Before format 7, each reset them all. */
+  public static final String KEEPS_VALUES = "#values:kept#";
 
   private static final Pattern FIELD = Pattern.compile(DELIMITER + "([0-9a-f]+):");
 
@@ -25,7 +31,24 @@ public final class OrderMark {
 
   /** Returns false if no line of the batch has a {@link Stamp}. */
   public static boolean mayHaveStamps(String content) {
-    return content.contains(DELIMITER) || !content.contains(SINCE_FORMAT_6);
+    return content.contains(DELIMITER) || !tellsOrder(content);
+  }
+
+  /** Returns false for a rollback's own lines, and for batches from before there were orders. */
+  static boolean tellsOrder(String content) {
+    return content.contains(SINCE_FORMAT_6);
+  }
+
+  /** Returns what says that a batch has values of this kind. */
+  public static String ofKind(Stamp.Kind kind) {
+    return "/" + kind.name();
+  }
+
+  /** Returns the kinds of values that outlast a snapshot with this content. */
+  static Set<Stamp.Kind> keptKinds(String content) {
+    return Stream.of(Stamp.Kind.values())
+        .filter(kind -> content.contains(KEEPS_VALUES) && !content.contains(ofKind(kind.other())))
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   public static Optional<String> fieldIn(String content) {

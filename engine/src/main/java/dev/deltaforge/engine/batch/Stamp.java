@@ -1,6 +1,8 @@
 package dev.deltaforge.engine.batch;
 
+import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.store.text.ScalarText;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
@@ -13,9 +15,8 @@ import java.util.Objects;
  * What a line says about itself besides its record: its order value, and its validators. Either may
  * be missing. Each key keeps the stamp of the line that won.
  *
- * <p>Values compare only if they are of one field, and are both times or both numbers. So a
- * deployment that orders an input by another field starts a new order. The time of a web archive's
- * record belongs to no field, and compares with any time.
+ * <p>Values compare only if they are of one field, and are both times or both numbers. The time of
+ * a web archive's record belongs to no field, and compares with any time.
  *
  * <p>A validator is an opaque hash, like an ETag, by which a {@linkplain PartLayout.Kind#TOUCH
  * touch} names the record that it confirms.
@@ -51,7 +52,11 @@ public final class Stamp {
   /** What a value is. */
   public enum Kind {
     TIME,
-    NUMBER
+    NUMBER;
+
+    public Kind other() {
+      return this == TIME ? NUMBER : TIME;
+    }
   }
 
   private Stamp(int field, int nanos, long whole, long[] validators) {
@@ -86,6 +91,23 @@ public final class Stamp {
     } catch (DateTimeException | NumberFormatException e) {
       return NONE;
     }
+  }
+
+  /** Returns the value that a record of this shape holds in a field, or {@link #NONE}. */
+  public static Stamp heldBy(Shape.Struct shape, RowReader record, String field) {
+    int index = shape.names().indexOf(field);
+    shape.first(index).skip(record);
+    return valueOf(field, shape.fields().get(index).shape(), record);
+  }
+
+  private static Stamp valueOf(String field, Shape shape, RowReader in) {
+    if (shape instanceof Shape.Reversed reversed) {
+      in.invert();
+      return valueOf(field, reversed.value(), in);
+    } else if (shape instanceof Shape.Maybe maybe) {
+      return in.readBoolean() ? valueOf(field, maybe.value(), in) : NONE;
+    }
+    return shape instanceof Shape.Scalar scalar ? parse(field, ScalarText.read(scalar, in)) : NONE;
   }
 
   /** Reads what {@link #appendTo} wrote. */
@@ -128,6 +150,11 @@ public final class Stamp {
   /** Returns whether it has a value that may stand in this field. */
   public boolean hasValueOf(String name) {
     return hasValue() && (field == ANY_FIELD || field == name.hashCode());
+  }
+
+  /** Returns whether its value is the date of a web archive's record. */
+  public boolean isArchiveDate() {
+    return hasValue() && field == ANY_FIELD;
   }
 
   /** Returns the kind of its value, which it must have. */

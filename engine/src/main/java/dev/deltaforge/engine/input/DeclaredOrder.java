@@ -2,10 +2,10 @@ package dev.deltaforge.engine.input;
 
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
-import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.batch.KeyOrder;
+import dev.deltaforge.engine.batch.OrderEvent;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.input.PendingInput.PendingOperations;
@@ -20,7 +20,6 @@ import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.blob.BlobReader;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.State;
-import dev.deltaforge.store.text.ScalarText;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
 import java.io.Serializable;
@@ -51,15 +50,17 @@ public final class DeclaredOrder {
   private Bodies bodies;
 
   /**
-   * Where the records are that may hold values. All is empty unless a pending batch was ordered by
-   * a field of the records.
+   * Where the records are that may hold values. All but the events is empty unless a pending batch
+   * was ordered by a field of the records.
    *
+   * @param events as {@link PendingOperations#orderEvents}
    * @param orders as {@link PendingOperations#orders}
    * @param parts as {@link PendingInput#partsOfEarlierOrders}
    */
   public record Config(
       InputLayout input,
       Schemas schemas,
+      List<OrderEvent> events,
       NavigableMap<Integer, Order> orders,
       List<Part> parts,
       Bases bases,
@@ -69,12 +70,14 @@ public final class DeclaredOrder {
     public static Config of(
         Store store, InputLayout input, Schemas schemas, State state, PendingInput pending) {
       String name = input.name();
-      var orders = pending.operations().getOrDefault(name, PendingOperations.EMPTY).orders();
+      var operations = pending.operations().getOrDefault(name, PendingOperations.EMPTY);
+      var orders = operations.orders();
       List<String> fields = schemas.of(input).current().names();
       if (orders.values().stream().map(Order::field).noneMatch(fields::contains)) {
         return new Config(
             input,
             schemas,
+            operations.orderEvents(),
             Collections.emptyNavigableMap(),
             List.of(),
             Bases.NONE,
@@ -84,6 +87,7 @@ public final class DeclaredOrder {
       return new Config(
           input,
           schemas,
+          operations.orderEvents(),
           orders,
           pending.partsOfEarlierOrders(name),
           Bases.of(store, name, pending.partsOfEarlierOrders(name)),
@@ -104,14 +108,15 @@ public final class DeclaredOrder {
         String field) {
       String name = input.name();
       List<Part> parts = pending.allParts(name);
-      var orders =
-          new TreeMap<>(pending.operations().getOrDefault(name, PendingOperations.EMPTY).orders());
+      var operations = pending.operations().getOrDefault(name, PendingOperations.EMPTY);
+      var orders = new TreeMap<>(operations.orders());
       // As a new order, which takes the value of every record that lacks a stamp of its own.
       orders.put(
           parts.size(), new Order(field, parts.size(), Instant.now().plus(Stamp.MOST_AHEAD)));
       return new Config(
           input,
           schemas,
+          operations.orderEvents(),
           orders,
           parts,
           Bases.of(store, name, parts),
@@ -124,6 +129,7 @@ public final class DeclaredOrder {
       return new Config(
           input,
           schemas,
+          events,
           orders,
           parts,
           bases.within(first, last),
@@ -167,13 +173,24 @@ public final class DeclaredOrder {
       this.order = order;
     }
 
-    /** As {@link KeyOrder#reset}. */
-    public void reset() {
-      order.reset();
-    }
-
     /** Gives the key the value that a line of this part would be compared with. */
     public void advanceTo(int part) {
+      order.advanceTo(part, config.events, this::prepareFor);
+      takeValueOfRecordBefore(part);
+    }
+
+    /** Takes the events that follow the key's last line. */
+    public void finish() {
+      order.advanceTo(Integer.MAX_VALUE, config.events, this::prepareFor);
+    }
+
+    private void prepareFor(OrderEvent event) {
+      if (event instanceof OrderEvent.SnapshotStart start && !start.keptKinds().isEmpty()) {
+        takeValueOfRecordBefore(start.partsBefore());
+      }
+    }
+
+    private void takeValueOfRecordBefore(int part) {
       if (appliesTo(part)) {
         takeValueOfRecord(config.orders.floorEntry(part).getValue());
       }
@@ -212,7 +229,7 @@ public final class DeclaredOrder {
               ? winningValue
               : valueIn(bodies().recordOf(this), routed.length(), field);
       if (!value.isTime() || !value.time().isAfter(now.latest())) {
-        order.raiseTo(field, value);
+        order.adopt(value);
       }
     }
   }
@@ -224,9 +241,7 @@ public final class DeclaredOrder {
 
   private Stamp valueIn(RowWriter record, int keyEnd, String field) {
     RowReader in = new RowReader().reset(bodies().decoder.fieldsOf(record, keyEnd).bytes(), 0);
-    int index = fields.indexOf(field);
-    schema.current().first(index).skip(in);
-    return valueOf(field, schema.current().fields().get(index).shape(), in);
+    return Stamp.heldBy(schema.current(), in, field);
   }
 
   private String lastField() {
@@ -238,18 +253,6 @@ public final class DeclaredOrder {
       bodies = new Bodies();
     }
     return bodies;
-  }
-
-  private static Stamp valueOf(String field, Shape shape, RowReader in) {
-    if (shape instanceof Shape.Reversed reversed) {
-      in.invert();
-      return valueOf(field, reversed.value(), in);
-    } else if (shape instanceof Shape.Maybe maybe) {
-      return in.readBoolean() ? valueOf(field, maybe.value(), in) : Stamp.NONE;
-    }
-    return shape instanceof Shape.Scalar scalar
-        ? Stamp.parse(field, ScalarText.read(scalar, in))
-        : Stamp.NONE;
   }
 
   /** Reads a key's record, whether that is pending, quarantined or live. */

@@ -42,6 +42,11 @@ public final class InputScan implements Serializable {
   public record KeptOrder(
       String field, String deleteMarker, List<Segment> stamps, List<Segment> quarantined)
       implements Serializable {
+    /** Returns whether the input is not ordered, and has only the dates of web archives. */
+    public boolean isOfArchives() {
+      return field.equals(Stamp.ARCHIVE_DATE);
+    }
+
     KeptOrder within(int first, int last) {
       return new KeptOrder(
           field,
@@ -71,7 +76,9 @@ public final class InputScan implements Serializable {
     List<Segment> quarantined = state.segments(SetNames.quarantined(input.name()));
     String field = input.orderField().orElse(Stamp.ARCHIVE_DATE);
     KeptOrder order =
-        stamps.isEmpty() ? null : new KeptOrder(field, input.deleteMarker(), stamps, quarantined);
+        stamps.isEmpty() && input.orderField().isEmpty()
+            ? null
+            : new KeptOrder(field, input.deleteMarker(), stamps, quarantined);
     return new InputScan(
         input.name(), false, schema, state.blobFiles(SetNames.records(input.name())), order);
   }
@@ -100,7 +107,7 @@ public final class InputScan implements Serializable {
     return BlobFile.usageOf(blobs).bytes();
   }
 
-  /** Returns the order of the current records, if any of them has a stamp. */
+  /** Returns the order of the current records, if the input is ordered or has a stamp. */
   public Optional<KeptOrder> order() {
     return Optional.ofNullable(order);
   }

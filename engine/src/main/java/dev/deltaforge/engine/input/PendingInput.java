@@ -1,15 +1,13 @@
 package dev.deltaforge.engine.input;
 
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.batch.OrderEvent;
 import dev.deltaforge.engine.batch.OrderMark;
 import dev.deltaforge.engine.batch.Stamp;
-import dev.deltaforge.engine.state.SetNames;
-import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.errors.UnfitJobException;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Part;
-import dev.deltaforge.store.model.State;
 import java.io.Serializable;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -106,18 +104,6 @@ public record PendingInput(
     }
   }
 
-  /** Returns the state without the order of each input that a snapshot replaces. */
-  public State resetOrders(State state) {
-    List<String> sets =
-        replaced.stream().map(SetNames::order).filter(state.sets()::containsKey).toList();
-    if (sets.isEmpty()) {
-      return state;
-    }
-    StateEdit edit = new StateEdit(state);
-    sets.forEach(set -> edit.remove(set, state.segments(set)));
-    return edit.finish();
-  }
-
   public long lines() {
     return parts.values().stream().flatMap(List::stream).mapToLong(Part::lines).sum();
   }
@@ -148,16 +134,19 @@ public record PendingInput(
    *
    * @param marks the quarantines and releases of each key, by the key's bytes in hexadecimal
    * @param orders how the input was ordered, from each part on at which that changed
+   * @param orderEvents what happens to every key's order value
    * @param mayHaveStamps false if no line has a {@link Stamp}
    */
   public record PendingOperations(
       List<Snapshot> snapshots,
       Map<String, List<Mark>> marks,
       NavigableMap<Integer, Order> orders,
+      List<OrderEvent> orderEvents,
       boolean mayHaveStamps)
       implements Serializable {
     public static final PendingOperations EMPTY =
-        new PendingOperations(List.of(), Map.of(), Collections.emptyNavigableMap(), false);
+        new PendingOperations(
+            List.of(), Map.of(), Collections.emptyNavigableMap(), List.of(), false);
 
     /** Something that takes effect between two parts. */
     public sealed interface Event extends Serializable {
@@ -231,6 +220,7 @@ public record PendingInput(
           snapshots,
           marks,
           orders,
+          OrderEvent.in(batches),
           batches.stream().map(Batch::content).anyMatch(OrderMark::mayHaveStamps));
     }
 
@@ -239,8 +229,16 @@ public record PendingInput(
       return snapshots.isEmpty() ? 0 : snapshots.get(snapshots.size() - 1).firstPart();
     }
 
-    public boolean beginsSnapshot(int part) {
-      return snapshots.stream().anyMatch(snapshot -> snapshot.firstPart() == part);
+    /** Returns how many parts have a say in neither a key's record nor its order value. */
+    public int forgottenParts() {
+      return !mayHaveStamps
+          ? supersededParts()
+          : orderEvents.stream()
+              .filter(
+                  it -> it instanceof OrderEvent.SnapshotStart start && start.keptKinds().isEmpty())
+              .mapToInt(OrderEvent::partsBefore)
+              .max()
+              .orElse(0);
     }
 
     /** Returns the events that concern a key, in log order. */

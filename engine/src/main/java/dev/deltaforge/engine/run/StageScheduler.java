@@ -4,6 +4,7 @@ import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.cost.SlowHosts;
 import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.input.MapShare;
+import dev.deltaforge.engine.input.OrderSweep;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.SourceCoordinator;
 import dev.deltaforge.engine.job.Dependencies;
@@ -106,9 +107,8 @@ final class StageScheduler implements AutoCloseable {
     tasks = unsized.following(choice, workBytes);
     run(Role.PROPAGATES);
     auditing(() -> Audit.checkDeferredWrites(totals.additions()));
-    State start =
-        pending.resetOrders(choice.isFull() ? StateEdit.inputOf(tasks.base()) : tasks.base());
-    State next = totals.applyTo(start, tasks.coordinators());
+    State start = choice.isFull() ? StateEdit.inputOf(tasks.base()) : tasks.base();
+    State next = OrderSweep.notedIn(totals.applyTo(start, tasks.coordinators()), pending);
     Audit.checkState(plan, totals, start, next, pending.share().map(MapShare::isLast).orElse(true));
     // A later slice of a full run says nothing of what either kind of run costs.
     State measured =

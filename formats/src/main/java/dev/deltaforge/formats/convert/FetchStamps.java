@@ -48,16 +48,22 @@ public final class FetchStamps {
 
   private FetchStamps() {}
 
-  /** Returns the stamp of a fetch that gave a page, or a definite answer that there is none. */
-  static Stamp ofAnswer(MessageHeaders warc, WarcCapture capture) {
+  /**
+   * Returns the stamp of a fetch that gave a page, or a definite answer that there is none. A 304
+   * stands for a success, so it must not match the tags of an error or a redirect.
+   *
+   * @param tagsAnyStatus as release 0.3.0 did, whose batches may be repeated
+   */
+  static Stamp ofAnswer(MessageHeaders warc, WarcCapture capture, boolean tagsAnyStatus) {
     Head head = capture.head();
+    boolean hasTags = tagsAnyStatus || head.status() < 300;
     long digest = digestOf(warc);
     return stampOf(
         warc,
         digest,
         capture.kind() == WarcCapture.Kind.PAGE ? decoded(digest, head) : 0,
-        etagOf(head.headers().first("ETag")),
-        modifiedOf(head),
+        hasTags ? etagOf(head.headers().first("ETag")) : 0,
+        hasTags ? modifiedOf(head) : 0,
         fetchedAt(timeIn(warc, "WARC-Date").orElse(Instant.EPOCH)));
   }
 

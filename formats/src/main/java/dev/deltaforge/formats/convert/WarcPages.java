@@ -41,6 +41,7 @@ public final class WarcPages implements FieldChunker.Records {
   private final Consumer<SkippedRecords> onSkipped;
   private final HeapLimits limits;
   private boolean deletesOnlyMissingPages;
+  private boolean tagsAnyStatus;
   private InputStream in;
   private WarcRecord.Reader archive;
   private final DistantRequests requests = new DistantRequests();
@@ -110,6 +111,12 @@ public final class WarcPages implements FieldChunker.Records {
   /** If asked, a redirect or an image gives no line, so that only a 404 or a 410 deletes. */
   public WarcPages deletingOnlyMissingPages(boolean isAsked) {
     deletesOnlyMissingPages = isAsked;
+    return this;
+  }
+
+  /** Says whether an error's ETag and date are validators, as they were in release 0.3.0. */
+  public WarcPages taggingAnyStatus(boolean tags) {
+    tagsAnyStatus = tags;
     return this;
   }
 
@@ -268,11 +275,12 @@ public final class WarcPages implements FieldChunker.Records {
     return switch (capture.kind()) {
       case PAGE ->
           List.of(
-              key.stamped(FetchStamps.ofAnswer(warc, capture)),
+              key.stamped(FetchStamps.ofAnswer(warc, capture, tagsAnyStatus)),
               NamedValue.ofText("html", capture.html()));
       case GONE ->
           List.of(
-              key.stamped(FetchStamps.ofAnswer(warc, capture)), NamedValue.ofTrue(deleteMarker));
+              key.stamped(FetchStamps.ofAnswer(warc, capture, tagsAnyStatus)),
+              NamedValue.ofTrue(deleteMarker));
       case UNCHANGED -> {
         onSkipped.accept(SkippedRecords.ofUnchanged(capture.reason(), url));
         boolean isOfOtherUrl =

@@ -116,11 +116,14 @@ public final class Exporter {
 
   private static RowSink sinkFor(Split split, OutputStream out, Format format, FileIO files)
       throws IOException {
-    if (format != Format.JSONL) {
-      return new ParquetSink(split.table(), out);
-    }
     Optional<InputScan.KeptOrder> order =
         Optional.ofNullable(split.input()).flatMap(InputScan::order);
+    if (format != Format.JSONL) {
+      List<String> declared = split.table().shape().names();
+      return order.filter(it -> !it.isOfArchives() && !declared.contains(it.field())).isPresent()
+          ? new OrderedParquetSink(split.table(), order.get(), files, out)
+          : new ParquetSink(split.table(), out);
+    }
     return order.isPresent()
         ? new OrderedLinesSink(split, order.get(), files, out)
         : new JsonLinesSink(split.table(), out);

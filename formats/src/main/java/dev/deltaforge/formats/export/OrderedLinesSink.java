@@ -30,7 +30,7 @@ final class OrderedLinesSink implements RowSink {
   private final KeptOrder order;
   private final Shape.Struct shape;
   private final Shape.Struct keyShape;
-  private final int declaredAt;
+  private final boolean isDeclared;
   private final int endPartition;
   private final SegmentReader reader;
   private final ZSetCursor stamps;
@@ -49,11 +49,12 @@ final class OrderedLinesSink implements RowSink {
   private int stampKeyEnd;
 
   /** Renders rows that end in an order value. */
-  private record WithValue(RowJson time, RowJson number) {
+  private record WithValue(RowJson time, RowJson number, RowJson none) {
     WithValue(Shape.Struct shape, String field) {
       this(
           new RowJson(plus(shape, field, Shape.Scalar.INSTANT)),
-          new RowJson(plus(shape, field, Shape.Scalar.LONG)));
+          new RowJson(plus(shape, field, Shape.Scalar.LONG)),
+          new RowJson(plus(shape, field, new Shape.Maybe(Shape.Scalar.LONG))));
     }
   }
 
@@ -62,10 +63,10 @@ final class OrderedLinesSink implements RowSink {
     this.order = order;
     shape = split.table().shape();
     keyShape = shape.first(split.table().keyFields());
-    declaredAt = shape.names().indexOf(order.field());
+    isDeclared = shape.names().contains(order.field());
     out = RowJson.generator(stream);
     plain = new RowJson(shape);
-    records = new WithValue(shape, order.field());
+    records = new WithValue(shape, isDeclared ? Stamp.ARCHIVE_DATE : order.field());
     // The marker comes first, which is how RowCount tells a delete from a record.
     List<Shape.Field> delete = new ArrayList<>(keyShape.fields());
     delete.add(0, new Shape.Field(order.deleteMarker(), Shape.Scalar.BOOLEAN));
@@ -87,16 +88,29 @@ final class OrderedLinesSink implements RowSink {
       passStampWithoutRecord();
     }
     boolean hasStamp = compareStampToKey() == 0;
-    if (hasStamp && hasValue() && declaredAt < 0) {
-      shape.skip(in.reset(row, Partitions.PREFIX));
-      line.truncate(0).writeBytes(row, 0, in.position());
-      writeWithValue(records);
-    } else {
-      if (hasStamp && hasValue() && lacksValue(row)) {
+    Stamp value = hasStamp && hasValue() ? stamp() : Stamp.NONE;
+    if (isDeclared) {
+      Stamp held =
+          Stamp.heldBy(shape, new RowReader().reset(row, Partitions.PREFIX), order.field());
+      if (value.hasValue() && !held.hasValue()) {
         // The record must stay without the value, and takes it from this delete.
         writeDelete();
       }
+      if (value.isTime() && held.isOlderThan(value)) {
+        beginLine(row);
+        writeWithValue(records);
+      } else {
+        write(plain, row);
+      }
+    } else if (value.hasValue()) {
+      beginLine(row);
+      writeWithValue(records);
+    } else if (order.isOfArchives()) {
       write(plain, row);
+    } else {
+      beginLine(row);
+      line.writeBoolean(false);
+      write(records.none, line.bytes());
     }
     if (hasStamp) {
       nextStamp();
@@ -143,12 +157,9 @@ final class OrderedLinesSink implements RowSink {
     }
   }
 
-  private boolean lacksValue(byte[] row) {
-    shape.first(declaredAt).skip(in.reset(row, Partitions.PREFIX));
-    Shape field = shape.fields().get(declaredAt).shape();
-    return field instanceof Shape.Reversed reversed
-        ? reversed.value() instanceof Shape.Maybe && row[in.position()] == ~0
-        : field instanceof Shape.Maybe && row[in.position()] == 0;
+  private void beginLine(byte[] row) {
+    shape.skip(in.reset(row, Partitions.PREFIX));
+    line.truncate(0).writeBytes(row, 0, in.position());
   }
 
   private boolean hasValue() {
@@ -180,7 +191,7 @@ final class OrderedLinesSink implements RowSink {
     out.writeRaw('\n');
   }
 
-  private static Shape.Struct plus(Shape.Struct shape, String name, Shape last) {
+  static Shape.Struct plus(Shape.Struct shape, String name, Shape last) {
     return new Shape.Struct(
         Stream.concat(shape.fields().stream(), Stream.of(new Shape.Field(name, last))).toList());
   }

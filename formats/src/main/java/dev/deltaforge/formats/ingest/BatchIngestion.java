@@ -229,7 +229,7 @@ record BatchIngestion(
     return new Batch(
         submission.id(),
         input.name(),
-        Repeat.contentOf(lines, input, isSnapshot(), version),
+        Repeat.contentOf(lines, input, submission.kind(), version),
         isSnapshot(),
         Instant.now(),
         parts);

@@ -4,8 +4,9 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.batch.PartLayout;
-import dev.deltaforge.engine.batch.Stamp;
+import dev.deltaforge.engine.input.PendingInput.PendingOperations;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.Store;
@@ -35,10 +36,27 @@ public record DeletionGuard(Store store, String input, Shape key) {
   private static final int SAMPLED_KEYS = 40_000;
   private static final int FEWEST_SAMPLED_KEYS = 1_000;
   private static final int LARGER_SAMPLE = 16 * SAMPLED_KEYS;
+
+  /** So many take about an eighth of the heap at most. */
+  private static final long MOST_ORDERS =
+      Math.max(2 * SAMPLED_KEYS, Math.min(2 * LARGER_SAMPLE, LocalAcceptor.HEAP_BYTES / 1600));
+
   private static final Hasher64 HASH = Hashing.xxh3_64();
 
-  /** The records of the input in {@code state}, quarantined ones too, and then these lines. */
-  public record Contents(State state, List<Part> lines) {
+  /**
+   * The records of the input in {@code state}, quarantined ones too, and then these lines.
+   *
+   * @param operations where snapshots and changes of order fall among the lines
+   */
+  public record Contents(State state, List<Part> lines, PendingOperations operations) {
+    public Contents(State state, List<Part> lines) {
+      this(state, lines, PendingOperations.EMPTY);
+    }
+
+    boolean isReplaced() {
+      return !operations.snapshots().isEmpty();
+    }
+
     long lineCount() {
       return lines.stream().mapToLong(Part::lines).sum();
     }
@@ -66,7 +84,10 @@ public record DeletionGuard(Store store, String input, Shape key) {
   public Loss measure(Contents before, Contents after) {
     long records = recordsIn(before.state);
     long surelyDeleted = records - recordsIn(after.state) - after.lineCount();
-    if (before.lines.isEmpty() && records > SAMPLED_KEYS && 2 * surelyDeleted > records) {
+    if (before.lines.isEmpty()
+        && !before.isReplaced()
+        && records > SAMPLED_KEYS
+        && 2 * surelyDeleted > records) {
       return new Loss(
           surelyDeleted, records, text("at least %,d of the %,d records", surelyDeleted, records));
     }
@@ -104,7 +125,25 @@ public record DeletionGuard(Store store, String input, Shape key) {
   }
 
   private void read(Contents contents, Sample sample) {
-    State state = contents.state;
+    if (!contents.isReplaced()) {
+      readRecords(contents.state, sample);
+    }
+    if (!contents.lines.isEmpty()) {
+      forEachKept(
+          contents.state.segments(SetNames.order(input)),
+          (row, in) -> {
+            long hash = hashKey(row, Partitions.PREFIX, in);
+            if (sample.takes(hash)) {
+              sample.orderOf(hash).start(null, row, in.position());
+            }
+          });
+    }
+    for (int part = contents.operations.forgottenParts(); part < contents.lines.size(); part++) {
+      readLines(contents, part, sample);
+    }
+  }
+
+  private void readRecords(State state, Sample sample) {
     List<Segment> records = state.segments(SetNames.records(input));
     try {
       // A version whose job did not declare the input has its records, but no fingerprints.
@@ -115,15 +154,6 @@ public record DeletionGuard(Store store, String input, Shape key) {
       readKept(records, sample);
     }
     readKept(state.segments(SetNames.quarantined(input)), sample);
-    if (!contents.lines.isEmpty()) {
-      forEachKept(
-          state.segments(SetNames.order(input)),
-          (row, in) -> {
-            long hash = hashKey(row, Partitions.PREFIX, in);
-            sample.advance(hash, Stamp.read(row.row(), in.position(), row.length()));
-          });
-    }
-    contents.lines.forEach(part -> readLines(part, sample));
   }
 
   private void readKept(List<Segment> segments, Sample sample) {
@@ -142,15 +172,20 @@ public record DeletionGuard(Store store, String input, Shape key) {
     }
   }
 
-  private void readLines(Part part, Sample sample) {
+  private void readLines(Contents contents, int part, Sample sample) {
     RowReader in = new RowReader();
     try (SegmentReader reader = new SegmentReader(store.storage())) {
-      for (Cursor line = reader.cursor(part.index()); line.next(); ) {
+      for (Cursor line = reader.cursor(contents.lines.get(part).index()); line.next(); ) {
         long hash = hashKey(line, PartLayout.HEADER, in);
-        PartLayout.Kind kind = PartLayout.kindOf(line.row(), in.position(), line.length());
-        if (kind == PartLayout.Kind.TOUCH
-            || !sample.advance(
-                hash, PartLayout.stampOf(line.row(), in.position(), line.length()))) {
+        int keyEnd = in.position();
+        PartLayout.Kind kind = PartLayout.kindOf(line.row(), keyEnd, line.length());
+        boolean wins = kind != PartLayout.Kind.TOUCH && sample.takes(hash);
+        if (wins && PartLayout.isStamped(keyEnd, line.length())) {
+          KeyOrder order = sample.orderOf(hash);
+          order.advanceTo(part, contents.operations.orderEvents());
+          wins = order.take(line.row(), keyEnd, line.length()) == KeyOrder.Outcome.WINS;
+        }
+        if (!wins || part < contents.operations.supersededParts()) {
           continue;
         }
         if (kind == PartLayout.Kind.UPSERT) {
@@ -171,7 +206,7 @@ public record DeletionGuard(Store store, String input, Shape key) {
   /** The hashes that begin with {@code halvings} zero bits: one in two to that power. */
   private static final class Sample {
     private final Set<Long> hashes = new HashSet<>();
-    private final Map<Long, Stamp> stamps = new HashMap<>();
+    private final Map<Long, KeyOrder> orders = new HashMap<>();
     private final int limit;
     private final Set<Long> among;
     private int halvings;
@@ -194,25 +229,20 @@ public record DeletionGuard(Store store, String input, Shape key) {
       }
     }
 
-    /** Moves a key's order on, and returns false if the stamp is too old for that. */
-    boolean advance(long hash, Stamp stamp) {
-      if (!stamp.hasValue() || !takes(hash)) {
-        return true;
-      } else if (stamp.isOlderThan(stamps.getOrDefault(hash, Stamp.NONE))) {
-        return false;
-      }
-      stamps.put(hash, stamp);
+    /** Returns the order of a key that it takes. */
+    KeyOrder orderOf(long hash) {
+      KeyOrder order = orders.computeIfAbsent(hash, any -> new KeyOrder());
       // Deleted keys have stamps too, and may be many more.
-      if (stamps.size() > 2 * LARGER_SAMPLE) {
+      if (among == null && orders.size() > MOST_ORDERS) {
         halve();
       }
-      return true;
+      return order;
     }
 
     private void halve() {
       halvings++;
       hashes.removeIf(other -> !takes(other));
-      stamps.keySet().removeIf(other -> !takes(other));
+      orders.keySet().removeIf(other -> !takes(other));
     }
 
     void remove(long hash) {

@@ -37,10 +37,9 @@ record InputKeys(Store store, String input, Shape.Struct shape) {
     PendingRollback rollback = PendingRollback.of(store.batches(head.inputVersion(), batches));
     PendingInput pending = PendingInput.of(rollback.later());
     return new Contents(
-        pending.replaced().contains(input)
-            ? State.EMPTY
-            : store.state(rollback.toVersion().orElse(head.number())),
-        pending.parts().getOrDefault(input, List.of()));
+        store.state(rollback.toVersion().orElse(head.number())),
+        pending.allParts(input),
+        pending.operations().getOrDefault(input, PendingInput.PendingOperations.EMPTY));
   }
 
   /** Starts the order of each of these keys from what the state has for it. */

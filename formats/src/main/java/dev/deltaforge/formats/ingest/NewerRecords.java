@@ -141,7 +141,11 @@ final class NewerRecords {
       config =
           DeclaredOrder.Config.beforeNextBatch(keys.store(), input, schemas, state, pending, field);
       declared = new DeclaredOrder(config, reader, this::open);
-      firstPendingPart = pending.superseded().getOrDefault(input.name(), List.of()).size();
+      firstPendingPart =
+          pending
+              .operations()
+              .getOrDefault(input.name(), PendingInput.PendingOperations.EMPTY)
+              .forgottenParts();
       firstSnapshotPart = config.parts().size();
       live = open(SetNames.records(input.name()));
       quarantined = open(SetNames.quarantined(input.name()));

@@ -1,6 +1,7 @@
 package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.batch.OrderMark;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.state.SetNames;
@@ -32,8 +33,8 @@ import java.util.stream.Collectors;
  *
  * <p>The kind is a {@link Precondition}, so it holds at each batch's place in the log, whatever
  * races the batch. All the values that an input has are thus of one kind, and the first that is
- * found tells which. A verdict is then carried forward by the receipts of later batches, so a
- * stream of uploads reads no file.
+ * found tells which. Records from before the order have {@link HeldValues} instead. A verdict is
+ * then carried forward by the receipts of later batches, so a stream of uploads reads no file.
  */
 final class OrderKinds {
   private final Store store;
@@ -44,10 +45,12 @@ final class OrderKinds {
   private record Order(String input, String field, Stamp.Kind kind) {
     /** Returns whether a batch with this input and content may bring values of the other kind. */
     boolean isUpsetBy(String batchInput, String content) {
-      Stamp.Kind other = kind == Stamp.Kind.TIME ? Stamp.Kind.NUMBER : Stamp.Kind.TIME;
+      String own = JointContent.byInput(batchInput, content).get(input);
+      // The records of a batch in another order may hold any values.
       return Batch.Kind.ofContent(content) == Batch.Kind.ROLLBACK
-          || Repeat.hasValues(
-              JointContent.byInput(batchInput, content).getOrDefault(input, ""), other);
+          || (own != null
+              && (own.contains(OrderMark.ofKind(kind.other()))
+                  || !OrderMark.fieldIn(own).equals(Optional.of(field))));
     }
   }
 
@@ -63,6 +66,10 @@ final class OrderKinds {
     Order order = new Order(input.name(), input.orderField().get(), kinds.iterator().next());
     if (kinds.size() > 1) {
       throw refusal("both times and numbers in \"%s\"".formatted(order.field));
+    } else if (HeldValues.kindOfType(input).equals(Optional.of(order.kind.other()))) {
+      throw refusal(
+          "%ss in \"%s\", which is not the type that the records declare"
+              .formatted(order.kind.name().toLowerCase(Locale.ROOT), order.field));
     } else if (isSnapshot) {
       return Precondition.NONE;
     }
@@ -70,7 +77,7 @@ final class OrderKinds {
       @Override
       public void check() {
         if (!stillHolds(order)) {
-          judge(order, new InputKeys(store, input.name(), input.keyShape()));
+          judge(order, input);
         }
       }
 
@@ -100,14 +107,15 @@ final class OrderKinds {
   }
 
   /** One thread at a time reads: after a change of the field, that may be all the stamps. */
-  private synchronized void judge(Order order, InputKeys keys) {
+  private synchronized void judge(Order order, Input<?> input) {
     if (!stillHolds(order)) {
-      judgedAt.put(order, store.atHead(head -> judge(order, keys, head)));
+      judgedAt.put(order, store.atHead(head -> judge(order, input, head)));
     }
   }
 
   /** Throws if the input has a value of another kind. Returns the input version that it read. */
-  private long judge(Order order, InputKeys keys, Version head) {
+  private long judge(Order order, Input<?> input, Version head) {
+    InputKeys keys = new InputKeys(store, input.name(), input.keyShape());
     long accepted = store.accepted();
     Contents contents = keys.after(accepted, head);
     Set<Part> suspects =
@@ -115,13 +123,24 @@ final class OrderKinds {
             .filter(batch -> order.isUpsetBy(batch.input(), batch.content()))
             .flatMap(batch -> batch.parts().stream())
             .collect(Collectors.toSet());
-    List<Part> pending = contents.lines().stream().filter(suspects::contains).toList();
     try (SegmentReader reader = new SegmentReader(store.storage())) {
       ZSetCursor stamps = reader.set(contents.state().segments(SetNames.order(order.input)));
-      Optional<Stamp> other =
-          keptValue(keys, stamps, order.field)
-              .filter(value -> value.kind() != order.kind)
-              .or(() -> pendingValue(keys, pending, order.field));
+      Optional<Stamp> kept =
+          keptValue(keys, stamps, order.field).filter(it -> lasts(it, -1, contents));
+      Optional<Stamp> other = kept.filter(value -> value.kind() != order.kind);
+      for (int i = contents.operations().forgottenParts();
+          other.isEmpty() && i < contents.lines().size();
+          i++) {
+        int part = i;
+        if (suspects.contains(contents.lines().get(part))) {
+          other =
+              pendingValue(keys, contents.lines().get(part), order.field)
+                  .filter(value -> value.kind() != order.kind && lasts(value, part, contents));
+        }
+      }
+      if (other.isEmpty() && kept.isEmpty()) {
+        other = new HeldValues(store, input, reader).find(order.kind.other(), contents, suspects);
+      }
       if (other.isPresent()) {
         throw refusal(
             "%ss in \"%s\", but '%s' has values such as %s"
@@ -148,21 +167,24 @@ final class OrderKinds {
     return Optional.empty();
   }
 
-  private Optional<Stamp> pendingValue(InputKeys keys, List<Part> parts, String field) {
-
-    for (Part part : parts) {
-      try (SegmentReader reader = new SegmentReader(store.storage())) {
-        Cursor line = reader.cursor(part.index());
-        while (line.next()) {
-          int keyEnd = keys.keyEnd(line, PartLayout.HEADER);
-          Stamp stamp = PartLayout.stampOf(line.row(), keyEnd, line.length());
-          if (stamp.hasValueOf(field)) {
-            return Optional.of(stamp);
-          }
+  /** Returns a part's first value of the field. All its others are of the same kind. */
+  private Optional<Stamp> pendingValue(InputKeys keys, Part part, String field) {
+    try (SegmentReader reader = new SegmentReader(store.storage())) {
+      for (Cursor line = reader.cursor(part.index()); line.next(); ) {
+        int keyEnd = keys.keyEnd(line, PartLayout.HEADER);
+        Stamp stamp = PartLayout.stampOf(line.row(), keyEnd, line.length());
+        if (stamp.hasValueOf(field)) {
+          return Optional.of(stamp);
         }
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns whether a value of this pending part, or of the state for -1, is not dropped later. */
+  private static boolean lasts(Stamp value, int part, Contents contents) {
+    return contents.operations().orderEvents().stream()
+        .allMatch(event -> event.partsBefore() <= part || event.spares(value));
   }
 
   private static DeltaForgeException refusal(String values) {

@@ -2,11 +2,11 @@ package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.OrderMark;
-import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.schema.BatchSchema.BatchContent;
 import dev.deltaforge.formats.json.LineReader;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.source.Reading;
+import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import java.util.stream.Collectors;
 
@@ -31,8 +31,13 @@ record Repeat(Receipt first) {
    * Returns what the log is to remember of these lines. If a job's checks skipped pages of a web
    * archive, that includes a hash with those pages, which is the same under any other job.
    */
-  static String contentOf(ParsedFile lines, Input<?> input, boolean snapshot, int schemaVersion) {
-    String text = recordsOf(lines, snapshot) + stampsOf(lines, input) + READ_NOW;
+  static String contentOf(
+      ParsedFile lines, Input<?> input, Submission.Kind kind, int schemaVersion) {
+    String text =
+        recordsOf(lines, kind.isSnapshot())
+            + stampsOf(lines, input)
+            + READ_NOW
+            + (kind == Submission.Kind.SNAPSHOT ? OrderMark.KEEPS_VALUES : "");
     text =
         ContentNotes.with(
             text, ContentNotes.CASE, LineReader.matchesAnyCase(input) ? "any" : "exact");
@@ -52,19 +57,10 @@ record Repeat(Receipt first) {
   private static String stampsOf(ParsedFile lines, Input<?> input) {
     boolean hasOrder = input.orderField().isPresent() || lines.stamps().lines() > 0;
     String kinds =
-        lines.orderKinds().stream().sorted().map(Repeat::markOf).collect(Collectors.joining());
+        lines.orderKinds().stream().sorted().map(OrderMark::ofKind).collect(Collectors.joining());
     return hasOrder
         ? OrderMark.of(input.orderField()) + lines.stamps().text() + kinds + STAMPS
         : "";
-  }
-
-  private static String markOf(Stamp.Kind kind) {
-    return "/" + kind.name();
-  }
-
-  /** Returns whether the lines of a batch with this content have order values of this kind. */
-  static boolean hasValues(String content, Stamp.Kind kind) {
-    return content.contains(markOf(kind));
   }
 
   /** Returns the input with the order that it had for the accepted batch, which may be none. */

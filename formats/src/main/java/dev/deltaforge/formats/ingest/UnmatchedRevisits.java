@@ -8,6 +8,7 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.batch.KeyOrder.Outcome;
+import dev.deltaforge.engine.batch.OrderEvent;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.operator.KeyText;
@@ -106,8 +107,8 @@ final class UnmatchedRevisits {
       return;
     }
     keys.start(before.state(), round, page -> page.order, owners);
-    replay(KeyFilter.ofKeys(keys, round.keySet()).select(before.lines()), Long.MIN_VALUE);
-    replay(batch, 0);
+    replayPending();
+    replayBatch();
     // A key may be in several rounds, and counts in the one that has read its last open revisit.
     round
         .values()
@@ -122,11 +123,28 @@ final class UnmatchedRevisits {
     roundBytes = 0;
   }
 
-  /** Lines are numbered from the batch's first, and pending ones are below 0. */
-  private void replay(List<Part> parts, long firstLine) {
-    long[] number = {firstLine};
+  private void replayPending() {
+    KeyFilter filter = KeyFilter.ofKeys(keys, round.keySet());
+    List<OrderEvent> events = before.operations().orderEvents();
+    for (int i = 0; i < before.lines().size(); i++) {
+      int part = i;
+      keys.forEachLine(
+          filter.select(List.of(before.lines().get(part))),
+          (line, keyEnd) -> {
+            Page page = round.get(keyOf(line, HEADER, keyEnd));
+            if (page != null) {
+              page.order.advanceTo(part, events);
+              var unused = page.order.take(line.row(), keyEnd, line.length());
+            }
+          });
+    }
+    round.values().forEach(page -> page.order.advanceTo(before.lines().size(), events));
+  }
+
+  private void replayBatch() {
+    long[] number = {0};
     keys.forEachLine(
-        parts,
+        batch,
         (line, keyEnd) -> {
           Page page = round.get(keyOf(line, HEADER, keyEnd));
           if (page != null) {
@@ -196,7 +214,7 @@ final class UnmatchedRevisits {
     void take(Cursor line, int keyEnd, long number) {
       Outcome outcome = order.take(line.row(), keyEnd, line.length());
       Stamp stamp = PartLayout.stampOf(line.row(), keyEnd, line.length());
-      if (number >= 0 && outcome != Outcome.OLDER && !stamp.isOlderThan(openStamp)) {
+      if (outcome != Outcome.OLDER && !stamp.isOlderThan(openStamp)) {
         boolean isOpen = outcome == Outcome.UNMATCHED;
         open = isOpen ? Arrays.copyOf(line.row(), line.length()) : null;
         openStamp = isOpen ? stamp : Stamp.NONE;

@@ -27,7 +27,7 @@ final class ObjectEncoder implements Encoder {
   private final RowWriter name = new RowWriter();
   private final Field marker;
 
-  /** The fields that may give a line its order value, of which the first with one counts. */
+  /** The fields that may give a line its order value, the input's own first. */
   private final List<Field> orders = new ArrayList<>();
 
   /** The marker and the orders, which are read besides any field of the same name. */
@@ -146,18 +146,25 @@ final class ObjectEncoder implements Encoder {
     return FLAGS[marker.value.bytes()[0]];
   }
 
-  /** Returns the order value of the last object, or throws if that is of no use. */
+  /**
+   * Returns the order value of the last object, or throws if that is missing or of no use. The date
+   * of a revisit may be later than the value that its record holds.
+   */
   Stamp stamp() {
+    Stamp value = Stamp.NONE;
+    boolean isMissing = orders.size() > 1;
     for (Field order : orders) {
       if (order.present) {
+        isMissing = false;
         order.check();
         Stamp stamp = Stamp.read(order.value.bytes(), 0, order.value.length());
-        if (stamp.hasValue()) {
-          return stamp;
-        }
+        value = !value.hasValue() || value.isOlderThan(stamp) ? stamp : value;
       }
     }
-    return Stamp.NONE;
+    if (isMissing) {
+      throw TypeMismatchException.missingOrder(orders.get(0).name);
+    }
+    return value;
   }
 
   /** Appends some of the fields that were read last. */

@@ -24,6 +24,12 @@ final class TypeMismatchException extends BadLineException {
     return new TypeMismatchException(name, "has no \"%s\" field");
   }
 
+  static TypeMismatchException missingOrder(String name) {
+    return new TypeMismatchException(
+        name,
+        "has no \"%s\" field, which orders the input. Give it a value, or null to have it replace even a newer record");
+  }
+
   /** Returns the same mismatch, as seen from the object that holds it under {@code name}. */
   TypeMismatchException within(String name) {
     return new TypeMismatchException(field.isEmpty() ? name : name + "." + field, template);

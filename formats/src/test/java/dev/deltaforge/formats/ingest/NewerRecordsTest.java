@@ -56,7 +56,7 @@ class NewerRecordsTest {
       NewerRecords guard = new NewerRecords(site.store, INPUT, old, 4000);
       guard.check(state, NOTHING);
 
-      List<Part> late = submit(site, Site.page(1, "edited"));
+      List<Part> late = submit(site, line(1, "edited", null));
 
       assertThat(guard.isUnaffectedBy(late)).isFalse();
       assertThatThrownBy(() -> guard.check(state, lastBatchOf(site))).hasMessageContaining("at 9");
@@ -108,7 +108,7 @@ class NewerRecordsTest {
     return site.lastBatch().parts();
   }
 
-  private static String line(int url, String html, int seq) {
+  private static String line(int url, String html, Integer seq) {
     return "{\"url\":\"%d\",\"html\":\"%s\",\"seq\":%d}\n".formatted(url, html, seq);
   }
 }

@@ -76,9 +76,6 @@ final class KeyLookup {
   private void replayAll(Store store, PendingInput pending, PendingOperations operations) {
     List<Part> parts = pending.allParts(input.name());
     for (int part = 0; part < parts.size(); part++) {
-      if (operations.beginsSnapshot(part)) {
-        orders.values().forEach(DeclaredOrder.Key::reset);
-      }
       try (SegmentReader reader = new SegmentReader(store.storage())) {
         replay(part, reader.cursor(parts.get(part).index()));
       } catch (DamagedFileException e) {

@@ -82,7 +82,9 @@ class OrderedInputTest {
         List.of(
             "1.5", "true", "[1]", "''", "'soon'", "'2025-01-01T09:00:00'", "9223372036854775808")) {
       assertThatThrownBy(
-              () -> site.submit("{'id':1,'v':'a'}", "{'id':1,'deleted':true,'at':" + value + "}"))
+              () ->
+                  site.submit(
+                      "{'id':1,'v':'a','at':null}", "{'id':1,'deleted':true,'at':" + value + "}"))
           .hasMessageContainingAll("line 2", "\"at\"", "neither a 64-bit whole number nor a time");
     }
     String line = "{'id':1,'v':'a','at':'%s'}";
@@ -219,7 +221,10 @@ class OrderedInputTest {
     site.run();
     site.submit("{'id':3,'v':'a','at':5}");
     site.deployOrdered(DECLARING, "at");
-    site.submit("{'id':1,'deleted':true}", "{'id':2,'v':'edited'}", "{'id':3,'deleted':true}");
+    site.submit(
+        "{'id':1,'deleted':true,'at':null}",
+        "{'id':2,'v':'edited','at':null}",
+        "{'id':3,'deleted':true,'at':null}");
     List<String> table = published();
     site.submit("{'id':1,'v':'b','at':4}", "{'id':2,'v':'b','at':4}", "{'id':3,'v':'b','at':4}");
     assertThat(published()).hasSize(1).isEqualTo(table);
@@ -425,7 +430,7 @@ class OrderedInputTest {
         snapshot(),
         "{'id':1,'v':'a','at':5}",
         "{'id':2,'deleted':true,'at':5}",
-        "{'id':3,'v':'a'}");
+        "{'id':3,'v':'a','at':null}");
     try (SegmentReader reader = new SegmentReader(site.store.storage())) {
       BodyReader.check(reader, site.store.batches(0, 1).get(0).parts().get(0));
     }
@@ -444,7 +449,7 @@ class OrderedInputTest {
         "{'id':1,'v':'a','at':5}",
         "{'id':2,'deleted':true,'at':5}",
         "{'id':3,'v':'a','at':5}",
-        "{'id':3,'v':'edited'}");
+        "{'id':3,'v':'edited','at':null}");
     List<String> table = published();
     List<String> export = site.keptInput();
     // Sorted, the delete that gives a record its value still comes before that record.

@@ -121,7 +121,7 @@ class RandomOrdersTest {
     List<String> exported() {
       List<String> lines = new ArrayList<>();
       for (long id = 0; id < KEYS; id++) {
-        String end = values.containsKey(id) ? ",'seq':" + values.get(id) + "}" : "}";
+        String end = values.containsKey(id) ? ",'seq':" + values.get(id) + "}" : ",'seq':null}";
         if (records.containsKey(id) && !quarantined.contains(id)) {
           lines.add("{'id':" + id + ",'text':'" + records.get(id).text + "'" + end);
         } else if (!records.containsKey(id) && values.containsKey(id)) {
@@ -233,6 +233,7 @@ class RandomOrdersTest {
       driver.submitSnapshot(INPUT, lines);
     } else {
       submitUnconfirmed(lines);
+      model.values.forEach((id, value) -> next.values.merge(id, value, Math::max));
     }
     model = next;
   }

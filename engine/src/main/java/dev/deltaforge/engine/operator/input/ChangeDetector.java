@@ -95,6 +95,8 @@ public record ChangeDetector(
         if (both.isPending()) {
           decider.settle(pending, both.kept());
         } else {
+          decider.winners.start(both.keyed(), both.kept());
+          decider.winners.finish(both.keyed().key());
           decider.delete(both.keyed().key(), both.kept());
         }
       }
@@ -107,6 +109,7 @@ public record ChangeDetector(
         decider.settle(pending, pending.in(kept).next() ? kept : null);
       }
     }
+    decider.winners.finishSweep();
   }
 
   final class Decider {

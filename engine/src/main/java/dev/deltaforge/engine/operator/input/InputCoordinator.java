@@ -8,6 +8,7 @@ import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.input.InputStore;
 import dev.deltaforge.engine.input.InputStores;
 import dev.deltaforge.engine.input.MapShare;
+import dev.deltaforge.engine.input.OrderSweep;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.PendingInput.PendingOperations;
 import dev.deltaforge.engine.input.SampleRotation;
@@ -18,6 +19,7 @@ import dev.deltaforge.engine.operator.ShardInput;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.state.StateEdit.Addition;
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
@@ -64,6 +66,9 @@ public final class InputCoordinator
    */
   private final Map<String, Map<Integer, Part>> partsInPlace = new HashMap<>();
 
+  /** The inputs that need an {@link OrderSweep}. */
+  private final List<String> swept;
+
   /** The inputs that take a {@link BulkLoad}. */
   private final List<String> bulk;
 
@@ -78,6 +83,10 @@ public final class InputCoordinator
     chooseInPlace();
     bulk =
         pending.parts().keySet().stream().filter(it -> BulkLoad.suits(it, pending, run)).toList();
+    swept =
+        pending.parts().keySet().stream()
+            .filter(it -> OrderSweep.isNeeded(it, run.base(), pending))
+            .toList();
     inputNames = inputs.stream().map(InputLayout::name).toList();
     stores = new InputStores(run, inputs, pending);
     salt = ByteBuffer.wrap(run.store().secret()).getLong();
@@ -113,8 +122,7 @@ public final class InputCoordinator
       }
     } else if (operator instanceof BodyFetch && bulk.contains(inputOf(operator))) {
       partsByShard.keySet().forEach(busy::set);
-    } else if ((operator instanceof ChangeDetector detector
-            && pending.replaced().contains(detector.input()))
+    } else if ((operator instanceof ChangeDetector detector && swept.contains(detector.input()))
         || (operator instanceof Mapper && (full || pending.share().isPresent()))) {
       // These pass over all that is kept, whether or not a line names it.
       busy.set(0, run.shards().count());
@@ -144,6 +152,7 @@ public final class InputCoordinator
         parts.getOrDefault(input, Map.of()),
         findsKeys ? operationsOf(input) : null,
         pending.replaced().contains(input),
+        swept.contains(input),
         bulk.contains(input),
         findsKeys ? null : storeFor(operator, input, shard, full),
         operator instanceof ChangeDetector ? stores.orderFor(input, shard) : null,
@@ -174,15 +183,37 @@ public final class InputCoordinator
   /** Superseded parts are left out, unless they may decide whether a record stays in quarantine. */
   private void assignParts(String input, PendingOperations operations) {
     boolean needsAll = operations.supersededParts() > 0 && quarantineOutlasts(input, operations);
-    int first = needsAll ? 0 : operations.supersededParts();
-    List<Part> inOrder = needsAll ? pending.allParts(input) : pending.parts().get(input);
+    List<Part> all = pending.allParts(input);
+    // A snapshot keeps the stamps of earlier lines. A confirmed one also cures their damage.
+    int[] numbers =
+        IntStream.range(0, all.size())
+            .filter(
+                i ->
+                    needsAll
+                        || i >= operations.forgottenParts()
+                        || (operations.mayHaveStamps() && hasSoundIndex(all.get(i))))
+            .toArray();
+    List<Part> inOrder = IntStream.of(numbers).mapToObj(all::get).toList();
     int[] readers =
         run.runner().readers(inOrder.stream().map(Part::position).toList(), run.shards().count());
     for (int i = 0; i < readers.length; i++) {
       partsByShard
           .computeIfAbsent(readers[i], none -> new TreeMap<>())
           .computeIfAbsent(input, none -> new TreeMap<>())
-          .put(first + i, inOrder.get(i));
+          .put(numbers[i], inOrder.get(i));
+    }
+  }
+
+  private boolean hasSoundIndex(Part part) {
+    try (SegmentReader reader = new SegmentReader(run.store().storage())) {
+      return Damage.foundBy(
+              () -> {
+                Cursor index = reader.cursor(part.index());
+                for (int line = 0; line < part.lines(); line++) {
+                  PendingScan.advance(index, part, line);
+                }
+              })
+          .isEmpty();
     }
   }
 
@@ -283,6 +314,7 @@ public final class InputCoordinator
    *     are read in place
    * @param operations the pending snapshots, quarantines and releases. Null once the keys are found
    * @param replaced whether the pending parts are all that the input is now to hold
+   * @param sweeps whether the input needs an {@link OrderSweep}
    * @param isBulk whether they come as a {@link BulkLoad}
    * @param store what reads the input's records. Null until the keys are found
    * @param order what reads order values from records. Only the {@link ChangeDetector} has it
@@ -297,6 +329,7 @@ public final class InputCoordinator
       Map<Integer, Part> parts,
       PendingOperations operations,
       boolean replaced,
+      boolean sweeps,
       boolean isBulk,
       InputStore.Config store,
       DeclaredOrder.Config order,
@@ -312,7 +345,18 @@ public final class InputCoordinator
 
     InputConfig sampling(int stride) {
       return new InputConfig(
-          parts, operations, replaced, isBulk, store, order, bases, salt, stride, share, List.of());
+          parts,
+          operations,
+          replaced,
+          sweeps,
+          isBulk,
+          store,
+          order,
+          bases,
+          salt,
+          stride,
+          share,
+          List.of());
     }
   }
 }

@@ -5,30 +5,34 @@ import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.input.DeclaredOrder;
-import dev.deltaforge.engine.input.PendingInput.PendingOperations;
+import dev.deltaforge.engine.input.OrderSweep;
 import dev.deltaforge.engine.operator.GroupCursor;
 import dev.deltaforge.engine.operator.OperatorContext;
+import dev.deltaforge.engine.operator.ShardScan;
 import dev.deltaforge.engine.operator.input.InputCoordinator.InputConfig;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.ZSetCursor;
-import java.util.List;
+import java.util.Arrays;
 
 /**
  * Tells the {@link ChangeDetector} which of a key's pending lines win, by {@link DeclaredOrder},
  * and sends the key's new stamp to the {@link OrderWriter}. The saved stamp is looked up only once
- * a line needs it. Each task has its own.
+ * a line needs it, unless the run is an {@link OrderSweep}. Each task has its own.
  */
 final class WinningLines {
   private final ChangeDetector detector;
   private final OperatorContext context;
-  private final List<PendingOperations.Snapshot> snapshots;
+
+  private final boolean sweeps;
   private final ZSetCursor stamps;
   private final KeyOrder order = new KeyOrder();
   private final RowWriter change = new RowWriter();
   private final DeclaredOrder declared;
   private DeclaredOrder.Key key;
-  private int snapshotsBegun;
+
+  /** In a sweep, stands on the first saved stamp whose key has not been started. Otherwise null. */
+  private GroupCursor unvisited;
 
   /** Null until it is needed. */
   private Stamp saved;
@@ -36,36 +40,81 @@ final class WinningLines {
   WinningLines(ChangeDetector detector, OperatorContext context) {
     this.detector = detector;
     this.context = context;
-    snapshots = InputConfig.of(context).operations().snapshots();
+    sweeps = InputConfig.of(context).sweeps();
     stamps = context.saved(SetNames.order(detector.input()));
     declared = new DeclaredOrder(InputConfig.of(context).order(), context.reader(), context::saved);
+    if (sweeps) {
+      unvisited = new GroupCursor(new ShardScan(context, stamps), detector.key());
+      nextStamp();
+    }
   }
 
-  /** Starts on a key, given the row of its live or quarantined record, or null. */
+  /**
+   * Starts on a key, given the row of its live or quarantined record, or null. Keys must ascend.
+   */
   void start(GroupCursor lines, Cursor record) {
-    order.start(record, null, lines.key().length());
-    key = declared.start(lines.key(), order);
-    snapshotsBegun = 0;
-    saved = null;
+    RowWriter routed = lines.key();
+    while (compareUnvisitedTo(routed) < 0) {
+      settleUnvisited();
+    }
+    begin(routed, record);
+    if (compareUnvisitedTo(routed) == 0) {
+      restore(unvisited, routed.length());
+      nextStamp();
+    }
+  }
+
+  /** Ends a sweep with the keys that have only a stamp. */
+  void finishSweep() {
+    while (unvisited != null) {
+      settleUnvisited();
+    }
+  }
+
+  private void settleUnvisited() {
+    begin(unvisited.key(), null);
+    restore(unvisited, unvisited.key().length());
+    finish(unvisited.key());
+    nextStamp();
+  }
+
+  private void begin(RowWriter routed, Cursor record) {
+    order.start(record, null, routed.length());
+    key = declared.start(routed, order);
+    saved = sweeps ? Stamp.NONE : null;
+  }
+
+  private void restore(Cursor row, int keyEnd) {
+    saved = row == null ? Stamp.NONE : Stamp.read(row.row(), keyEnd, row.length());
+    order.restore(saved);
+  }
+
+  private void nextStamp() {
+    if (!unvisited.nextKey() || !unvisited.next()) {
+      unvisited = null;
+    }
+  }
+
+  private int compareUnvisitedTo(RowWriter routed) {
+    return unvisited == null
+        ? 1
+        : Arrays.compareUnsigned(
+            unvisited.key().bytes(),
+            0,
+            unvisited.key().length(),
+            routed.bytes(),
+            0,
+            routed.length());
   }
 
   /** Takes the line that the group stands on, and returns whether it is now its key's. */
   boolean wins(GroupCursor line) {
     int keyEnd = line.key().length();
-    while (snapshotsBegun < snapshots.size()
-        && snapshots.get(snapshotsBegun).firstPart() <= PendingScan.partOf(line)) {
-      snapshotsBegun++;
-      order.reset();
-      // The run drops all saved stamps of an input that a snapshot replaces.
-      saved = Stamp.NONE;
-    }
     int placeEnd = keyEnd + PendingScan.PLACE;
     if (saved == null
         && (PartLayout.isStamped(placeEnd, line.length())
             || declared.appliesTo(PendingScan.partOf(line)))) {
-      saved =
-          line.in(stamps).next() ? Stamp.read(stamps.row(), keyEnd, stamps.length()) : Stamp.NONE;
-      order.restore(saved);
+      restore(line.in(stamps).next() ? stamps : null, keyEnd);
     }
     return key.wins(
         PendingScan.partOf(line), PendingScan.lineOf(line), line.row(), placeEnd, line.length());
@@ -73,7 +122,8 @@ final class WinningLines {
 
   /** Ends the key, after its last line. */
   void finish(RowWriter routedKey) {
-    if (saved != null && snapshotsBegun == snapshots.size() && !saved.equals(order.stamp())) {
+    key.finish();
+    if (saved != null && !saved.equals(order.stamp())) {
       context.send(
           detector.order(), OrderWriter.replacement(routedKey, saved, order.stamp(), change), 1);
     }

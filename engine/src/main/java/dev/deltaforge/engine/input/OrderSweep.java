@@ -1,0 +1,69 @@
+package dev.deltaforge.engine.input;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.engine.batch.OrderEvent;
+import dev.deltaforge.engine.state.Note;
+import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.store.model.State;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Decides whether a run must pass over all stamps of an input, as after a snapshot or a change of
+ * its order. A note tells the field of the saved values. It also has their digest, so it no longer
+ * counts once a rollback has restored others.
+ */
+public final class OrderSweep {
+  private OrderSweep() {}
+
+  record Swept(String field, String digest) {}
+
+  /**
+   * Returns whether the pending batches may change the stamp of a key for which they have no line.
+   */
+  public static boolean isNeeded(String input, State state, PendingInput pending) {
+    return pending.replaced().contains(input)
+        || (hasStamps(input, state)
+            && fieldsOf(input, pending).stream()
+                .anyMatch(
+                    field ->
+                        !noteOf(input)
+                            .readFrom(state)
+                            .equals(Optional.of(swept(input, state, field)))));
+  }
+
+  /** Notes each input's field in the state that these batches have led to. */
+  public static State notedIn(State result, PendingInput pending) {
+    State state = result;
+    for (String input : pending.operations().keySet()) {
+      List<String> fields = fieldsOf(input, pending);
+      if (!fields.isEmpty() && hasStamps(input, state)) {
+        state = noteOf(input).savedIn(state, swept(input, state, fields.get(fields.size() - 1)));
+      }
+    }
+    return state;
+  }
+
+  private static boolean hasStamps(String input, State state) {
+    return !state.segments(SetNames.order(input)).isEmpty();
+  }
+
+  private static Swept swept(String input, State state, String field) {
+    return new Swept(field, state.digest(SetNames.order(input)).hex());
+  }
+
+  private static List<String> fieldsOf(String input, PendingInput pending) {
+    return pending
+        .operations()
+        .getOrDefault(input, PendingInput.PendingOperations.EMPTY)
+        .orderEvents()
+        .stream()
+        .filter(OrderEvent.Field.class::isInstance)
+        .map(event -> ((OrderEvent.Field) event).name())
+        .toList();
+  }
+
+  private static Note<Swept> noteOf(String input) {
+    return Note.lasting(SetNames.order(input), Codec.of(Swept.class));
+  }
+}
