@@ -12,6 +12,7 @@ import java.io.Serializable;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -135,18 +136,18 @@ public record PendingInput(
    * @param marks the quarantines and releases of each key, by the key's bytes in hexadecimal
    * @param orders how the input was ordered, from each part on at which that changed
    * @param orderEvents what happens to every key's order value
-   * @param mayHaveStamps false if no line has a {@link Stamp}
+   * @param stampedParts those in which a line may have a {@link Stamp}
    */
   public record PendingOperations(
       List<Snapshot> snapshots,
       Map<String, List<Mark>> marks,
       NavigableMap<Integer, Order> orders,
       List<OrderEvent> orderEvents,
-      boolean mayHaveStamps)
+      BitSet stampedParts)
       implements Serializable {
     public static final PendingOperations EMPTY =
         new PendingOperations(
-            List.of(), Map.of(), Collections.emptyNavigableMap(), List.of(), false);
+            List.of(), Map.of(), Collections.emptyNavigableMap(), List.of(), new BitSet());
 
     /** Something that takes effect between two parts. */
     public sealed interface Event extends Serializable {
@@ -187,6 +188,7 @@ public record PendingInput(
     /** Returns the operations in one input's pending batches. */
     public static PendingOperations of(List<Batch> batches) {
       List<Snapshot> snapshots = new ArrayList<>();
+      BitSet stamped = new BitSet();
       Map<String, List<Mark>> marks = new HashMap<>();
       NavigableMap<Integer, Order> orders = new TreeMap<>();
       Order order = new Order("", 0, Instant.MAX);
@@ -214,14 +216,10 @@ public record PendingInput(
           order = next;
           orders.put(parts, order);
         }
+        stamped.set(parts, parts + batch.parts().size(), OrderMark.mayHaveStamps(batch.content()));
         parts += batch.parts().size();
       }
-      return new PendingOperations(
-          snapshots,
-          marks,
-          orders,
-          OrderEvent.in(batches),
-          batches.stream().map(Batch::content).anyMatch(OrderMark::mayHaveStamps));
+      return new PendingOperations(snapshots, marks, orders, OrderEvent.in(batches), stamped);
     }
 
     /** Returns how many parts come before the last snapshot, which supersedes them. */
@@ -229,9 +227,13 @@ public record PendingInput(
       return snapshots.isEmpty() ? 0 : snapshots.get(snapshots.size() - 1).firstPart();
     }
 
+    public boolean mayHaveStamps() {
+      return !stampedParts.isEmpty();
+    }
+
     /** Returns how many parts have a say in neither a key's record nor its order value. */
     public int forgottenParts() {
-      return !mayHaveStamps
+      return !mayHaveStamps()
           ? supersededParts()
           : orderEvents.stream()
               .filter(

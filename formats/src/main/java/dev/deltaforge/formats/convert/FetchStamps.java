@@ -111,9 +111,21 @@ public final class FetchStamps {
           }
         }
       }
-      isOther |= kept.length > 0 && !has(kept, FETCHED);
+      isOther |= !has(kept, FETCHED) && mayNameReplacedFetch(digest, kept);
     }
     return isOther ? Evidence.OTHER_PAGE : Evidence.NONE;
+  }
+
+  /**
+   * Returns whether a digest may be that of the fetch whose page a line in another format replaced.
+   * That fetch's validators are all XORed with one unknown number, so two of them and its digest
+   * give its date. Format 5 kept a digest alone.
+   */
+  private static boolean mayNameReplacedFetch(long digest, long[] kept) {
+    return (kept.length == 1 && kept[0] != 0)
+        || LongStream.of(kept)
+            .flatMap(one -> LongStream.of(kept).map(other -> one ^ other ^ digest))
+            .anyMatch(date -> (date & KIND) == FETCHED && date >>> (KIND_BITS + Integer.SIZE) == 0);
   }
 
   private static boolean has(long[] validators, long kind) {

@@ -128,6 +128,10 @@ final class UnmatchedRevisits {
     List<OrderEvent> events = before.operations().orderEvents();
     for (int i = 0; i < before.lines().size(); i++) {
       int part = i;
+      if (part < before.operations().supersededParts()
+          && !before.operations().stampedParts().get(part)) {
+        continue;
+      }
       keys.forEachLine(
           filter.select(List.of(before.lines().get(part))),
           (line, keyEnd) -> {

@@ -42,7 +42,11 @@ class LetterCaseTest {
 
   @Test
   void theOrderIsMatched() throws IOException {
-    assertThat(kept(Sale.class, "{'id':1,'deleted':true,'SEQ':2}", "{'id':1,'Seq':1}"))
+    assertThat(
+            kept(
+                Input.of("rows", Sale.class, "id").orderedBy("seq"),
+                "{'id':1,'deleted':true,'SEQ':2}",
+                "{'id':1,'Seq':1}"))
         .isEqualTo("[]");
   }
 
@@ -72,7 +76,10 @@ class LetterCaseTest {
 
   /** A compressed snapshot is kept as it came, so both its submission and the run parse it. */
   private String kept(Class<? extends Record> type, String... lines) throws IOException {
-    Input<?> input = Input.of("rows", type, "id").orderedBy("seq");
+    return kept(Input.of("rows", type, "id"), lines);
+  }
+
+  private String kept(Input<?> input, String... lines) throws IOException {
     try (Site site = new Site(Files.createTempDirectory(folder, "site"), input, "id")) {
       byte[] bytes = Site.gzip(String.join("\n", lines).replace('\'', '"'));
       site.ingest.submit(

@@ -491,7 +491,7 @@ class OrderedInputTest {
     site.submit(
         Submission.fresh().withKind(Submission.Kind.CONFIRMED_SNAPSHOT), "{'id':1,'v':'a','at':5}");
     site.submit(late);
-    assertThat(published()).containsExactly(late);
+    assertThat(published()).containsExactly("{'id':1,'v':'late'}", "{'id':2,'v':'late'}");
   }
 
   @ParameterizedTest

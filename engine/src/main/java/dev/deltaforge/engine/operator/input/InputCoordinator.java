@@ -191,7 +191,7 @@ public final class InputCoordinator
                 i ->
                     needsAll
                         || i >= operations.forgottenParts()
-                        || (operations.mayHaveStamps() && hasSoundIndex(all.get(i))))
+                        || (operations.stampedParts().get(i) && hasSoundIndex(all.get(i))))
             .toArray();
     List<Part> inOrder = IntStream.of(numbers).mapToObj(all::get).toList();
     int[] readers =
