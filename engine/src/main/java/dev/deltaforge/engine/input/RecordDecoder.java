@@ -17,18 +17,18 @@ import java.util.function.Function;
  * Reads a record of any schema version as the fields of one record type. A record is its partition,
  * key, fingerprint and body. For one thread.
  */
-public final class RecordDecoder {
+final class RecordDecoder {
   private final KeyScales keyScales;
   private final BodyDecoder bodies;
   private final RowWriter fields = new RowWriter();
 
-  public RecordDecoder(InputSchema schema, Shape.Struct wanted, Shape.Struct key) {
+  RecordDecoder(InputSchema schema, Shape.Struct wanted, Shape.Struct key) {
     keyScales = new KeyScales(wanted, key);
     bodies = new BodyDecoder(schema, wanted);
   }
 
   /** Returns all the fields, those of the key first, in a buffer that the next call reuses. */
-  public RowWriter fieldsOf(RowWriter record, int keyEnd) {
+  RowWriter fieldsOf(RowWriter record, int keyEnd) {
     fields.truncate(0).writeBytes(record.bytes(), Partitions.PREFIX, keyEnd);
     bodies.decode(record.bytes(), keyEnd + PartLayout.FINGERPRINT, record.length(), fields);
     keyScales.restore(fields);
@@ -39,14 +39,14 @@ public final class RecordDecoder {
    * Returns what names the record of a kept row in an error: its input and its key. The read token
    * may see those, as it does for a record that fails a run, but nothing of the body.
    */
-  public static Function<byte[], String> namer(String input, Shape key) {
+  static Function<byte[], String> namer(String input, Shape key) {
     return row ->
         "the record with key %s of input '%s'"
             .formatted(KeyText.of(key, new RowReader().reset(row, Partitions.PREFIX)), input);
   }
 
   /** As {@link #namer(String, Shape)}, for a set of an input's current or quarantined records. */
-  public static Function<byte[], String> namer(String set, Graph graph) {
+  static Function<byte[], String> namer(String set, Graph graph) {
     return graph.inputs().stream()
         .filter(
             it ->

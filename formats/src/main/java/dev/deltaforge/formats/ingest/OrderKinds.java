@@ -4,6 +4,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.OrderMark;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
+import dev.deltaforge.engine.input.HeldValues;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -14,6 +15,7 @@ import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.JointContent;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
@@ -139,7 +141,13 @@ final class OrderKinds {
         }
       }
       if (other.isEmpty() && kept.isEmpty()) {
-        other = new HeldValues(store, input, reader).find(order.kind.other(), contents, suspects);
+        List<Part> unordered =
+            contents.lines().stream()
+                .skip(contents.operations().supersededParts())
+                .filter(suspects::contains)
+                .toList();
+        State state = contents.isReplaced() ? State.EMPTY : contents.state();
+        other = new HeldValues(store, input, reader).find(order.kind.other(), state, unordered);
       }
       if (other.isPresent()) {
         throw refusal(

@@ -1,4 +1,4 @@
-package dev.deltaforge.formats.ingest;
+package dev.deltaforge.engine.input;
 
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
@@ -8,15 +8,12 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
-import dev.deltaforge.engine.input.Bases;
-import dev.deltaforge.engine.input.RecordDecoder;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.ShardScan;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.Damage;
-import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.blob.BlobReader;
 import dev.deltaforge.store.model.Part;
@@ -27,16 +24,15 @@ import dev.deltaforge.zset.SegmentReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** The order values that an input's records hold from before it was ordered by their field. */
-record HeldValues(Store store, Input<?> input, SegmentReader reader) {
+public record HeldValues(Store store, Input<?> input, SegmentReader reader) {
   /** An upload waits for the search, so it ends after so many kept values, and so many pending. */
   private static final int MOST_VALUES = 1000;
 
   /** Returns the only kind that the order field can hold, if the record declares it as no text. */
-  static Optional<Stamp.Kind> kindOfType(Input<?> input) {
+  public static Optional<Stamp.Kind> kindOfType(Input<?> input) {
     return typeOf(input)
         .filter(type -> !type.holds(Shape.Scalar.STRING))
         .map(type -> type.holds(Shape.Scalar.INSTANT) ? Stamp.Kind.TIME : Stamp.Kind.NUMBER);
@@ -50,20 +46,13 @@ record HeldValues(Store store, Input<?> input, SegmentReader reader) {
   }
 
   /** Looks for a text of this kind in the kept records, and in those of some pending parts. */
-  Optional<Stamp> find(Stamp.Kind kind, Contents contents, Set<Part> among) {
+  public Optional<Stamp> find(Stamp.Kind kind, State state, List<Part> pending) {
     if (typeOf(input).isEmpty() || kindOfType(input).isPresent()) {
       return Optional.empty();
     }
-    List<Part> pending =
-        contents.lines().stream()
-            .skip(contents.operations().supersededParts())
-            .filter(among::contains)
-            .toList();
     Schemas schemas = Schemas.in(store);
     List<Stamp> values = new ArrayList<>(pendingValues(pending, schemas));
-    if (!contents.isReplaced()) {
-      values.addAll(keptValues(contents.state(), schemas.of(input)));
-    }
+    values.addAll(keptValues(state, schemas.of(input)));
     return values.stream().filter(value -> value.kind() == kind).findFirst();
   }
 
@@ -86,7 +75,7 @@ record HeldValues(Store store, Input<?> input, SegmentReader reader) {
   private List<Stamp> pendingValues(List<Part> parts, Schemas schemas) {
     List<Stamp> values = new ArrayList<>();
     Consumer<RowWriter> collector = collector(schemas.of(input), values);
-    InputKeys keys = new InputKeys(store, input.name(), input.keyShape());
+    RowReader in = new RowReader();
     RowWriter record = new RowWriter();
     for (int i = 0; i < parts.size() && values.size() < MOST_VALUES; i++) {
       Part part = parts.get(i);
@@ -96,7 +85,8 @@ record HeldValues(Store store, Input<?> input, SegmentReader reader) {
               reader, part, InputLayout.of(input), schemas, bases.open(reader)::append)) {
         Cursor index = reader.cursor(part.index());
         for (int line = 0; values.size() < MOST_VALUES && index.next(); line++) {
-          if (PartLayout.isUpsert(index, keys.keyEnd(index, PartLayout.HEADER))) {
+          input.keyShape().skip(in.reset(index.row(), PartLayout.HEADER));
+          if (PartLayout.isUpsert(index, in.position())) {
             bodies.read(line, OperatorContext.begin(record));
             collector.accept(record);
           }
