@@ -140,6 +140,32 @@ class FolderRewindTest extends SourceCase {
     assertThat(synced(store, "--replay-remaining")).isEqualTo("k=1 z=1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatIsDeletedDuringAReplayIsMissed(boolean rollsBackAgain) throws IOException {
+    // These fill the replay's first batch.
+    for (int i = 1; i <= 1000; i++) {
+      arrive(i + ".jsonl", "k=" + i);
+    }
+    arrive("wrong.jsonl", "a=999");
+    take("good.jsonl", "b=1");
+    rollBack();
+    arrive("wrong.jsonl", "a=one");
+    sync(store, "--replay").failed(2, "wrong.jsonl");
+    arrive("wrong.jsonl", "a=1");
+    move("good.jsonl", "../away");
+    arrive("new.jsonl", "c=1");
+    if (rollsBackAgain) {
+      rollBack();
+      sync(store, "--replay").failed(2, "are gone: good.jsonl");
+      assertThat(synced(store, "--replay-remaining")).isEqualTo("a=1 c=1 k=1000 z=1");
+    } else {
+      sync(store).failed(2, "1 of the files", "--skip-changed");
+      move("../away", "good.jsonl");
+      assertThat(synced(store)).isEqualTo("a=1 b=1 c=1 k=1000 z=1");
+    }
+  }
+
   private void rollBack() {
     json("rollback", store, "--to", 1, "--confirm");
   }

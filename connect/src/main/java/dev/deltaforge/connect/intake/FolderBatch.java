@@ -42,6 +42,9 @@ final class FolderBatch {
   /** The marks of the files that give no records. */
   private final Map<String, String> passed = new HashMap<>();
 
+  /** How many of the files a replay or reload had planned to take. */
+  private int retakes;
+
   FolderBatch(Intake intake, WatchedFolder folder, FolderMarks marks, Repeats repeats) {
     this.intake = intake;
     this.folder = folder;
@@ -53,6 +56,7 @@ final class FolderBatch {
   /** If a file needs the operator's word, this accepts those before it, and throws. */
   void add(Entry entry) throws IOException {
     Found file = entry.file();
+    retakes += entry.place().isNew() ? 0 : 1;
     if (entry.kind() == Kind.NEW || entry.kind() == Kind.AGAIN) {
       toRead.add(entry);
     } else if (entry.kind() == Kind.CHANGED
@@ -98,6 +102,7 @@ final class FolderBatch {
                 }));
         toRead.clear();
         passed.clear();
+        retakes = 0;
       } catch (HasRepeats e) {
         LOG.debug("The batch is read again without its repeats.", e);
       }
@@ -110,6 +115,7 @@ final class FolderBatch {
             new Content(
                 it.path(), checksums.getOrDefault(folder.nameOf(it.path()), FileMark.NO_CHECKSUM));
     Map<String, String> all = new HashMap<>(passed);
+    all.putAll(marks.owing(marks.owed() - retakes));
     Set<Entry> copies = new HashSet<>();
     // Marks cost least in the order of their keys. Equal files stay in their turn.
     toRead.stream()

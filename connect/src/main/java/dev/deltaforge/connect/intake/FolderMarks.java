@@ -5,6 +5,7 @@ import dev.deltaforge.connect.intake.FileMark.Place;
 import dev.deltaforge.connect.intake.WatchedFolder.Found;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.SourceBatch;
+import dev.deltaforge.store.metadata.SourceMarks;
 import dev.deltaforge.store.metadata.SourceMarks.Mark;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,6 +36,9 @@ final class FolderMarks {
 
   /** Has the step that began the last reload. */
   private static final String RELOAD = "/reload";
+
+  /** While a replay or reload is under way, has the number of files that it has yet to take. */
+  private static final String OWED = "/owed";
 
   /** A mark with its key, which is not its path if another file has had that name since. */
   record Marked(String key, String path, FileMark mark) {
@@ -69,9 +73,23 @@ final class FolderMarks {
   Optional<FileMark> left(String key) {
     List<Mark> history = intake.markHistory(key);
     Optional<FileMark> mark = newest(history).map(it -> parse(key, it.value(), history));
-    return mark.isEmpty() && !history.isEmpty() && isReload(history.get(history.size() - 1).step())
-        ? everOf(key).stream().findFirst().filter(FileMark::gaveRecords).map(it -> it.as(Fate.GONE))
-        : mark;
+    if (mark.isPresent() || history.isEmpty()) {
+      return mark;
+    }
+    long droppedAt = history.get(history.size() - 1).step();
+    Optional<FileMark> dropped = everOf(key).stream().findFirst().filter(FileMark::gaveRecords);
+    return isReload(droppedAt)
+        ? dropped.map(it -> it.as(Fate.GONE))
+        : dropped.filter(it -> isUnfinishedSince(droppedAt));
+  }
+
+  long owed() {
+    return get(OWED).map(Long::parseLong).orElse(0L);
+  }
+
+  /** Returns the mark that says how many files are yet to be taken again, if that is news. */
+  Map<String, String> owing(long files) {
+    return Math.max(0, files) == owed() ? Map.of() : Map.of(OWED, files > 0 ? Long.toString(files) : "");
   }
 
   /** Returns whether the source was reading another folder before this replay or reload. */
@@ -213,6 +231,12 @@ final class FolderMarks {
     return mark.filter(FileMark::gaveRecords)
         .map(it -> Map.of(FORMER + it.place().text() + " " + path, it.text()))
         .orElse(Map.of());
+  }
+
+  private boolean isUnfinishedSince(long step) {
+    List<Mark> history = intake.markHistory(OWED);
+    return SourceMarks.valueIn(history, step).isPresent()
+        && history.stream().noneMatch(it -> it.step() > step && it.value().isEmpty());
   }
 
   private boolean isReload(long step) {

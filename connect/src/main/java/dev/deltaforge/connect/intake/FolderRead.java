@@ -84,6 +84,7 @@ final class FolderRead {
     for (int outdated = 0; outdated < MOST_OUTDATED_LISTINGS; ) {
       List<Entry> first = list(after).entries();
       if (first.isEmpty()) {
+        checkNothingIsOwed();
         return;
       }
       Place end = first.get(first.size() - 1).place();
@@ -96,6 +97,9 @@ final class FolderRead {
       } else if (stop == Readiness.FINISHED && second.isFull()) {
         after = due.get(due.size() - 1);
       } else {
+        if (stop == Readiness.FINISHED) {
+ checkNothingIsOwed();
+}
         return;
       }
     }
@@ -135,6 +139,9 @@ final class FolderRead {
   /** Takes files in turn, and returns the state of the one that it had to stop at, if any. */
   private Readiness take(List<Entry> due) throws IOException {
     for (int from = 0, to; from < due.size(); from = to) {
+      if (due.get(from).place().isNew()) {
+ checkNothingIsOwed();
+}
       to = endOfBatch(due, from);
       List<Readiness> states = readinessOf(due.subList(from, to));
       for (int i = from; i < to; i++) {
@@ -153,6 +160,18 @@ final class FolderRead {
       batch.accept();
     }
     return Readiness.FINISHED;
+  }
+
+  /** A long replay or reload can lose files after it has found them all. */
+  private void checkNothingIsOwed() throws IOException {
+    if (marks.owed() > 0) {
+      Sources.require(
+          intake.choice() == Resume.SKIP_CHANGED,
+          "%d of the files under %s went away before a replay or reload could take them, so the source has stopped. Put them back under their names, or go on without them by `source sync --skip-changed`."
+              .formatted(marks.owed(), folder.nameOf("")));
+      marks.setAll(marks.owing(0));
+      marks.save();
+    }
   }
 
   private boolean isVouchedFor(Entry entry) {

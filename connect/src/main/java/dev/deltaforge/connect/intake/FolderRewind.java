@@ -42,7 +42,7 @@ final class FolderRewind {
 
   private final List<String> named = new ArrayList<>();
   private long missing;
-  private boolean retakesAny;
+  private long retakes;
 
   /** Is null until one is needed. */
   private Copies copies;
@@ -78,11 +78,12 @@ final class FolderRewind {
     planEach(undone);
     for (Found file : namesakes) {
       marks.reopen(file.path(), Place.ofNew(file));
-      if (retakesAny || !intake.reloads()) {
+      if (retakes > 0 || !intake.reloads()) {
         marks.makeLate(file.path());
       }
     }
     standIns.forEach(marks::reopen);
+    marks.setAll(marks.owing(retakes));
     if (missing > 0) {
       intake.missing(
           "These files under %s are gone: %s%s"
@@ -140,7 +141,7 @@ final class FolderRewind {
               miss(
                   "%s as %s has it (if it is no correction of that, but new data, rename it)"
                       .formatted(path, it)));
-      retakesAny = true;
+      retakes++;
       // Any other file finds its place in its marks' history, which takes no memory.
       if (marks.of(path).isPresent() || marks.reservedFor(path).isPresent() || marks.isLate(path)) {
         marks.reopen(path, mark.place());
@@ -152,7 +153,10 @@ final class FolderRewind {
       goWithout(taken, file);
       return;
     }
-    retakesAny = true;
+    // Format 6 did not tell a copy from a taken file, so such a copy has been counted as one.
+    if (marks.left(copy.get()).filter(it -> it.fate() == Fate.UNKNOWN).isEmpty()) {
+ retakes++;
+ }
     standIns.put(copy.get(), mark.place());
     settle(taken, Fate.COPY);
   }
