@@ -89,7 +89,9 @@ final class FolderMarks {
 
   /** Returns the mark that says how many files are yet to be taken again, if that is news. */
   Map<String, String> owing(long files) {
-    return Math.max(0, files) == owed() ? Map.of() : Map.of(OWED, files > 0 ? Long.toString(files) : "");
+    return Math.max(0, files) == owed()
+        ? Map.of()
+        : Map.of(OWED, files > 0 ? Long.toString(files) : "");
   }
 
   /** Returns whether the source was reading another folder before this replay or reload. */

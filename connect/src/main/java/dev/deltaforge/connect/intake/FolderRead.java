@@ -98,8 +98,8 @@ final class FolderRead {
         after = due.get(due.size() - 1);
       } else {
         if (stop == Readiness.FINISHED) {
- checkNothingIsOwed();
-}
+          checkNothingIsOwed();
+        }
         return;
       }
     }
@@ -140,8 +140,8 @@ final class FolderRead {
   private Readiness take(List<Entry> due) throws IOException {
     for (int from = 0, to; from < due.size(); from = to) {
       if (due.get(from).place().isNew()) {
- checkNothingIsOwed();
-}
+        checkNothingIsOwed();
+      }
       to = endOfBatch(due, from);
       List<Readiness> states = readinessOf(due.subList(from, to));
       for (int i = from; i < to; i++) {

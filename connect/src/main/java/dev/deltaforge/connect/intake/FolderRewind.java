@@ -155,8 +155,8 @@ final class FolderRewind {
     }
     // Format 6 did not tell a copy from a taken file, so such a copy has been counted as one.
     if (marks.left(copy.get()).filter(it -> it.fate() == Fate.UNKNOWN).isEmpty()) {
- retakes++;
- }
+      retakes++;
+    }
     standIns.put(copy.get(), mark.place());
     settle(taken, Fate.COPY);
   }
