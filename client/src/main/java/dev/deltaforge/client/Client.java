@@ -27,6 +27,7 @@ import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.protocol.Submitted.Refetch;
 import dev.deltaforge.protocol.TableLogs;
 import dev.deltaforge.protocol.TableSchema;
 import dev.deltaforge.protocol.Verification;
@@ -267,6 +268,12 @@ public final class Client implements Service {
     return servers.ask(
         new Request("GET", "/v1/batches").with("before", before).with("limit", limit),
         BatchList.class);
+  }
+
+  @Override
+  public Refetch refetch(String batchId, int page) {
+    return servers.ask(
+        new Request("GET", "/v1/batches/%s/refetch", batchId).with("page", page), Refetch.class);
   }
 
   @Override

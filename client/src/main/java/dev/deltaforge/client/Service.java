@@ -21,6 +21,7 @@ import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.protocol.Submitted.Refetch;
 import dev.deltaforge.protocol.TableSchema;
 import dev.deltaforge.protocol.Verification;
 import java.io.IOException;
@@ -124,6 +125,12 @@ public interface Service extends AutoCloseable {
 
   /** Describes at most {@code limit} batches numbered below {@code before}, newest first. */
   BatchList batches(long before, int limit);
+
+  /**
+   * Returns a page, counted from 0, of the URLs that a batch left to fetch again. An empty one ends
+   * them.
+   */
+  Refetch refetch(String batchId, int page);
 
   /**
    * Accepts a batch that makes all inputs what they were in a kept version. The next run publishes

@@ -11,6 +11,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.protocol.Submitted.Refetch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -57,6 +58,16 @@ class RevisitOwnersTest extends ServerCase {
     client.run("auto");
     send(Kind.CHANGES, 0, UPLOADS, upload -> fetch("response", staleOf(upload), "b"));
     client.run("auto");
+  }
+
+  @Test
+  void theUrlsOfABatchCanBeReadLater() {
+    Refetch told =
+        send(Kind.CHANGES_SKIPPING_REVISITS, 0, 150, page -> fetch("revisit", page, "c")).refetch();
+    String id = client.batches(Long.MAX_VALUE, 1).batches().get(0).id();
+
+    assertThat(client.refetch(id, 0).urls()).hasSize(150).isEqualTo(told.urls());
+    assertThat(client.refetch(id, 1).urls()).isEmpty();
   }
 
   @Test

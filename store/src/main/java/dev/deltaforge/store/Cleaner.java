@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.protocol.CleanUp;
@@ -146,11 +147,27 @@ final class Cleaner {
               head.number(), Math.max(fenced.oldestKept(), fenced.fullVersionsOrAll().allFrom()));
       sweep(
           fenced.done(),
-          new Progress(fenced.oldestKept(), newest, head.inputVersion(), fenced.checkpoints()),
+          new Progress(
+              fenced.oldestKept(), newest, lastUnneededBatch(fenced, head), fenced.checkpoints()),
           new DraftSweep.Branches(branchesBefore, fenced.branches().keySet()));
     }
     long expired = Math.max(0, logs.versions().countBetween(keptBefore, fenced.oldestKept()));
     return new CleanUp(fenced.oldestKept(), expired, deleted);
+  }
+
+  /**
+   * A version that a lease holds has not expired. If its entry is damaged, the lease keeps no
+   * batch.
+   */
+  private long lastUnneededBatch(RetentionState state, Version head) {
+    return state.pins().values().stream()
+        .filter(RetentionState.Lease::keepsBatches)
+        .flatMap(
+            it ->
+                Damage.unlessDamaged(() -> logs.versions().version(it.version()).orElse(null))
+                    .stream())
+        .mapToLong(leased -> Math.max(leased.inputVersion(), state.done().inputVersion()))
+        .reduce(head.inputVersion(), Math::min);
   }
 
   private boolean isHeld(RetentionOptions options, RetentionState state) {

@@ -169,6 +169,20 @@ public final class KeptVersions {
     return pin(version, lease, Pin.Scope.VERSION);
   }
 
+  /** As in {@link #whilePinned}, a store of an earlier format gets no pin. */
+  Optional<RenewingPin> pinWithBatches(Version version) {
+    return logs.hasEarlierFormat()
+        ? Optional.empty()
+        : Optional.of(
+            new RenewingPin(
+                new Pin(
+                    logs.retentionState(),
+                    releaser,
+                    clock,
+                    version.number(),
+                    Pin.Scope.LATER_BATCHES)));
+  }
+
   Pin pin(long version, Duration lease, Pin.Scope scope) {
     requirePublished(version);
     Pin pin = new Pin(logs.retentionState(), releaser, clock, version, scope);

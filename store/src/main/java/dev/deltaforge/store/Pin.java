@@ -31,6 +31,8 @@ public final class Pin implements AutoCloseable {
   enum Scope {
     /** The files that the pinned version is read from. */
     VERSION,
+    /** Those, and the batches that came after that version. */
+    LATER_BATCHES,
     /** The files that any kept version is read from. */
     ALL_VERSIONS,
     /** Every file of the store. */
@@ -90,6 +92,7 @@ public final class Pin implements AutoCloseable {
             until,
             scope == Scope.STORE,
             scope == Scope.ALL_VERSIONS,
+            scope == Scope.LATER_BATCHES,
             null,
             lease.toSeconds());
     retentionState.update(before -> before.withPin(name, next)).checkKept(version);

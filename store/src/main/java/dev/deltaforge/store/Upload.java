@@ -17,6 +17,7 @@ import dev.deltaforge.store.metadata.BatchLog;
 import dev.deltaforge.store.metadata.Outlook;
 import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.model.Batch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +35,7 @@ public final class Upload implements AutoCloseable {
   private final Workspace workspace;
   private final String folder;
   private final Attempt attempt;
+  private final List<Runnable> whenClosed = new ArrayList<>();
   private String offeredId;
   private boolean isShared;
   private boolean isRefused;
@@ -172,6 +174,11 @@ public final class Upload implements AutoCloseable {
     precondition = precondition.and(condition);
   }
 
+  /** Has {@link #close} free something that a condition needs until then. */
+  public synchronized void whenClosed(Runnable action) {
+    whenClosed.add(action);
+  }
+
   /** Takes what moves a batch's markers to a later version, if clean-up passes their basis. */
   public synchronized void rebaseWith(UnaryOperator<Batch> function) {
     rebase = function;
@@ -234,6 +241,7 @@ public final class Upload implements AutoCloseable {
   /** Deletes the files, unless the batch was accepted with them, or may yet be. */
   @Override
   public synchronized void close() {
+    whenClosed.forEach(Runnable::run);
     if (!isShared) {
       workspace.tidy();
     }

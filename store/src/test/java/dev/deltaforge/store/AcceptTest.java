@@ -24,6 +24,7 @@ import dev.deltaforge.store.model.Part;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 
 class AcceptTest extends OnAnyDisk {
@@ -45,6 +46,37 @@ class AcceptTest extends OnAnyDisk {
     }
     assertThat(answers).filteredOn(Accepted::duplicate).hasSize(200);
     assertThat(storage.list("uploads")).hasSize(1000);
+  }
+
+  @Test
+  void aReadersLeaseKeepsOnlyTheBatchesAfterItsVersion() {
+    submit(store, "published");
+    run(store);
+    submit(store, "pending");
+
+    try (PendingReader reader = new PendingReader(other)) {
+      reader.lease();
+      run(store);
+      store.clean(1);
+      assertThat(storage.list("uploads")).hasSize(1);
+    }
+
+    store.clean(1);
+    assertThat(storage.list("uploads")).isEmpty();
+  }
+
+  @Test
+  void aReaderIsChargedForThePendingBatchesWhileItHoldsThem() {
+    submit(store, "a");
+    submit(store, "b");
+    Semaphore budget = new Semaphore(3);
+
+    try (PendingReader reader = new PendingReader(store, budget)) {
+      int left = reader.read((head, pending) -> budget.availablePermits());
+      assertThat(left).isOne();
+    }
+
+    assertThat(budget.availablePermits()).isEqualTo(3);
   }
 
   @Test

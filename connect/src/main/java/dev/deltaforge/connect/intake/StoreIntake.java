@@ -12,6 +12,7 @@ import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.LocalFile;
@@ -56,6 +57,7 @@ import org.slf4j.LoggerFactory;
  * reload gives up the old position only in the commit of its first batch.
  */
 final class StoreIntake implements Intake, AutoCloseable {
+  private static final int URLS_IN_A_LINE = 100;
   private static final Logger LOG = LoggerFactory.getLogger(StoreIntake.class);
   private static final int LONGEST_POSITION = 24_000;
   private static final int LONGEST_REASON = 500;
@@ -331,14 +333,23 @@ final class StoreIntake implements Intake, AutoCloseable {
   private void warn(String id, Submitted done) {
     List<String> warnings =
         new ArrayList<>(done.warnings().stream().map(Submitted.Warning::text).toList());
-    if (!done.lost().isEmpty() || done.refetch().count() > 0) {
+    for (Submitted.LostPages lost : done.lost()) {
       warnings.add(
-          "Batch '%s' has fetches that gave no page: %s. %d URLs should be fetched again: %s"
+          "Batch '%s' has %d fetches that gave no page (%s), such as %s."
               .formatted(
-                  id,
-                  done.lost(),
-                  done.refetch().count(),
-                  done.refetch().urls().stream().limit(100).toList()));
+                  id, lost.records(), lost.reason(), SkippedRecords.printable(lost.example())));
+    }
+    if (done.refetch().count() > 0) {
+      warnings.add(
+          "%d URLs should be fetched again. `batches --refetch %s` lists them."
+              .formatted(done.refetch().count(), id));
+    }
+    List<String> urls = done.refetch().urls().stream().map(SkippedRecords::printable).toList();
+    for (int i = 0; i < urls.size(); i += URLS_IN_A_LINE) {
+      LOG.warn(
+          "Batch '{}': fetch again {}",
+          id,
+          urls.subList(i, Math.min(urls.size(), i + URLS_IN_A_LINE)));
     }
     warnings.forEach(warning -> LOG.warn("Batch '{}': {}", id, warning));
     if (!warnings.isEmpty()) {

@@ -203,7 +203,7 @@ record BatchIngestion(
             .map(StagedBatch::partialExport)
             .filter(Objects::nonNull)
             .forEach(BatchFiles::checkNoPartialExport);
-        upload.require(new SnapshotGuard(store, input, lines));
+        upload.require(new SnapshotGuard(store, input, lines, upload));
       }
     }
     List<Part> parts = partsOf(lines);
@@ -217,9 +217,15 @@ record BatchIngestion(
     return () -> batch(lines, parts, checkSchemas(files, check));
   }
 
+  RefetchLists refetchLists() {
+    return new RefetchLists(store.storage(), submission.id());
+  }
+
   /** Returns the parts under which these lines are accepted, the first time and in a replay. */
   List<Part> partsOf(ParsedFile lines) {
-    return hasRevisits(lines) ? revisits.judge(lines.parts(), upload) : lines.parts();
+    return hasRevisits(lines)
+        ? revisits.judge(lines.parts(), upload, refetchLists())
+        : lines.parts();
   }
 
   private Batch batch(ParsedFile lines, List<Part> parts, int version) {

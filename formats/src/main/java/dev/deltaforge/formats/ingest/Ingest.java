@@ -164,7 +164,7 @@ public final class Ingest implements AutoCloseable {
     }
     Function<JointIngestion, Submitted> work =
         ingestion -> {
-          BatchIngestion only = ingestion.shares().get(0);
+          BatchIngestion only = ingestion.savingRefetch().shares().get(0);
           List<ParsedFile> parsed = parse(only, files, runner);
           List<List<StagedBatch>> staged =
               List.of(parsed.stream().map(it -> only.staged(it, null, null)).toList());

@@ -9,6 +9,7 @@ import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.State;
@@ -30,11 +31,11 @@ import java.util.function.ObjIntConsumer;
  */
 record InputKeys(Store store, String input, Shape.Struct shape) {
   /**
-   * Returns the input after so many batches. While a rollback is pending, the batches after it
+   * Returns the input after the pending batches. While a rollback is pending, the batches after it
    * apply to the version that it returns to.
    */
-  Contents after(long batches, Version head) {
-    PendingRollback rollback = PendingRollback.of(store.batches(head.inputVersion(), batches));
+  Contents after(Version head, List<Batch> batches) {
+    PendingRollback rollback = PendingRollback.of(batches);
     PendingInput pending = PendingInput.of(rollback.later());
     return new Contents(
         store.state(rollback.toVersion().orElse(head.number())),

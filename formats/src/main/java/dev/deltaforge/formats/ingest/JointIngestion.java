@@ -16,7 +16,6 @@ import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.model.Batch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,17 +27,19 @@ import java.util.stream.IntStream;
  */
 final class JointIngestion implements AutoCloseable {
   private final List<BatchIngestion> shares = new ArrayList<>();
-  private Optional<RefetchLists> refetchLists = Optional.empty();
+  private boolean reliesOnSavedRefetch;
+  private Refetch saved = Refetch.NONE;
 
   /** Takes over an ingestion that has written nothing yet. */
   void add(BatchIngestion share) {
     shares.add(shares.isEmpty() ? share : share.movedTo(upload()));
   }
 
-  /** Saves the URLs to fetch again, for a request whose repeat may find its files gone. */
+  /**
+   * Keeps the saved URLs to fetch again true up to the commit, since no repeat may find them anew.
+   */
   JointIngestion savingRefetch() {
-    BatchIngestion any = shares.get(0);
-    refetchLists = Optional.of(new RefetchLists(any.store().storage(), any.submission().id()));
+    reliesOnSavedRefetch = true;
     return this;
   }
 
@@ -77,11 +78,11 @@ final class JointIngestion implements AutoCloseable {
 
   /** As the other {@code accept}. Throws with this code if the files must be read again. */
   Accepted accept(Batch batch, Function<Batch, Accepted> append, ErrorCode code) {
-    if (refetchLists.isPresent()
-        && !shares.get(0).isRepeat()
-        && shares.stream().anyMatch(it -> it.revisits().hasJudged())) {
-      skippedRevisits().forEach(it -> upload().require(it.listingOnly()));
-      upload().require(new RefetchIsSaved(refetchLists.get()));
+    if (!shares.get(0).isRepeat() && shares.stream().anyMatch(it -> it.revisits().hasJudged())) {
+      if (reliesOnSavedRefetch) {
+        skippedRevisits().forEach(it -> upload().require(it.listingOnly()));
+      }
+      upload().require(new RefetchIsSaved());
     }
     Accepted accepted;
     try (Rebasing rebasing = new Rebasing(shares.get(0).store(), code)) {
@@ -122,10 +123,21 @@ final class JointIngestion implements AutoCloseable {
 
   private Refetch refetchOnceAccepted(Accepted accepted) {
     skippedRevisits().forEach(it -> it.judgeIfOvertaken(accepted.inputVersion()));
+    if (!accepted.duplicate()) {
+      saveRefetch();
+    }
     Refetch now = refetch();
-    return accepted.duplicate() && now.count() == 0
-        ? refetchLists.map(RefetchLists::all).orElse(now)
+    return accepted.duplicate() && now.count() == 0 && reliesOnSavedRefetch
+        ? shares.get(0).refetchLists().all()
         : now;
+  }
+
+  private void saveRefetch() {
+    Refetch now = refetch();
+    if (!now.equals(saved)) {
+      shares.get(0).refetchLists().add(now);
+      saved = now;
+    }
   }
 
   private List<RevisitGuard> skippedRevisits() {
@@ -152,20 +164,9 @@ final class JointIngestion implements AutoCloseable {
    * Is checked after the guards, so the list of their last judgement is durable before the commit.
    */
   private final class RefetchIsSaved implements Precondition {
-    private final RefetchLists lists;
-    private Refetch saved = Refetch.NONE;
-
-    RefetchIsSaved(RefetchLists lists) {
-      this.lists = lists;
-    }
-
     @Override
     public void check() {
-      Refetch now = refetch();
-      if (!now.equals(saved)) {
-        lists.add(now);
-        saved = now;
-      }
+      saveRefetch();
     }
 
     @Override

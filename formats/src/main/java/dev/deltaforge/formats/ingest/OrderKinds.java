@@ -10,6 +10,7 @@ import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
+import dev.deltaforge.store.PendingReader;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.model.Batch;
@@ -111,17 +112,18 @@ final class OrderKinds {
   /** One thread at a time reads: after a change of the field, that may be all the stamps. */
   private synchronized void judge(Order order, Input<?> input) {
     if (!stillHolds(order)) {
-      judgedAt.put(order, store.atHead(head -> judge(order, input, head)));
+      try (PendingReader reader = new PendingReader(store)) {
+        judgedAt.put(order, reader.read((head, pending) -> judge(order, input, head, pending)));
+      }
     }
   }
 
   /** Throws if the input has a value of another kind. Returns the input version that it read. */
-  private long judge(Order order, Input<?> input, Version head) {
+  private long judge(Order order, Input<?> input, Version head, List<Batch> pending) {
     InputKeys keys = new InputKeys(store, input.name(), input.keyShape());
-    long accepted = store.accepted();
-    Contents contents = keys.after(accepted, head);
+    Contents contents = keys.after(head, pending);
     Set<Part> suspects =
-        Batch.byInput(store.batches(head.inputVersion(), accepted)).stream()
+        Batch.byInput(pending).stream()
             .filter(batch -> order.isUpsetBy(batch.input(), batch.content()))
             .flatMap(batch -> batch.parts().stream())
             .collect(Collectors.toSet());
@@ -159,7 +161,7 @@ final class OrderKinds {
                     other.get()));
       }
     }
-    return accepted;
+    return head.inputVersion() + pending.size();
   }
 
   private Optional<Stamp> keptValue(InputKeys keys, ZSetCursor stamps, String field) {

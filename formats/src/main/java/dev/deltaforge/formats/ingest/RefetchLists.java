@@ -18,37 +18,86 @@ import java.util.Set;
 import java.util.UUID;
 
 /**
- * Keeps the URLs that a batch leaves to be fetched again, for at least a day. If the answer is
- * lost, a repeat cannot find them anew once its files have left the inbox, or were staged and have
- * been published. Each try saves its own list, and a repeat gets all of them.
+ * Keeps the URLs that a batch leaves to be fetched again, for 30 days. If the answer is lost, a
+ * repeat cannot find them anew once its files have left the inbox, or were staged and have been
+ * published. Each try saves the list of its answer, and in further pages what that leaves out.
  */
-record RefetchLists(Storage storage, String batchId) {
+public record RefetchLists(Storage storage, String batchId) {
+  private static final int KEPT_DAYS = 30;
+  private static final String ANSWER = "";
+  private static final String OVERFLOW = "more.";
   private static final String FOLDER = Folders.REFETCH;
 
   // Release 0.3.0 also saved a hash of the paths.
   @JsonIgnoreProperties("paths_hash")
   private record Saved(Refetch refetch) {}
 
-  /** Also deletes the lists from before yesterday. */
+  /** Saves the list of an answer. */
   void add(Refetch refetch) {
-    if (refetch.count() == 0) {
-      return;
+    if (refetch.count() > 0) {
+      save(ANSWER, refetch);
     }
+  }
+
+  void addOverflow(List<String> urls) {
+    save(OVERFLOW, new Refetch(urls.size(), urls));
+  }
+
+  /**
+   * Returns a page of the whole list, counting from 0, or no URL after the last. Pages may overlap.
+   */
+  public Refetch page(int wanted) {
+    int left = wanted;
+    for (long day : days()) {
+      for (String kind : List.of(ANSWER, OVERFLOW)) {
+        OptionalLong size;
+        for (int number = 0;
+            (size = storage.size(pathOf(day, kind, number))).isPresent();
+            number++) {
+          if (left-- == 0) {
+            List<String> urls =
+                read(pathOf(day, kind, number), (int) size.getAsLong()).refetch.urls();
+            return new Refetch(urls.size(), urls);
+          }
+        }
+      }
+    }
+    return Refetch.NONE;
+  }
+
+  /** Saves a page unless it is there, and deletes those that are too old. */
+  private void save(String kind, Refetch refetch) {
     long today = today();
     storage.prepare(FOLDER);
     storage.delete(
-        storage.list(FOLDER).stream()
-            .filter(day -> day.matches("\\d{5}") && Long.parseLong(day) < today - 1)
+        days().stream()
+            .filter(day -> day < today - KEPT_DAYS)
             .map(day -> FOLDER + "/" + day)
             .toList());
     byte[] list = WIRE.write(new Saved(refetch));
     storage.prepare(FOLDER + "/" + today);
-    for (int number = 0; !storage.putIfAbsent(pathOf(today, number), list); number++) {
-      if (storage.size(pathOf(today, number)).isEmpty()) {
+    for (int number = 0; ; number++) {
+      String path = pathOf(today, kind, number);
+      if (storage.size(path).isEmpty() && storage.putIfAbsent(path, list)) {
+        return;
+      }
+      OptionalLong size = storage.size(path);
+      if (size.isEmpty()) {
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE, "Cannot write to the store's refetch/. Send the batch again.");
+      } else if (size.getAsLong() == list.length
+          && read(path, list.length).refetch.equals(refetch)) {
+        return;
       }
     }
+  }
+
+  private List<Long> days() {
+    return storage.list(FOLDER).stream()
+        .filter(day -> day.matches("\\d{5}"))
+        .map(Long::valueOf)
+        .sorted()
+        .toList();
   }
 
   /** Returns the URLs of all tries, some of which may have been fetched again since. */
@@ -58,8 +107,10 @@ record RefetchLists(Storage storage, String batchId) {
     long today = today();
     for (long day = today - 1; day <= today + 1; day++) {
       OptionalLong size;
-      for (int number = 0; (size = storage.size(pathOf(day, number))).isPresent(); number++) {
-        Saved saved = read(pathOf(day, number), (int) size.getAsLong());
+      for (int number = 0;
+          (size = storage.size(pathOf(day, ANSWER, number))).isPresent();
+          number++) {
+        Saved saved = read(pathOf(day, ANSWER, number), (int) size.getAsLong());
         urls.addAll(saved.refetch.urls());
         count = Math.max(count, saved.refetch.count());
       }
@@ -75,8 +126,8 @@ record RefetchLists(Storage storage, String batchId) {
     return WIRE.read(list, Saved.class);
   }
 
-  private String pathOf(long day, int number) {
-    return "%s/%s/%s.%s".formatted(FOLDER, day, hash(batchId), number);
+  private String pathOf(long day, String kind, int number) {
+    return "%s/%s/%s.%s%s".formatted(FOLDER, day, hash(batchId), kind, number);
   }
 
   private static String hash(String text) {

@@ -1,8 +1,6 @@
 package dev.deltaforge.formats.ingest;
 
 import static dev.deltaforge.engine.batch.PartLayout.HEADER;
-import static dev.deltaforge.formats.ingest.InputKeys.hashOf;
-import static dev.deltaforge.formats.ingest.InputKeys.keyOf;
 import static java.util.stream.Collectors.joining;
 
 import dev.deltaforge.api.codec.RowWriter;
@@ -13,6 +11,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.protocol.Submitted.Refetch;
+import dev.deltaforge.store.PendingReader;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.metadata.Precondition;
@@ -23,12 +22,12 @@ import dev.deltaforge.zset.SegmentFile;
 import dev.deltaforge.zset.SegmentWriter;
 import dev.deltaforge.zset.SegmentWriter.Layout;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -54,12 +53,24 @@ final class RevisitGuard implements Precondition {
 
   private static final int MOST_URLS_IN_A_MESSAGE = 10;
 
+  /** Later batches are decoded so many at a time. */
+  private static final int LATE_BATCHES = 1000;
+
+  /**
+   * A list is kept true through so many checks. If batches keep changing it, the rest waits for the
+   * commit.
+   */
+  private static final int MOST_CHECKS_OF_A_LIST = 3;
+
   private final Store store;
+  private final PendingReader reader;
   private final InputKeys keys;
   private final KeptKeys.Owners owners;
   private List<Part> parts = List.of();
   private Optional<UnmatchedRevisits> found = Optional.empty();
   private long judgedUpTo;
+  private int judgements;
+  private Consumer<List<String>> overflow = urls -> {};
 
   /** Finds the parts that share a key with the batch, unless the batch is large. */
   private Optional<KeyFilter> ownKeys = Optional.empty();
@@ -68,20 +79,25 @@ final class RevisitGuard implements Precondition {
     this.owners = owners;
     this.keys = keys;
     store = keys.store();
+    reader = new PendingReader(store);
   }
 
   /**
    * Judges a batch, and returns the parts to accept. A revisit may come in an earlier file than the
    * fetch that it repeats. A run would find no match there, so a last part has such revisits again.
    */
-  synchronized List<Part> judge(List<Part> batch, Upload upload) {
+  synchronized List<Part> judge(List<Part> batch, Upload upload, RefetchLists lists) {
     parts = batch;
-    // This runs again if it failed while a run and clean-up took the files away.
+    overflow = lists::addOverflow;
+    upload.whenClosed(reader::close);
+    if (linesOf(parts) > MOST_LATE_LINES) {
+      reader.lease();
+    }
     Optional<Part> repeated =
-        store.atHead(
-            head -> {
+        reader.read(
+            (head, pending) -> {
               try (LastPart last = new LastPart(upload)) {
-                judgeAt(head, last::add);
+                judgeAt(head, pending, last::add);
                 return last.finish();
               }
             });
@@ -92,8 +108,8 @@ final class RevisitGuard implements Precondition {
   /** Judges a batch that is in the log, whose sender may never have got the first answer. */
   synchronized void judgeRepeat(List<Part> batch) {
     parts = batch;
-    try {
-      store.atHead(head -> judgeAt(head, early -> true));
+    try (reader) {
+      reader.read((head, pending) -> judgeAt(head, pending, early -> true));
     } catch (DeltaForgeException e) {
       // Files that were staged for the first try are deleted once they are published.
       if (!(e.getCause() instanceof DamagedFileException)) {
@@ -107,14 +123,18 @@ final class RevisitGuard implements Precondition {
    */
   Precondition listingOnly() {
     return new Precondition() {
+      private final AtomicInteger checks = new AtomicInteger();
+
       @Override
       public void check() {
+        checks.incrementAndGet();
         catchUp();
       }
 
       @Override
       public boolean holdsAfter(long logged, List<Batch> sameEntry) {
-        return RevisitGuard.this.holdsAfter(logged, sameEntry);
+        return checks.get() > MOST_CHECKS_OF_A_LIST
+            || RevisitGuard.this.holdsAfter(logged, sameEntry);
       }
     };
   }
@@ -125,7 +145,7 @@ final class RevisitGuard implements Precondition {
 
   private synchronized void catchUp() {
     if (!stillHoldsAfter(store.accepted())) {
-      store.atHead(head -> judgeAt(head, early -> false));
+      reader.read((head, pending) -> judgeAt(head, pending, early -> false));
     }
   }
 
@@ -138,7 +158,7 @@ final class RevisitGuard implements Precondition {
       return;
     }
     try {
-      store.atHead(head -> judgeAt(head, early -> true));
+      reader.read((head, pending) -> judgeAt(head, pending, early -> true));
     } catch (DeltaForgeException e) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
@@ -157,7 +177,7 @@ final class RevisitGuard implements Precondition {
         .map(
             it ->
                 new Refetch(
-                    it.stale.count + it.unconfirmed.count,
+                    it.count(),
                     Stream.concat(it.stale.first.stream(), it.unconfirmed.first.stream()).toList()))
         .orElse(Refetch.NONE);
   }
@@ -201,11 +221,12 @@ final class RevisitGuard implements Precondition {
   }
 
   private boolean holdsUpTo(long logged, long mostLinesToFilter) {
-    if (logged > judgedUpTo) {
-      if (!isUnaffectedBy(store.batches(judgedUpTo, logged), mostLinesToFilter)) {
+    while (logged > judgedUpTo) {
+      long end = Math.min(logged, judgedUpTo + LATE_BATCHES);
+      if (!isUnaffectedBy(store.batches(judgedUpTo, end), mostLinesToFilter)) {
         return false;
       }
-      judgedUpTo = logged;
+      judgedUpTo = end;
     }
     return true;
   }
@@ -219,7 +240,8 @@ final class RevisitGuard implements Precondition {
     }
   }
 
-  private UnmatchedRevisits judgeAt(Version head, Predicate<byte[]> repeatAtEnd) {
+  private UnmatchedRevisits judgeAt(
+      Version head, List<Batch> pending, Predicate<byte[]> repeatAtEnd) {
     // A KiB holds a usual line. Longer ones take more rounds.
     int roundKib = (int) Math.min(ROUND_KIB, linesOf(parts) + 1);
     MEMORY_KIB.acquireUninterruptibly(roundKib);
@@ -228,17 +250,19 @@ final class RevisitGuard implements Precondition {
       if (linesOf(parts) <= MOST_LATE_LINES) {
         ownKeys = Optional.of(KeyFilter.ofKeysIn(keys, parts));
       }
-      long accepted = store.accepted();
+
       found =
           Optional.of(
               new UnmatchedRevisits(
                   keys,
                   this::askOwners,
-                  keys.after(accepted, head),
+                  keys.after(head, pending),
                   parts,
                   (long) roundKib << 10,
-                  repeatAtEnd));
-      judgedUpTo = accepted;
+                  repeatAtEnd,
+                  overflow));
+      judgedUpTo = head.inputVersion() + pending.size();
+      judgements++;
       return found.get();
     } catch (DamagedFileException e) {
       if (parts.stream().noneMatch(part -> part.index().file().equals(e.path()))) {
@@ -258,7 +282,6 @@ final class RevisitGuard implements Precondition {
     return parts.stream().mapToLong(Part::lines).sum();
   }
 
-  /** Compares only hashes of keys, so it may wrongly say no, but hardly ever. */
   private boolean isUnaffectedBy(List<Batch> batches, long mostLinesToFilter) {
     List<Part> late = new ArrayList<>();
     for (Batch batch : Batch.byInput(batches)) {
@@ -272,24 +295,10 @@ final class RevisitGuard implements Precondition {
     if (ownKeys.isPresent() && linesOf(late) <= mostLinesToFilter) {
       late = ownKeys.get().select(late);
     }
-    if (late.isEmpty() || linesOf(late) > MOST_LATE_LINES) {
-      return late.isEmpty();
-    }
-    List<Part> own = KeyFilter.ofKeysIn(keys, late).select(parts);
-    if (own.isEmpty()) {
-      return true;
-    }
-    Set<Long> hashes = new HashSet<>();
-    keys.forEachLine(late, (line, keyEnd) -> hashes.add(hashOf(keyOf(line, HEADER, keyEnd))));
-    int lateKeys = hashes.size();
-    keys.forEachLine(
-        own,
-        (line, keyEnd) -> {
-          if (PartLayout.kindOf(line.row(), keyEnd, line.length()) == PartLayout.Kind.TOUCH) {
-            hashes.remove(hashOf(keyOf(line, HEADER, keyEnd)));
-          }
-        });
-    return hashes.size() == lateKeys;
+    // A later fetch may take a URL off the list. That is worth one more judgement, but no third.
+    boolean mayShrink = judgements < 2 && found.orElseThrow().count() > 0;
+    return linesOf(late) <= mostLinesToFilter
+        && !new LateLines(keys, parts, mayShrink).affectRevisits(late);
   }
 
   /** A part of touches, which has no file until it gets one. */

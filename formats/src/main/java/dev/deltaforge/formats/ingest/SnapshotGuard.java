@@ -8,7 +8,9 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
 import dev.deltaforge.formats.ingest.DeletionGuard.Loss;
 import dev.deltaforge.formats.parse.ParsedFile;
+import dev.deltaforge.store.PendingReader;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
@@ -30,7 +32,11 @@ import java.util.Optional;
 final class SnapshotGuard implements Precondition {
   private static final long SORT_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
+  /** A check of so many keys may well take until the next clean-up. */
+  private static final long LINES_THAT_NEED_A_LEASE = 100_000;
+
   private final Store store;
+  private final PendingReader reader;
   private final String input;
   private final Shape.Struct key;
   private final DeletionGuard guard;
@@ -42,8 +48,10 @@ final class SnapshotGuard implements Precondition {
 
   private long linesToSpare = -1;
 
-  SnapshotGuard(Store store, Input<?> input, ParsedFile snapshot) {
+  SnapshotGuard(Store store, Input<?> input, ParsedFile snapshot, Upload upload) {
     this.store = store;
+    this.reader = new PendingReader(store);
+    upload.whenClosed(reader::close);
     this.input = input.name();
     this.key = input.keyShape();
     this.guard = new DeletionGuard(store, input.name(), input.keyShape());
@@ -56,8 +64,10 @@ final class SnapshotGuard implements Precondition {
 
   @Override
   public synchronized void check() {
-    // This runs again if it failed while a run and clean-up took the files away.
-    Loss loss = store.atHead(this::measure);
+    if (snapshot.lineCount() > LINES_THAT_NEED_A_LEASE) {
+      reader.lease();
+    }
+    Loss loss = reader.read(this::measure);
     linesToSpare = loss.linesToSpare();
     if (loss.isOverHalf()) {
       throw new BatchRefusedException(
@@ -78,12 +88,12 @@ final class SnapshotGuard implements Precondition {
     return spareAfter(sameEntry) >= 0;
   }
 
-  private Loss measure(Version head) {
-    judgedUpTo = store.accepted();
-    Contents before = new InputKeys(store, input, key).after(judgedUpTo, head);
+  private Loss measure(Version head, List<Batch> pending) {
+    judgedUpTo = head.inputVersion() + pending.size();
+    Contents before = new InputKeys(store, input, key).after(head, pending);
     Loss loss = guard.measure(before, snapshot);
     if (!loss.isOverHalf() && newer.isPresent()) {
-      List<Batch> pending = store.batches(head.inputVersion(), judgedUpTo);
+
       newer.get().check(before.state(), PendingInput.of(PendingRollback.of(pending).later()));
     }
     return loss;

@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -48,23 +49,34 @@ final class UnmatchedRevisits {
   private final Contents before;
   private final List<Part> batch;
   private final Predicate<byte[]> repeatAtEnd;
+  private final Consumer<List<String>> overflow;
   private final Map<ByteBuffer, Page> round = new HashMap<>();
   private long roundBytes;
   private long linesRead;
 
   /** A count of URLs, and as many of them as an answer has room for. */
-  static final class Urls {
+  final class Urls {
     private static final int MOST_CHARACTERS = 1 << 20;
 
     final List<String> first = new ArrayList<>();
     long count;
     private long characters;
+    private final List<String> more = new ArrayList<>();
 
     private void add(String url) {
       count++;
-      if (characters < MOST_CHARACTERS) {
-        characters += url.length();
-        first.add(url);
+      (characters < MOST_CHARACTERS ? first : more).add(url);
+      characters += url.length();
+      if (characters >= 2L * MOST_CHARACTERS) {
+        flush();
+      }
+    }
+
+    private void flush() {
+      if (!more.isEmpty()) {
+        overflow.accept(List.copyOf(more));
+        more.clear();
+        characters = MOST_CHARACTERS;
       }
     }
   }
@@ -74,6 +86,7 @@ final class UnmatchedRevisits {
    *
    * @param repeatAtEnd takes the row of a revisit that matches its page, though a run would not see
    *     that at its place, and returns whether the batch will have it once more at its end
+   * @param overflow takes the URLs for which an answer has no room
    */
   UnmatchedRevisits(
       InputKeys keys,
@@ -81,7 +94,9 @@ final class UnmatchedRevisits {
       Contents before,
       List<Part> batch,
       long mostBytes,
-      Predicate<byte[]> repeatAtEnd) {
+      Predicate<byte[]> repeatAtEnd,
+      Consumer<List<String>> overflow) {
+    this.overflow = overflow;
     this.keys = keys;
     this.owners = owners;
     this.before = before;
@@ -100,6 +115,12 @@ final class UnmatchedRevisits {
           }
         });
     finishRound();
+    stale.flush();
+    unconfirmed.flush();
+  }
+
+  long count() {
+    return stale.count + unconfirmed.count;
   }
 
   private void finishRound() {

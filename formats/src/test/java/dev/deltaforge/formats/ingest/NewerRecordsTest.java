@@ -4,10 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.input.PendingInput;
+import dev.deltaforge.engine.run.Phases;
+import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.faults.Intercepted;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.State;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.util.AbstractList;
 import java.util.List;
@@ -95,6 +104,41 @@ class NewerRecordsTest {
       new NewerRecords(site.store, INPUT, dump, 4000).check(site.store.state(1), NOTHING);
 
       assertThat(readings).hasValueBetween(1, 2);
+    }
+  }
+
+  /** A version is published whenever the guard opens a file of the kept input. */
+  @Test
+  void aRefusalIsNoReasonToJudgeAgain() throws IOException {
+    try (Site site = new Site(folder, INPUT, "url")) {
+      submit(site, line(1, "new", 9));
+      site.publish();
+      site.file("dump.jsonl", line(1, "old", 5));
+      Storage disk = new LocalStorage(folder.resolve("store"));
+      AtomicInteger versionsLeft = new AtomicInteger(30);
+      Storage busy =
+          Intercepted.storage(
+              (proxy, method, arguments) -> {
+                if (method.getName().equals("open")
+                    && arguments[0].toString().startsWith("input/")
+                    && versionsLeft.getAndDecrement() > 0) {
+                  submit(site, line(1, "new", 9));
+                  new Engine(site.store, site.runner, Phases.NONE).run(site.job, Mode.INCREMENTAL);
+                }
+                try {
+                  return method.invoke(disk, arguments);
+                } catch (InvocationTargetException e) {
+                  throw e.getCause();
+                }
+              });
+
+      try (Site slow = new Site(folder, Store.open(busy), INPUT, "url")) {
+        Submission snapshot = Submission.fresh().withKind(Submission.Kind.SNAPSHOT);
+        assertThatThrownBy(() -> slow.submit(snapshot, "dump.jsonl"))
+            .hasMessageContaining("--confirm");
+      }
+
+      assertThat(versionsLeft).hasValueBetween(1, 29);
     }
   }
 

@@ -38,6 +38,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -134,6 +135,28 @@ class RevisitTest {
     assertThatThrownBy(() -> site.submit("crawl.warc")).hasMessageContaining(URL);
 
     assertThat(site.store.accepted()).isEqualTo(2);
+  }
+
+  /** Each judgement is overtaken by a fetch of the same page, a run and a clean-up. */
+  @Test
+  void aSteadyCrawlDoesNotKeepARevisitOut() throws IOException {
+    site.file("steady.warc", response(URL, "a", "open", 1));
+    site.submit("steady.warc");
+    AtomicInteger judgements = new AtomicInteger();
+    site.ingest.lookUpOn(
+        question -> {
+          if (judgements.incrementAndGet() < 10) {
+            site.submit("steady.warc");
+            publish();
+            site.submit("steady.warc");
+          }
+          return KeptKeys.Owners.NONE.ask(question);
+        });
+
+    assertThat(send(revisitOn(2, URL, "a")).refetch().count()).isZero();
+
+    assertThat(judgements).hasValue(2);
+    assertThat(site.uploads()).as("the lease has ended").isEmpty();
   }
 
   @Test
@@ -363,6 +386,31 @@ class RevisitTest {
     }
   }
 
+  @Test
+  void allUrlsAreKeptThoughTheAnswerHasRoomForFew() throws IOException {
+    String url = URL + "x".repeat(300);
+    Submission batch = skipping();
+    Path file = site.file("crawl.warc", many(i -> revisit(url + i, "a", 1)));
+
+    try (var sent = Files.newInputStream(file)) {
+      assertThat(
+              site.ingest
+                  .submit(batch, "crawl.warc", StreamCompression.UNSTATED, sent)
+                  .refetch()
+                  .urls())
+          .hasSizeLessThan(5000);
+    }
+
+    RefetchLists lists = new RefetchLists(site.store.storage(), batch.id());
+    assertThat(
+            IntStream.range(0, 9)
+                .mapToObj(lists::page)
+                .flatMap(it -> it.urls().stream())
+                .distinct()
+                .count())
+        .isEqualTo(10_000);
+  }
+
   private static String revisitOn(int day, String url, String payload) {
     return record("revisit", url, digest(payload) + date("WARC-Date", day), OK);
   }
@@ -423,10 +471,11 @@ class RevisitTest {
         new UnmatchedRevisits(
             keys,
             KeptKeys.Owners.NONE,
-            keys.after(0, site.store.head()),
+            keys.after(site.store.head(), List.of()),
             site.lastBatch().parts(),
             1,
-            row -> false);
+            row -> false,
+            urls -> {});
 
     assertThat(found.stale.first).containsExactly(URL, URL + 2);
   }

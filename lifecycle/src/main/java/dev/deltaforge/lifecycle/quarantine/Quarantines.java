@@ -13,6 +13,7 @@ import dev.deltaforge.protocol.QuarantineList;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.protocol.json.Json;
+import dev.deltaforge.store.PendingReader;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.Upload.Accepted;
@@ -74,7 +75,9 @@ public record Quarantines(Store store, JobCode job) {
         Batch.Kind.RELEASE,
         () ->
             new Operation.Release(
-                store.atHead(head -> mayBeQuarantined(job.input(request.input()), head))));
+                withPending(
+                    (head, batches) ->
+                        mayBeQuarantined(job.input(request.input()), head, batches))));
   }
 
   /** Lists at most {@code limit} records of one input, or of all if none is named. */
@@ -92,10 +95,9 @@ public record Quarantines(Store store, JobCode job) {
   }
 
   private QuarantineList list(List<Input<?>> inputs, int limit) {
-    return store.atHead(
-        head -> {
+    return withPending(
+        (head, pending) -> {
           State state = store.state(head.number());
-          List<Batch> pending = pendingAfter(head);
           List<QuarantineList.Entry> entries = new ArrayList<>();
           long count = 0;
           int marks = 0;
@@ -130,8 +132,9 @@ public record Quarantines(Store store, JobCode job) {
    * Returns every revision that can be in quarantine at the end of the log. Some may not be, but
    * releasing those does nothing.
    */
-  private List<Operation.Revision> mayBeQuarantined(Input<?> input, Version head) {
-    PendingRollback pending = PendingRollback.of(pendingAfter(head));
+  private List<Operation.Revision> mayBeQuarantined(
+      Input<?> input, Version head, List<Batch> batches) {
+    PendingRollback pending = PendingRollback.of(batches);
     State base = store.state(pending.toVersion().orElse(head.number()));
     Set<Operation.Revision> revisions = new LinkedHashSet<>();
     try (var reader = new QuarantineReader(store, base, input)) {
@@ -177,9 +180,9 @@ public record Quarantines(Store store, JobCode job) {
       return List.of();
     }
     KeyLookup lookup =
-        store.atHead(
-            head -> {
-              PendingRollback pending = PendingRollback.of(pendingAfter(head));
+        withPending(
+            (head, batches) -> {
+              PendingRollback pending = PendingRollback.of(batches);
               State base = store.state(pending.toVersion().orElse(head.number()));
               return new KeyLookup(store, input, base, PendingInput.of(pending.later()), keys);
             });
@@ -199,10 +202,9 @@ public record Quarantines(Store store, JobCode job) {
   }
 
   private String keyWithHash(Input<?> input, String hash) {
-    return store
-        .atHead(
-            head -> {
-              PendingRollback pending = PendingRollback.of(pendingAfter(head));
+    return withPending(
+            (head, batches) -> {
+              PendingRollback pending = PendingRollback.of(batches);
               State base = store.state(pending.toVersion().orElse(head.number()));
               return KeyLookup.withHash(store, input, base, PendingInput.of(pending.later()), hash);
             })
@@ -238,8 +240,10 @@ public record Quarantines(Store store, JobCode job) {
     }
   }
 
-  private List<Batch> pendingAfter(Version head) {
-    return store.batches(head.inputVersion(), store.accepted());
+  private <T> T withPending(BiFunction<Version, List<Batch>, T> work) {
+    try (PendingReader reader = new PendingReader(store)) {
+      return reader.read(work);
+    }
   }
 
   private static boolean marksRecordsOf(Input<?> input, Batch batch) {

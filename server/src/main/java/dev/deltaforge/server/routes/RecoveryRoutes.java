@@ -50,6 +50,7 @@ public record RecoveryRoutes(
         new Route(PUT, "/v1/approvals/{hold}", ADMIN, limiters.adminTasks(), this::approve),
         new Route(GET, "/v1/versions/{version}/inputs", READ, limiters.reads(), this::inputs),
         // An input has fields that no table publishes, so a reader's token is not enough.
+        new Route(GET, "/v1/batches/{id}/refetch", ADMIN, limiters.streams(), this::refetch),
         new Route(GET, "/v1/inputs/{input}/records", ADMIN, limiters.adminTasks(), this::record),
         new Route(
             GET, "/v1/inputs/{input}/splits/{split}", ADMIN, limiters.openStreams(), this::split));
@@ -59,6 +60,12 @@ public record RecoveryRoutes(
     var given = new RequestParameters(request);
     int limit = Math.min(MOST_BATCHES, given.count("limit", USUAL_BATCHES, Integer.MAX_VALUE));
     Responses.json(request, service.batches(given.number("before").orElse(Long.MAX_VALUE), limit));
+  }
+
+  private void refetch(Context request) throws IOException {
+    var given = new RequestParameters(request);
+    int page = (int) Math.min(Integer.MAX_VALUE, given.number("page").orElse(0));
+    Responses.json(request, service.refetch(given.pathId(), page));
   }
 
   private void rollBack(Context request) throws IOException {

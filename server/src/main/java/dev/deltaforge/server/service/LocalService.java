@@ -26,6 +26,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.export.Exporter;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.ingest.ParseCall;
+import dev.deltaforge.formats.ingest.RefetchLists;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.deploy.BundleSweep;
 import dev.deltaforge.lifecycle.deploy.DeploymentRunner;
@@ -55,6 +56,7 @@ import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.protocol.Submitted.Refetch;
 import dev.deltaforge.protocol.TableSchema;
 import dev.deltaforge.protocol.Verification;
 import dev.deltaforge.store.Pin;
@@ -342,6 +344,15 @@ public class LocalService implements Service {
   @Override
   public BatchList batches(long before, int limit) {
     return store.listBatches(before, limit);
+  }
+
+  @Override
+  public Refetch refetch(String batchId, int page) {
+    if (store.acceptedAs(batchId).isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.NOT_FOUND, "No batch has the id '%s'.".formatted(batchId));
+    }
+    return new RefetchLists(store.storage(), batchId).page(page);
   }
 
   @Override

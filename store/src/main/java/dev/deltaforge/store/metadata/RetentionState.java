@@ -58,6 +58,7 @@ public record RetentionState(
    *
    * @param halts whether nothing at all may be deleted
    * @param freezes whether the files that every kept version is read from must stay
+   * @param keepsBatches whether the batches after this version must stay, with their files
    * @param branchAim null, unless this is the lease of a branch. Then it is the last version that
    *     the branch has tried to publish, or 0. Once it has tried, the lease outlasts its time until
    *     the fence can pass that version in one step.
@@ -68,10 +69,11 @@ public record RetentionState(
       Instant until,
       boolean halts,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean freezes,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsBatches,
       @JsonInclude(JsonInclude.Include.NON_NULL) Long branchAim,
       @JsonInclude(JsonInclude.Include.NON_NULL) Long seconds) {
     public static Lease ofBranch(long base, Instant until, long aim) {
-      return new Lease(base, until, false, false, aim, BRANCH_LEASE.toSeconds());
+      return new Lease(base, until, false, false, false, aim, BRANCH_LEASE.toSeconds());
     }
 
     private Lease lapsed() {
@@ -79,7 +81,7 @@ public record RetentionState(
     }
 
     private Lease endingAt(Instant end) {
-      return new Lease(version, end, halts, freezes, branchAim, seconds);
+      return new Lease(version, end, halts, freezes, keepsBatches, branchAim, seconds);
     }
 
     /** A lease that ends further off than its length was taken under a fast clock. */
