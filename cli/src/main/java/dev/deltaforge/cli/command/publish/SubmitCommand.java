@@ -120,7 +120,7 @@ public final class SubmitCommand extends WorkCommand {
             .limit(MOST_URLS)
             .map(url -> "\n  " + SkippedRecords.printable(url))
             .collect(Collectors.joining())
-        + (count > MOST_URLS ? "\n  and more, which --json lists." : "");
+        + (count > MOST_URLS ? "\n  and more, which `batches --refetch ID` lists." : "");
   }
 
   private static String skipped(Submitted accepted) {
