@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.zip.GZIPOutputStream;
@@ -122,6 +123,18 @@ abstract class TargetContract {
     Files.writeString(deletes.resolve("part-0.json"), "{\"id\": \"a\", \"text\": \"fox\"}");
 
     run("submit", target, deletes.getParent()).failed(2, "its folder 'deleted=true'");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFileThatIsStillOpenIsRefused() throws IOException {
+    Path dump = book.batch("a", "red fox");
+    try (var producer = Files.newOutputStream(dump, StandardOpenOption.APPEND)) {
+      producer.write('\n');
+
+      run("submit", target, dump).failed(2, "still open for writing");
+    }
+    assertThat(json("submit", target, dump).get("input_version").asInt()).isOne();
   }
 
   @Test

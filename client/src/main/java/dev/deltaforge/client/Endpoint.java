@@ -2,6 +2,7 @@ package dev.deltaforge.client;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.SendAgainException;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -165,6 +166,11 @@ final class Endpoint {
       }
       return response.get();
     } catch (ExecutionException e) {
+      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
+        if (cause instanceof SendAgainException ofTheBody) {
+          throw ofTheBody;
+        }
+      }
       throw e.getCause() instanceof IOException broken ? broken : new IOException(e.getCause());
     } finally {
       response.cancel(true);

@@ -6,11 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.BatchFiles;
+import dev.deltaforge.protocol.FileState;
 import dev.deltaforge.protocol.Headers;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.protocol.Submitted;
-import java.io.FileNotFoundException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,12 +125,11 @@ final class Uploads {
           failed. Nothing was accepted. Save its bytes to a file, and submit that."""
               .formatted(file));
     }
-    try {
-      return request.with("name", nameOf(file)).uploading(BodyPublishers.ofFile(file));
-    } catch (FileNotFoundException e) {
+    if (!Files.isReadable(file)) {
       throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "Cannot read %s. Nothing was accepted.".formatted(file), e);
+          ErrorCode.BAD_USAGE, "Cannot read %s. Nothing was accepted.".formatted(file));
     }
+    return request.with("name", nameOf(file)).uploading(FileBody.of(FileState.of(file)));
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
@@ -24,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -32,6 +34,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A prefix of an S3 bucket. */
 final class S3Storage implements Storage {
@@ -107,6 +110,7 @@ final class S3Storage implements Storage {
     forEachPage(
         prefix,
         page -> {
+          page.commonPrefixes().forEach(it -> refuseIfNameless(prefix, it.prefix(), wanted));
           page.contents()
               .forEach(
                   it ->
@@ -120,6 +124,31 @@ final class S3Storage implements Storage {
                           it.prefix().substring(start, it.prefix().length() - 1),
                           new FileStatus(FileStatus.Kind.FOLDER, 0, 0, 0)));
         });
+  }
+
+  /** A key is any text, but no path leads to one such as {@code a//b} or {@code a/./b}. */
+  private void refuseIfNameless(String folder, String keys, Predicate<String> wanted) {
+    if (!Set.of("/", "./", "../").contains(keys.substring(bucket.keysUnder(folder).length()))) {
+      return;
+    }
+    try {
+      for (S3Object object :
+          bucket
+              .client()
+              .listObjectsV2Paginator(it -> it.bucket(bucket.name()).prefix(keys))
+              .contents()) {
+        if (object.size() > 0
+            && Stream.of(object.key().substring(keys.length()).split("/", -1))
+                .allMatch(name -> name.matches("\\.{0,2}") || wanted.test(name))) {
+          throw BatchFiles.unreadable(
+              "s3://%s/%s".formatted(bucket.name(), object.key()),
+              "a part of its key is empty or only dots, so move it to a plain key",
+              null);
+        }
+      }
+    } catch (SdkException e) {
+      throw bucket.failure("list", folder, e);
+    }
   }
 
   @Override

@@ -19,10 +19,10 @@ final class DistantRequests {
   private static final String OWN = "WARC-Record-ID";
   private static final String OTHER = "WARC-Concurrent-To";
 
-  /** By their links, the methods of requests, and of responses that have been taken for a GET's. */
-  private final Map<Long, String> requests = new LinkedHashMap<>();
+  /** By their links, the requests, and the responses that have been taken for a page's. */
+  private final Map<Long, WarcRequest> requests = new LinkedHashMap<>();
 
-  private final Map<Long, String> responses = new LinkedHashMap<>();
+  private final Map<Long, WarcRequest> responses = new LinkedHashMap<>();
 
   static boolean areLinked(WarcRecord request, WarcRecord response) {
     return !Collections.disjoint(
@@ -30,36 +30,37 @@ final class DistantRequests {
   }
 
   /** Throws if it is too late, since its response has given a line. */
-  void add(WarcRecord request, String url, String method) throws IOException {
-    if (method.equals("GET")) {
+  void add(WarcRecord request, String url, WarcRequest asked) throws IOException {
+    if (asked.equals(WarcRequest.FOR_A_PAGE)) {
       return;
     }
     for (long link : linksOf(request, url, OWN, OTHER)) {
-      if (responses.containsKey(link)) {
+      if (responses.containsKey(link) && !asked.mayBeForThePage()) {
         throw new IOException(
             """
             it is the %s request of an earlier response, which would pass for the page. \
             Let each request come before its response, or next to it"""
-                .formatted(method));
+                .formatted(asked.method()));
       }
-      put(requests, link, method);
+      put(requests, link, asked);
     }
   }
 
-  /** Returns the empty string if it has seen no such request. */
-  String methodOf(WarcRecord response, String url) {
+  /** Returns {@link WarcRequest#NONE} if it has seen no such request. */
+  WarcRequest requestOf(WarcRecord response, String url) {
     if (requests.isEmpty()) {
-      return "";
+      return WarcRequest.NONE;
     }
     return linksOf(response, url, OTHER, OWN).stream()
         .map(requests::get)
         .filter(Objects::nonNull)
         .findFirst()
-        .orElse("");
+        .orElse(WarcRequest.NONE);
   }
 
   void takeForGet(WarcRecord response, String url) {
-    linksOf(response, url, OTHER, OWN).forEach(link -> put(responses, link, "GET"));
+    linksOf(response, url, OTHER, OWN)
+        .forEach(link -> put(responses, link, WarcRequest.FOR_A_PAGE));
   }
 
   /** Hashes the ids that these headers give of the request and of the response. */
@@ -73,8 +74,8 @@ final class DistantRequests {
         .toList();
   }
 
-  private static void put(Map<Long, String> recent, long link, String method) {
-    recent.put(link, method);
+  private static void put(Map<Long, WarcRequest> recent, long link, WarcRequest asked) {
+    recent.put(link, asked);
     if (recent.size() > MOST_LINKS) {
       recent.remove(recent.keySet().iterator().next());
     }

@@ -5,8 +5,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.formats.convert.WarcCapture.Head;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -54,21 +52,22 @@ public final class FetchStamps {
    *
    * @param tagsAnyStatus as release 0.3.0 did, whose batches may be repeated
    */
-  static Stamp ofAnswer(MessageHeaders warc, WarcCapture capture, boolean tagsAnyStatus) {
+  static Stamp ofAnswer(MessageHeaders warc, WarcCapture capture, WarcDates dates, boolean tagsAnyStatus) {
     Head head = capture.head();
     boolean hasTags = tagsAnyStatus || head.status() < 300;
     long digest = digestOf(warc);
     return stampOf(
         warc,
+        dates,
         digest,
         capture.kind() == WarcCapture.Kind.PAGE ? decoded(digest, head) : 0,
         hasTags ? etagOf(head.headers().first("ETag")) : 0,
         hasTags ? modifiedOf(head) : 0,
-        fetchedAt(timeIn(warc, "WARC-Date").orElse(Instant.EPOCH)));
+        fetchedAt(dates.timeIn(warc, "WARC-Date").orElse(Instant.EPOCH)));
   }
 
   /** Returns the stamp of a revisit record or a 304. */
-  static Stamp ofRevisit(MessageHeaders warc, Head head, boolean isOfOtherUrl) {
+  static Stamp ofRevisit(MessageHeaders warc, Head head, boolean isOfOtherUrl, WarcDates dates) {
     boolean isPage = WarcCapture.HTML.contains(WarcCapture.mediaType(head.headers()));
     // A 304 may have a server's default type, and the digest of its own empty body.
     boolean isFull = head.status() == 200;
@@ -76,13 +75,14 @@ public final class FetchStamps {
     long ofAPage = isFull && isPage ? OF_A_PAGE : 0;
     long named = isFull && isPage ? decoded(digest, head) : digest;
     if (named != 0 || isOfOtherUrl) {
-      return stampOf(warc, named, ofAPage, isOfOtherUrl ? OF_OTHER_URL : 0);
+      return stampOf(warc, dates, named, ofAPage, isOfOtherUrl ? OF_OTHER_URL : 0);
     }
     long etag = etagOf(head.headers().first("ETag").or(() -> warc.first("WARC-Etag")));
     return stampOf(
         warc,
+        dates,
         etag != 0 ? etag : modifiedOf(head),
-        timeIn(warc, "WARC-Refers-To-Date").map(FetchStamps::fetchedAt).orElse(0L),
+        dates.timeIn(warc, "WARC-Refers-To-Date").map(FetchStamps::fetchedAt).orElse(0L),
         ofAPage);
   }
 
@@ -133,8 +133,9 @@ public final class FetchStamps {
   }
 
   /** A validator of 0 is left out. */
-  private static Stamp stampOf(MessageHeaders warc, long... validators) {
-    return timeIn(warc, "WARC-Date")
+  private static Stamp stampOf(MessageHeaders warc, WarcDates dates, long... validators) {
+    return dates
+        .timeIn(warc, "WARC-Date")
         .map(Stamp::ofTime)
         .orElse(Stamp.NONE)
         .withValidators(LongStream.of(validators).filter(it -> it != 0).toArray());
@@ -168,13 +169,5 @@ public final class FetchStamps {
 
   private static long validator(String text, long kind) {
     return (HASH.hashCharsToLong(text) << KIND_BITS) | kind;
-  }
-
-  private static Optional<Instant> timeIn(MessageHeaders warc, String header) {
-    try {
-      return warc.first(header).map(text -> OffsetDateTime.parse(text).toInstant());
-    } catch (DateTimeParseException garbled) {
-      return Optional.empty();
-    }
   }
 }

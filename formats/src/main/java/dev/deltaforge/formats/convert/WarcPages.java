@@ -12,8 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.netpreserve.jwarc.MessageHeaders;
 
 /**
@@ -25,8 +23,6 @@ import org.netpreserve.jwarc.MessageHeaders;
 public final class WarcPages implements FieldChunker.Records {
   private static final int LONGEST_URL = 1 << 20;
   private static final String TARGET = "WARC-Target-URI";
-  private static final int LONGEST_METHOD = 16;
-  private static final Pattern METHOD = Pattern.compile("[A-Z]+(?= )");
 
   /** The readers of an archive and of its compression look less far past a record than this. */
   private static final int READ_AHEAD = 1 << 20;
@@ -41,7 +37,7 @@ public final class WarcPages implements FieldChunker.Records {
   private final Consumer<SkippedRecords> onSkipped;
   private final HeapLimits limits;
   private boolean deletesOnlyMissingPages;
-  private boolean tagsAnyStatus;
+  private boolean isOfEarlierRelease;
   private InputStream in;
   private WarcRecord.Reader archive;
   private final DistantRequests requests = new DistantRequests();
@@ -57,13 +53,13 @@ public final class WarcPages implements FieldChunker.Records {
   /** How many of the crawler's notes, which give no line, came before that one. */
   private int notesPassed;
 
-  /** A record that has been begun, and its method if it is a request. */
-  private record Entry(WarcRecord record, BlockCheck check, String method) {
-    static final Entry NONE = new Entry(null, null, "");
+  /** A record that has been begun, and what it asks for if it is a request. */
+  private record Entry(WarcRecord record, BlockCheck check, WarcRequest request) {
+    static final Entry NONE = new Entry(null, null, WarcRequest.NONE);
 
     /** Returns whether it is the request of a response beside it, as far as they tell. */
     boolean asksFor(WarcRecord response) {
-      return !method.isEmpty()
+      return request.isKnown()
           && urlsIn(record, TARGET).equals(urlsIn(response, TARGET))
           && mayName(record, response)
           && mayName(response, record);
@@ -114,10 +110,14 @@ public final class WarcPages implements FieldChunker.Records {
     return this;
   }
 
-  /** Says whether an error's ETag and date are validators, as they were in release 0.3.0. */
-  public WarcPages taggingAnyStatus(boolean tags) {
-    tagsAnyStatus = tags;
+  /** If asked, it ignores a request's headers and a date without an offset, as 0.3.0 did. */
+  public WarcPages ofEarlierRelease(boolean isAsked) {
+    isOfEarlierRelease = isAsked;
     return this;
+  }
+
+  private WarcDates dates() {
+    return isOfEarlierRelease ? WarcDates.WITH_OFFSET : WarcDates.ANY;
   }
 
   @Override
@@ -137,15 +137,15 @@ public final class WarcPages implements FieldChunker.Records {
       List<String> urls = urlsIn(entry.record(), TARGET);
       boolean isOnWeb = !urls.isEmpty() && urls.get(0).regionMatches(true, 0, "http", 0, 4);
       List<NamedValue> fields = List.of();
-      if (isOnWeb && !entry.method().isEmpty()) {
-        requests.add(entry.record(), urls.get(0), entry.method());
+      if (isOnWeb && entry.request().isKnown()) {
+        requests.add(entry.record(), urls.get(0), entry.request());
       }
       if (isOnWeb) {
         fields = fieldsOf(entry.record(), urls, outgrow, entry.check());
       } else {
         entry.check().finish();
       }
-      before = entry.method().isEmpty() ? Entry.NONE : entry;
+      before = entry.request().isKnown() ? entry : Entry.NONE;
       return fields;
     } catch (RuntimeException e) {
       throw Corruption.of(e);
@@ -166,36 +166,39 @@ public final class WarcPages implements FieldChunker.Records {
     BlockCheck check = new BlockCheck(record);
     check.checkHeader();
     if (record.headers().contains("WARC-Type", "request")) {
-      check.begin(record.body().stream().readNBytes(LONGEST_METHOD));
+      check.begin(
+          record.body().stream()
+              .readNBytes((int) Math.min(record.body().size(), WarcRequest.LONGEST_HEADER)));
     }
-    Matcher method = METHOD.matcher(new String(check.start(), UTF_8));
-    return new Entry(record, check, method.lookingAt() ? method.group() : "");
+    WarcRequest request = WarcRequest.of(check.start());
+    return new Entry(record, check, isOfEarlierRelease ? request.byMethodAlone() : request);
   }
 
   /**
    * Some crawlers write a request before its response, others after it, and some write none.
-   * Returns the empty string if it is not next to it.
+   * Returns {@link WarcRequest#NONE} if it is not next to it.
    */
-  private String nearestMethodOf(WarcRecord response) {
+  private WarcRequest nearestRequestOf(WarcRecord response) {
     if (before.asksFor(response)) {
-      return before.method();
+      return before.request();
     }
     lookAhead();
-    return methodAhead(response);
+    return requestAhead(response);
   }
 
-  /** Returns the method of a request that is further away, and names the response or is named. */
-  private String distantMethodOf(WarcRecord response, String url, WarcCapture capture) {
-    String method = requests.methodOf(response, url);
-    while (method.isEmpty() && notesPassed < MOST_NOTES && ahead != null && ahead.isShortNote()) {
+  /** Returns a request that is further away, and names the response or is named. */
+  private WarcRequest distantRequestOf(WarcRecord response, String url, WarcCapture capture) {
+    WarcRequest request = requests.requestOf(response, url);
+    while (!request.isKnown() && notesPassed < MOST_NOTES && ahead != null && ahead.isShortNote()) {
       lookAhead();
-      method = ahead != null && ahead.isLinkedTo(response) ? methodAhead(response) : "";
+      request =
+          ahead != null && ahead.isLinkedTo(response) ? requestAhead(response) : WarcRequest.NONE;
     }
-    if (method.isEmpty()
+    if (!request.isKnown()
         && (capture.kind() == WarcCapture.Kind.PAGE || capture.kind() == WarcCapture.Kind.GONE)) {
       requests.takeForGet(response, url);
     }
-    return method.isEmpty() ? "GET" : method;
+    return request.isKnown() ? request : WarcRequest.FOR_A_PAGE;
   }
 
   /** Begins the next record, after finishing the note that is {@link #ahead}, if there is one. */
@@ -213,13 +216,13 @@ public final class WarcPages implements FieldChunker.Records {
     }
   }
 
-  private String methodAhead(WarcRecord response) {
+  private WarcRequest requestAhead(WarcRecord response) {
     if (ahead == null || !ahead.asksFor(response)) {
-      return "";
+      return WarcRequest.NONE;
     }
-    String method = ahead.method();
-    ahead = new Entry(ahead.record(), ahead.check(), "");
-    return method;
+    WarcRequest request = ahead.request();
+    ahead = new Entry(ahead.record(), ahead.check(), WarcRequest.NONE);
+    return request;
   }
 
   private WarcRecord first() throws IOException {
@@ -253,13 +256,11 @@ public final class WarcPages implements FieldChunker.Records {
     }
     String type = record.headers().first("WARC-Type").orElse("");
     boolean isResponse = type.equals("response") || type.equals("revisit");
-    String nearest = isResponse ? nearestMethodOf(record) : "GET";
-    String method = nearest.isEmpty() ? distantMethodOf(record, url, capture) : nearest;
-    if (!method.equals("GET")) {
-      capture =
-          method.equals("HEAD")
-              ? capture.discarded("it answers a HEAD request")
-              : WarcCapture.SILENT;
+    WarcRequest nearest = isResponse ? nearestRequestOf(record) : WarcRequest.FOR_A_PAGE;
+    capture = (nearest.isKnown() ? nearest : distantRequestOf(record, url, capture)).judge(capture);
+    if ((capture.kind() == WarcCapture.Kind.PAGE || capture.kind() == WarcCapture.Kind.GONE)
+        && dates().isGarbledIn(record.headers())) {
+      capture = WarcCapture.failed("its WARC-Date cannot be read");
     }
     if (deletesOnlyMissingPages
         && capture.kind() == WarcCapture.Kind.GONE
@@ -275,17 +276,18 @@ public final class WarcPages implements FieldChunker.Records {
     return switch (capture.kind()) {
       case PAGE ->
           List.of(
-              key.stamped(FetchStamps.ofAnswer(warc, capture, tagsAnyStatus)),
+              key.stamped(FetchStamps.ofAnswer(warc, capture, dates(), isOfEarlierRelease)),
               NamedValue.ofText("html", capture.html()));
       case GONE ->
           List.of(
-              key.stamped(FetchStamps.ofAnswer(warc, capture, tagsAnyStatus)),
+              key.stamped(FetchStamps.ofAnswer(warc, capture, dates(), isOfEarlierRelease)),
               NamedValue.ofTrue(deleteMarker));
       case UNCHANGED -> {
         onSkipped.accept(SkippedRecords.ofUnchanged(capture.reason(), url));
         boolean isOfOtherUrl =
             !urlsIn(record, "WARC-Refers-To-Target-URI").stream().allMatch(url::equals);
-        yield List.of(key.stamped(FetchStamps.ofRevisit(warc, capture.head(), isOfOtherUrl)));
+        yield List.of(
+            key.stamped(FetchStamps.ofRevisit(warc, capture.head(), isOfOtherUrl, dates())));
       }
       case FAILED -> {
         onSkipped.accept(SkippedRecords.ofFailed(capture.reason(), url));

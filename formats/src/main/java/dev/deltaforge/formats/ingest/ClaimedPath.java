@@ -3,6 +3,7 @@ package dev.deltaforge.formats.ingest;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.formats.source.StoredFile;
 import dev.deltaforge.protocol.BatchFiles;
+import dev.deltaforge.protocol.FileState;
 import dev.deltaforge.store.clean.TakenList;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
@@ -73,7 +74,7 @@ record ClaimedPath(
   }
 
   DeltaForgeException changed() {
-    return FileSources.changed(found);
+    return FileState.changed(found);
   }
 
   private boolean isAllIn(Map<String, FileStatus> now) {

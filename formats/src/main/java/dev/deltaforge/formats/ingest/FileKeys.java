@@ -10,6 +10,7 @@ import dev.deltaforge.formats.stream.BulkStream;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadReadAhead;
 import dev.deltaforge.protocol.BatchFiles;
+import dev.deltaforge.protocol.FileState;
 import dev.deltaforge.store.metadata.RequestKeys;
 import java.io.File;
 import java.io.FileInputStream;
@@ -73,7 +74,7 @@ public final class FileKeys {
     } catch (IOException | DeltaForgeException unreadable) {
       // It was readable when it was listed.
     }
-    throw FileSources.changed(listed.name());
+    throw FileState.changed(listed.name());
   }
 
   private static String keyOf(

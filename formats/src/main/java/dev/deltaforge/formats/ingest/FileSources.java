@@ -7,18 +7,23 @@ import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.LocalFile;
 import dev.deltaforge.formats.source.StoredFile;
 import dev.deltaforge.protocol.BatchFiles;
+import dev.deltaforge.protocol.FileState;
 import dev.deltaforge.protocol.TableLogs;
+import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Storage;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -31,7 +36,7 @@ final class FileSources {
 
   /** How a disk, HDFS and S3 say that a path cannot be listed by this user, or by anybody. */
   private static final Pattern NOT_FOR_US =
-      Pattern.compile("NotDirectoryException|AccessDenied|AccessControlException");
+      Pattern.compile("NotDirectoryException|AccessDenied|AccessControlException|answered 403");
 
   private final Storage store;
   private final InboxClaim inbox;
@@ -39,6 +44,8 @@ final class FileSources {
 
   /** The files at URLs outside the inbox as they were before they were read, by their storage. */
   private final Map<String, List<StoredFile>> stored = new HashMap<>();
+
+  private final List<FileState> local = new ArrayList<>();
 
   FileSources(Storage store, InboxClaim inbox, boolean refusesTables) {
     this.refusesTables = refusesTables;
@@ -66,6 +73,7 @@ final class FileSources {
   /** Throws if a file is no longer what it was, since only as many bytes were read as it had. */
   void checkUnchanged() {
     inbox.checkUnchanged();
+    local.forEach(FileState::checkUnchanged);
     stored.forEach(
         (location, files) -> {
           try (Storage storage = store.beside(location)) {
@@ -74,7 +82,7 @@ final class FileSources {
                     .confirm(() -> storage.each(files, it -> it.isUnchangedIn(storage)))
                     .indexOf(false);
             if (changed >= 0) {
-              throw changed(files.get(changed).name());
+              throw FileState.changed(files.get(changed).name());
             }
           }
         });
@@ -82,10 +90,11 @@ final class FileSources {
 
   /** Throws if one of the files has a writer. HDFS does not even know the size of such a file. */
   static void checkClosed(Storage storage, List<StoredFile> files) {
-    checkNoWriter(storage, files.stream().map(StoredFile::path).toList());
+    checkNoWriter(storage, files.stream().map(StoredFile::path).toList(), "");
   }
 
-  static void checkNoWriter(Storage storage, List<String> paths) {
+  /** The message puts {@code prefix} before a path. */
+  static void checkNoWriter(Storage storage, List<String> paths, String prefix) {
     List<String> open = storage.openForWriting(paths);
     if (!open.isEmpty()) {
       throw new SendAgainException(
@@ -94,23 +103,20 @@ final class FileSources {
           %s is still open for writing. None of the batch was accepted. \
           Submit it once its producer has closed it.%s"""
               .formatted(
-                  open.get(0),
+                  prefix + open.get(0),
                   BatchFiles.isUrl(storage.location())
                       ? " If that has died, close it with `hdfs debug recoverLease -path FILE`."
                       : ""));
     }
   }
 
-  static DeltaForgeException changed(String name) {
-    return new SendAgainException(
-        ErrorCode.BAD_USAGE,
-        "%s changed while it was read. None of the batch was accepted. Submit it once it is whole."
-            .formatted(name));
-  }
-
   /** Returns the file at a path, or the files under it. */
   static List<StoredFile> under(Storage storage, String path) {
-    return fileAt(storage, path).map(List::of).orElseGet(() -> inFolder(storage, path));
+    Optional<StoredFile> file = fileAt(storage, path);
+    // Some tools mark a folder of a bucket by an empty object of the same name.
+    boolean mayBeFolder = file.isEmpty() || (file.get().size() == 0 && storage.folders().isEmpty());
+    List<StoredFile> files = mayBeFolder ? inFolder(storage, path) : List.of();
+    return files.isEmpty() ? file.stream().toList() : files;
   }
 
   /** Returns nothing for a folder. */
@@ -126,7 +132,19 @@ final class FileSources {
 
   private static List<StoredFile> inFolder(Storage storage, String path) {
     String prefix = path.isEmpty() ? "" : path + "/";
-    List<String> entries = storage.list(path);
+    List<String> entries = new ArrayList<>();
+    // In a bucket, one name may be both an object's and a folder's.
+    Set<String> folders = new HashSet<>();
+    if (storage.folders().isPresent()) {
+      entries.addAll(storage.list(path));
+    } else {
+      storage.describeEach(
+          path,
+          BatchFiles::isData,
+          (name, it) -> (it.kind() == FileStatus.Kind.FOLDER ? folders : entries).add(name));
+      entries.removeAll(folders);
+      entries.addAll(folders);
+    }
     List<String> names = entries.stream().filter(BatchFiles::isData).sorted().toList();
     for (String name : names) {
       if (name.indexOf(UNDECODABLE) >= 0
@@ -138,7 +156,9 @@ final class FileSources {
     List<StoredFile> files = new ArrayList<>();
     for (int i = 0; i < names.size(); i++) {
       String child = prefix + names.get(i);
-      found.get(i).ifPresentOrElse(files::add, () -> files.addAll(inFolder(storage, child)));
+      boolean isFolder = found.get(i).isEmpty() || folders.contains(names.get(i));
+      found.get(i).filter(it -> !isFolder || it.size() > 0).ifPresent(files::add);
+      files.addAll(isFolder ? inFolder(storage, child) : List.of());
     }
     return files;
   }
@@ -167,6 +187,7 @@ final class FileSources {
         TableLogs.checkNoneAbove(files);
       }
       files.forEach(inbox::watch);
+      local.addAll(OpenFiles.statesIfClosed(files));
       return files.stream()
           .<FileSource>map(
               file ->
@@ -219,20 +240,22 @@ final class FileSources {
   /** Refuses the files of a table with a log. Their paths in the storage start with this prefix. */
   static void checkNoTable(Storage storage, String prefix, List<StoredFile> files) {
     TableLogs tables =
-        new TableLogs(path -> storage.stamp(path).isPresent(), path -> namesIn(storage, path));
+        new TableLogs(
+            path -> unlessDenied(() -> storage.stamp(path).isPresent(), false),
+            path -> unlessDenied(() -> storage.list(path), List.of()));
     files.forEach(file -> tables.checkNoneAbove(prefix + file.path()));
   }
 
   /** What lies beside a batch need not be a folder, nor be readable. */
-  private static List<String> namesIn(Storage storage, String path) {
+  private static <T> T unlessDenied(Supplier<T> look, T otherwise) {
     try {
-      return storage.list(path);
+      return look.get();
     } catch (DeltaForgeException e) {
       if (!NOT_FOR_US.matcher(e.getMessage()).find()) {
         // An outage does not show that the table has no log.
         throw e;
       }
-      return List.of();
+      return otherwise;
     }
   }
 

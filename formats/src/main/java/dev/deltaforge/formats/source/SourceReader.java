@@ -91,7 +91,7 @@ public final class SourceReader implements Closeable {
           new FieldChunker(
               () ->
                   new WarcPages(bytes, source::gather, input.deleteMarker(), onSkipped, limits)
-                      .taggingAnyStatus(reading.isOfEarlierRelease())
+                      .ofEarlierRelease(reading.isOfEarlierRelease())
                       .deletingOnlyMissingPages(reading == Reading.REPEAT_OF_RELEASE_0_2),
               buffers,
               borrower);

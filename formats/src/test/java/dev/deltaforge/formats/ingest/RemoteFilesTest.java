@@ -130,6 +130,24 @@ public class RemoteFilesTest extends SiteTest {
     assertRefused(() -> submit("", "a.jsonl"), BAD_USAGE, "changed while it was read");
   }
 
+  @Test
+  void aLocalFileIsRefusedUntilItsWriterClosesIt() throws IOException {
+    try (var writer = Files.newBufferedWriter(site.folder.resolve("dump.jsonl"))) {
+      writer.append(page("a", "the first of many")).flush();
+      assertRefused(() -> site.submit("dump.jsonl"), BAD_USAGE, "dump.jsonl is still open");
+    }
+    site.submit("dump.jsonl");
+    assertThat(site.publish()).containsOnlyKeys("a");
+  }
+
+  @Test
+  void aLocalFileThatChangesWhileItIsReadIsRefused() throws IOException {
+    Path file = site.file("a.jsonl", page("a", "first"));
+    whileParsing = () -> assertThat(file.toFile().setLastModified(1000)).isTrue();
+
+    assertRefused(() -> site.submit("a.jsonl"), BAD_USAGE, "changed while it was read");
+  }
+
   /** Its reader has a connection of its own, which may reach a deposed NameNode. */
   @Test
   void aFileIsNotReadIfItIsNotTheOneThatWasListed() throws IOException {

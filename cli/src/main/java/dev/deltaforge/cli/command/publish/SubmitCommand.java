@@ -6,7 +6,7 @@ import dev.deltaforge.cli.terminal.Words;
 import dev.deltaforge.client.Client;
 import dev.deltaforge.client.Service;
 import dev.deltaforge.formats.convert.SkippedRecords;
-import dev.deltaforge.formats.ingest.OpenInboxFiles;
+import dev.deltaforge.formats.ingest.OpenFiles;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Kind;
@@ -87,7 +87,7 @@ public final class SubmitCommand extends WorkCommand {
     try (ProgressLine progress = new ProgressLine(err())) {
       progress.show("Reading the batch");
       if (service instanceof Client) {
-        OpenInboxFiles.refuseAmong(batch.locations());
+        OpenFiles.refuseAmong(batch.locations());
       }
       accepted = service.submit(batch);
     }

@@ -1,0 +1,109 @@
+package dev.deltaforge.formats.convert;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.deltaforge.formats.convert.WarcCapture.Kind;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.netpreserve.jwarc.HttpParser;
+import org.netpreserve.jwarc.MessageHeaders;
+
+/**
+ * What a request of a web archive asked for. A page's scripts may ask its own URL for data, and the
+ * answer to that says nothing of the page.
+ */
+record WarcRequest(String method, Wish wish) {
+  static final WarcRequest NONE = new WarcRequest("", Wish.PAGE);
+  static final WarcRequest FOR_A_PAGE = new WarcRequest("GET", Wish.PAGE);
+
+  /** Web servers refuse longer ones. */
+  static final int LONGEST_HEADER = 64 << 10;
+
+  private static final int LONGEST_METHOD = 16;
+  private static final Pattern METHOD = Pattern.compile("[A-Z]+(?= )");
+  private static final Pattern UNWANTED = Pattern.compile(";\\s*q=0(\\.0*)?\\s*(;|$)");
+
+  enum Wish {
+    PAGE,
+    /** JSON, or else anything. Scripts ask so, but also crawlers that use their libraries. */
+    RATHER_JSON,
+    /** A browser says that a script has asked. */
+    SCRIPTED,
+    NO_HTML,
+    PIECE_OF_HTML
+  }
+
+  /** Returns {@link #NONE} unless the block starts a request. */
+  static WarcRequest of(byte[] block) {
+    Matcher method =
+        METHOD.matcher(new String(block, 0, Math.min(block.length, LONGEST_METHOD), ISO_8859_1));
+    if (!method.lookingAt()) {
+      return NONE;
+    }
+    HttpParser parser = new HttpParser();
+    parser.lenientRequest();
+    parser.parse(ByteBuffer.wrap(block));
+    return new WarcRequest(method.group(), wishOf(parser.headers()));
+  }
+
+  private static Wish wishOf(MessageHeaders headers) {
+    List<String> types =
+        headers.all("Accept").stream()
+            .flatMap(it -> Stream.of(it.toLowerCase(Locale.ROOT).split(",", -1)))
+            .filter(it -> it.contains("/") && !UNWANTED.matcher(it).find())
+            .map(it -> it.split(";", 2)[0].strip())
+            .toList();
+    boolean namesHtml =
+        types.contains("text/*") || types.stream().anyMatch(WarcCapture.HTML::contains);
+    if (headers.all("X-Requested-With").stream().anyMatch("XMLHttpRequest"::equalsIgnoreCase)
+        || Stream.of("HX-Request", "X-PJAX", "Turbo-Frame")
+            .anyMatch(name -> headers.first(name).isPresent())) {
+      return Wish.PIECE_OF_HTML;
+    } else if (!types.isEmpty() && !namesHtml && !types.contains("*/*")) {
+      return Wish.NO_HTML;
+    } else if (headers.all("Sec-Fetch-Dest").contains("empty")) {
+      return Wish.SCRIPTED;
+    }
+    return !namesHtml && types.contains("application/json") ? Wish.RATHER_JSON : Wish.PAGE;
+  }
+
+  boolean isKnown() {
+    return !method.isEmpty();
+  }
+
+  /** Returns whether a crawler that wants the page may have sent it. */
+  boolean mayBeForThePage() {
+    return method.equals("GET") && (wish == Wish.PAGE || wish == Wish.RATHER_JSON);
+  }
+
+  WarcRequest byMethodAlone() {
+    return new WarcRequest(method, Wish.PAGE);
+  }
+
+  /** Returns what its answer says of the page. */
+  WarcCapture judge(WarcCapture answer) {
+    if (!method.equals("GET")) {
+      return method.equals("HEAD")
+          ? answer.discarded("it answers a HEAD request")
+          : WarcCapture.SILENT;
+    } else if (answer.kind() == Kind.PAGE && wish == Wish.PIECE_OF_HTML) {
+      return answer.discarded("it answers a script, and may be only a piece of the page");
+    }
+    return answer.kind() == Kind.GONE && explains(answer.head()) ? WarcCapture.SILENT : answer;
+  }
+
+  /** Returns whether a page that exists could have given this answer, which is no page. */
+  private boolean explains(WarcCapture.Head answer) {
+    boolean isData = answer.status() / 100 == 2 || answer.status() == 406;
+    return switch (wish) {
+      case PAGE -> false;
+      case RATHER_JSON -> isData && WarcCapture.mediaType(answer.headers()).endsWith("json");
+      case SCRIPTED, PIECE_OF_HTML -> isData;
+      case NO_HTML -> true;
+    };
+  }
+}

@@ -1,0 +1,89 @@
+package dev.deltaforge.formats.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Archives of browsers and of home-made crawlers. */
+class MisreadWarcTest extends SiteTest {
+  private static final String URL = "http://shop.test/items";
+  private static final String MARCH = "2020-03-01T10:00:00Z";
+  private static final String PAGE = response(MARCH, 200, "text/html", "page");
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Accept: application/json                  | 200 | application/json | page
+          Accept: application/json                  | 406 | text/html        | page
+          Accept: application/json, text/html;q=0   | 200 | application/json | page
+          Accept: application/json, text/plain, */* | 200 | application/json | page
+          Sec-Fetch-Dest: empty                     | 200 | text/x-component | page
+          X-Requested-With: XMLHttpRequest          | 200 | text/html        | page
+          HX-Request: true                          | 200 | text/html        | page
+          Accept: application/json                  | 200 | text/html        | other
+          Sec-Fetch-Dest: empty                     | 200 | text/html        | other
+          X-Requested-With: com.android.browser     | 200 | text/html        | other
+          Accept: application/json, text/plain, */* | 404 | application/json |
+          Accept: application/json, text/plain, */* | 200 | application/pdf  |
+          Sec-Fetch-Dest: empty                     | 404 | text/html        |
+          Accept: */*                               | 200 | application/json |
+          Accept: Text/HTML, application/json;q=0.9 | 200 | application/json |
+          Accept:                                   | 404 | text/html        |
+          """)
+  void anAnswerCountsAsFarAsItsRequestAskedForThePage(
+      String header, int status, String type, String html) throws IOException {
+    String request = record("request", MARCH, "GET /items HTTP/1.1\r\n" + header + "\r\n\r\n");
+    String answer = response(MARCH, status, type, "other");
+    String plain = record("request", MARCH, "GET /items HTTP/1.1\r\n\r\n");
+    for (String archive :
+        new String[] {plain + PAGE + request + answer, PAGE + plain + answer + request}) {
+      site.file("a.warc", archive);
+      site.submit("a.warc");
+      assertThat(site.publish().get(URL)).isEqualTo(html);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2020-01-05T10:00:00.123456",
+        "2020-01-05 10:00:00+00:00",
+        "2020-01-05T10:00:00+0100",
+        "2020-01-05",
+        "2020-01",
+        "20200105100000",
+        "Sun, 5 Jan 2020 10:00:00 GMT"
+      })
+  void anOlderFetchLosesHoweverItsDateIsWritten(String date) throws IOException {
+    site.file("a.warc", PAGE + response(date, 200, "text/html", "January"));
+
+    assertThat(site.submit("a.warc").skipped()).isZero();
+    assertThat(site.publish()).containsEntry(URL, "page");
+  }
+
+  @Test
+  void aFetchWhoseDateCannotBeReadIsReportedAndLeavesThePage() throws IOException {
+    site.file("a.warc", PAGE + response("05/01/2020", 404, "text/html", ""));
+
+    assertThat(site.submit("a.warc").skipped()).isOne();
+    assertThat(site.publish()).containsEntry(URL, "page");
+  }
+
+  private static String response(String date, int status, String type, String body) {
+    return record(
+        "response",
+        date,
+        "HTTP/1.1 %d X\r\nContent-Type: %s\r\n\r\n%s".formatted(status, type, body));
+  }
+
+  private static String record(String type, String date, String block) {
+    return "WARC/1.1\r\nWARC-Type: %s\r\nWARC-Target-URI: %s\r\nWARC-Date: %s\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n"
+        .formatted(type, URL, date, block.length(), block);
+  }
+}
