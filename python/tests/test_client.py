@@ -8,9 +8,11 @@ import signal
 import subprocess
 import tempfile
 import unittest
+import unittest.mock
 from pathlib import Path
 
 from deltaforge import Client, DeltaForgeError, Position
+from deltaforge._servers import Request
 
 COMMAND = os.environ["DELTAFORGE"]
 
@@ -65,6 +67,20 @@ class ClientTest(unittest.TestCase):
             self.assertEqual(sorted((row["word"], row["count"]) for row in found), expected)
         self.assertEqual(client.get("words", "all", at_least=0).rows, [{"word": "all", "count": 2999}])
         self.assertEqual(client.get("words", "all", version=1).rows, [{"word": "all", "count": 3000}])
+
+    def test_a_file_that_changes_during_its_upload_is_not_accepted(self) -> None:
+        client = self.connect("off")
+        file = self.folder / "a.csv"
+        file.write_text("id,text\na,cut")
+        upload = client._upload
+
+        def grow_first(request: Request) -> object:
+            file.write_text("id,text\na,cut short")
+            return upload(request)
+
+        with unittest.mock.patch.object(client, "_upload", grow_first):
+            self.assertRaisesRegex(DeltaForgeError, "changed while", client.submit, file)
+        self.assertEqual(client.submit(file)["input_version"], 1)
 
     def test_a_batch_counts_once_though_servers_freeze_and_die(self) -> None:
         client = self.connect("off", "off", "off")

@@ -17,6 +17,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import IO, Any, NamedTuple, Union
 
+from ._files import UnchangingFile
 from ._lines import Row, line_of, parse, text_of
 from ._servers import DeltaForgeError, Failover, NoVerdict, Request, Server
 
@@ -286,7 +287,7 @@ def _opened(content: Content) -> Iterator[tuple[IO[bytes], str | None]]:
     """Yields bytes that can be sent again, and the name that tells their format."""
     with tempfile.SpooledTemporaryFile(MOST_BYTES_IN_MEMORY) as copy:
         if isinstance(content, (str, os.PathLike)):
-            with open(content, "rb") as file:
+            with UnchangingFile(content) as file:
                 if not file.seekable():
                     shutil.copyfileobj(file, copy)
                 yield file if file.seekable() else copy, _name_of(content)

@@ -12,6 +12,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Queue;
@@ -59,6 +60,18 @@ class S3StoreTest extends BucketStoreTest {
     assertThat(reported.get("get").asInt()).isBetween(1, requests.size());
     json("verify", store);
     assertThat(requests).anyMatch(readsData);
+  }
+
+  @Test
+  void aBatchNeedsNoRightsAboveItsFolder() throws IOException {
+    Storage.at(bucket)
+        .putIfAbsent("teams/ours/a.jsonl", Files.readAllBytes(book.batch("a", "red hen")));
+    S3Server.shared()
+        .relay()
+        .rule(it -> it.target().matches(".*/teams/[._].*") ? Relay.Fate.DENY : Relay.Fate.PASS);
+
+    assertThat(json("submit", store, bucket + "/teams/ours").get("duplicate").asBoolean())
+        .isFalse();
   }
 
   /** Every copy's charter is rewritten, and if the store moves on, its retention log too. */

@@ -102,6 +102,21 @@ class ClientTest {
   }
 
   @Test
+  void aFileThatChangesDuringItsUploadNeverArrivesWhole(@TempDir Path folder) throws IOException {
+    Path file = Files.writeString(folder.resolve("a.csv"), "id,n\na,12");
+    URI failing =
+        serve(
+            call -> {
+              Files.writeString(file, "id,n\na,123456\n");
+              call.close();
+            });
+    Client client = client(failing, serve(call -> reply(call, 200, ACCEPTED)));
+
+    assertThatThrownBy(() -> client.submit(NewBatch.of("crawl"), List.of(file)))
+        .hasMessageContaining("a.csv changed while it was read");
+  }
+
+  @Test
   void otherJsonIsNoAcknowledgement(@TempDir Path folder) throws IOException {
     Client client = client(serve(call -> reply(call, 200, "{\"status\": \"down\"}")));
     Path file = Files.writeString(folder.resolve("a.jsonl"), "");

@@ -21,6 +21,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 class S3StorageTest extends S3Contract {
   S3StorageTest() {
@@ -89,6 +94,34 @@ class S3StorageTest extends S3Contract {
 
     assertThat(storage.list("a")).containsExactly("file");
     assertThat(wasCut).isTrue();
+  }
+
+  /** No server that keeps its objects as files can hold these keys. */
+  @Test
+  void dataUnderAKeyWithAnEmptyPartIsNotLeftOut() {
+    S3Client client =
+        new S3Client() {
+          @Override
+          public ListObjectsV2Response listObjectsV2(ListObjectsV2Request request) {
+            var page = ListObjectsV2Response.builder();
+            return request.delimiter() == null
+                ? page.contents(S3Object.builder().key("day//b.jsonl").size(1L).build()).build()
+                : page.commonPrefixes(CommonPrefix.builder().prefix("day//").build()).build();
+          }
+
+          @Override
+          public String serviceName() {
+            return SERVICE_NAME;
+          }
+
+          @Override
+          public void close() {}
+        };
+    Storage storage = new S3Storage(Bucket.at("s3://crawls/day", () -> client));
+
+    assertThatThrownBy(() -> storage.describeEach("", any -> true, (name, status) -> {}))
+        .hasMessageContaining("s3://crawls/day//b.jsonl");
+    storage.describeEach("", none -> false, (name, status) -> assertThat(name).isNull());
   }
 
   @Test

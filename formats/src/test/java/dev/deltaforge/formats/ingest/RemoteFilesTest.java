@@ -10,6 +10,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.source.StoredFile;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.faults.Disk;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
@@ -146,6 +147,19 @@ public class RemoteFilesTest extends SiteTest {
     whileParsing = () -> assertThat(file.toFile().setLastModified(1000)).isTrue();
 
     assertRefused(() -> site.submit("a.jsonl"), BAD_USAGE, "changed while it was read");
+  }
+
+  @Test
+  void anObjectDoesNotHideTheFolderOfItsName() {
+    Storage bucket = Disk.bucket("test", 0).connect();
+    bucket.putIfAbsent("day/late", new byte[0]);
+    bucket.putIfAbsent("day/late/b.jsonl", new byte[1]);
+
+    for (String path : List.of("day", "day/late")) {
+      assertThat(FileSources.under(bucket, path))
+          .extracting(StoredFile::path)
+          .containsExactly("day/late/b.jsonl");
+    }
   }
 
   /** Its reader has a connection of its own, which may reach a deposed NameNode. */

@@ -1,0 +1,13 @@
+# A snapshot of a file that was still open deleted the rest
+
+**Found by** an independent trial of the documented limits.
+
+**How it showed.** A dump was submitted at 70 of its 100 records. The snapshot deleted 29, and published 12 for 123456.
+
+**Cause.** Only the inbox, URLs and sources asked for writers, or compared a file after reading it.
+
+**Fix.** `OpenFiles` asks for the writers of every local file of `submit`, and `FileState` compares its size and time afterwards. The clients compare them before they send the last bytes, so the server never has a whole request. The client libraries ask for no writers: the Java one has no native code, and a program often holds its own flushed file open.
+
+**Test.** `RemoteFilesTest.aLocalFileIsRefusedUntilItsWriterClosesIt` and `aLocalFileThatChangesWhileItIsReadIsRefused`, `ClientTest.aFileThatChangesDuringItsUploadNeverArrivesWhole`, and its like in Python.
+
+**Cost.** A whole file that its writer has not closed is refused too. Every `submit` of local files loads JNA, and searches `/proc` where Linux grants no lease.
