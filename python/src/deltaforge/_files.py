@@ -10,6 +10,7 @@ class UnchangingFile(io.FileIO):
 
     def __init__(self, path: "str | os.PathLike[str]") -> None:
         super().__init__(path)
+        self._path = os.fspath(path)
         self._first = self._state()
 
     def read(self, size: int | None = -1, /) -> bytes:
@@ -19,7 +20,7 @@ class UnchangingFile(io.FileIO):
         if data and self.seekable() and self._state() != self._first:
             raise DeltaForgeError(
                 "BAD_USAGE",
-                f"{self.name} changed while it was read, so this try was not accepted. "
+                f"{self._path} changed while it was read, so this try was not accepted. "
                 "Repeat it once the file is whole.")
         return data
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.attribute.FileTime;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -107,7 +108,7 @@ class ClientTest {
     URI failing =
         serve(
             call -> {
-              Files.writeString(file, "id,n\na,123456\n");
+              Files.setLastModifiedTime(Files.writeString(file, "id,n\nb,34"), FileTime.fromMillis(0));
               call.close();
             });
     Client client = client(failing, serve(call -> reply(call, 200, ACCEPTED)));

@@ -5,6 +5,8 @@ import static dev.deltaforge.formats.ingest.Site.page;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.store.io.FileStatus;
+import java.util.function.BiConsumer;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.source.StoredFile;
@@ -151,7 +153,18 @@ public class RemoteFilesTest extends SiteTest {
 
   @Test
   void anObjectDoesNotHideTheFolderOfItsName() {
-    Storage bucket = Disk.bucket("test", 0).connect();
+    Storage objects = Disk.bucket("test", 0).connect();
+    Storage bucket =
+        Intercepted.storage(
+            (proxy, method, arguments) -> {
+              // Like S3, it lists the name as an object and as a common prefix.
+              if (method.getName().equals("describeEach") && arguments[0].equals("day")) {
+                @SuppressWarnings("unchecked")
+                var visitor = (BiConsumer<String, FileStatus>) arguments[2];
+                visitor.accept("late", new FileStatus(FileStatus.Kind.FOLDER, 0, 0, 0));
+              }
+              return method.invoke(objects, arguments);
+            });
     bucket.putIfAbsent("day/late", new byte[0]);
     bucket.putIfAbsent("day/late/b.jsonl", new byte[1]);
 
