@@ -222,9 +222,10 @@ public final class ParquetLines extends Conversion {
     if (columns.getFieldCount() == 0) {
       throw new IOException("it has none of the columns " + wanted);
     }
+    ParquetValues.checkNamedOnce(columns);
     checkRowCounts(stored.getNum_rows(), blocks, all);
     checkIsOneFile(blocks, footerStart);
-    values = new ParquetValues(footer.getFileMetaData().getKeyValueMetaData());
+    values = new ParquetValues(footer.getFileMetaData().getKeyValueMetaData(), declared::warnOfMissing);
     groups = blocks.iterator();
   }
 

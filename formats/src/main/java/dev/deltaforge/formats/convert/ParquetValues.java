@@ -1,5 +1,12 @@
 package dev.deltaforge.formats.convert;
 
+import java.util.HashSet;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation;
+import org.apache.parquet.schema.PrimitiveType;
+import java.util.function.Consumer;
+import java.util.IdentityHashMap;
+import java.util.Collections;
+import java.util.Set;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.deltaforge.api.codec.Shape;
 import java.io.IOException;
@@ -48,6 +55,8 @@ final class ParquetValues {
   /** Printing a number takes time that grows faster than its length. */
   private static final int LONGEST_DECIMAL_BITS = 4000;
 
+  private static final float FIRST_INEXACT_FLOAT = 0x1p24f;
+  private static final double FIRST_INEXACT_FLOAT16 = 0x1p11;
   private static final long JULIAN_DAY_OF_1970 = 2_440_588;
   private static final Duration HALF_OF_ALL_MICROS =
       ChronoUnit.MICROS.getDuration().multipliedBy(Long.MIN_VALUE).negated();
@@ -62,16 +71,24 @@ final class ParquetValues {
   private final boolean isStrict;
   private final boolean hasJulianDates;
   private final boolean hasJulianInt96;
+  private final Consumer<String> onMissing;
+  private final Set<Type> compared = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** Refuses nothing that an earlier release accepted. */
   ParquetValues() {
     isStrict = false;
+    onMissing = column -> {};
     hasJulianDates = false;
     hasJulianInt96 = false;
   }
 
-  /** Takes the keys and values of the file's footer, where Spark notes its calendar. */
-  ParquetValues(Map<String, String> footer) {
+  /**
+   * Takes the keys and values of the file's footer, where Spark notes its calendar.
+   *
+   * @param onMissing is told of each optional field that a group lacks
+   */
+  ParquetValues(Map<String, String> footer, Consumer<String> onMissing) {
+    this.onMissing = onMissing;
     isStrict = true;
     // Most releases of Spark 2 do not say which they are.
     boolean isSpark2 =
@@ -174,6 +191,7 @@ final class ParquetValues {
           throw new IOException(
               "its column '%s' is a VARIANT, which is not read".formatted(type.getName()));
         }
+        reportMissing(type.asGroupType(), record);
         List<String> names = record.names();
         writeObject(
             group.getGroup(field, i),
@@ -184,6 +202,10 @@ final class ParquetValues {
         writeObject(group.getGroup(field, i), wanted, name -> true, out);
       }
       return;
+    }
+    // An order that the record does not declare is wanted as a text.
+    if (isStrict && (wanted == Shape.Scalar.INT || wanted == Shape.Scalar.LONG || wanted == Shape.Scalar.STRING)) {
+      checkWhole(group, field, i);
     }
     switch (type.asPrimitiveType().getPrimitiveTypeName()) {
       case BOOLEAN -> out.writeBoolean(group.getBoolean(field, i));
@@ -197,6 +219,35 @@ final class ParquetValues {
       case BINARY, FIXED_LEN_BYTE_ARRAY ->
           writeBytes(group.getBinary(field, i), meaning, wanted, out);
       case INT96 -> out.writeString(instantOf(group.getInt96(field, i)).toString());
+    }
+  }
+
+  private void reportMissing(GroupType group, Shape.Struct record) {
+    if (compared.add(group)) {
+      for (Shape.Field field : record.fields()) {
+        if (TextCells.isOptional(field.shape())
+            && group.getFields().stream().noneMatch(it -> it.getName().equalsIgnoreCase(field.name()))) {
+          onMissing.accept(group.getName() + "." + field.name());
+        }
+      }
+    }
+  }
+
+  /** Refuses a value that would be another whole number if its writer had chosen another type. */
+  private static void checkWhole(Group group, int field, int i) throws IOException {
+    PrimitiveType type = group.getType().getType(field).asPrimitiveType();
+    LogicalTypeAnnotation meaning = type.getLogicalTypeAnnotation();
+    if (meaning instanceof TimeLogicalTypeAnnotation time && time.getUnit() != LogicalTypeAnnotation.TimeUnit.MICROS) {
+      throw new IOException(
+          "its column '%s' is a TIME in %s, which a number cannot tell. Write it in microseconds, or as an integer or a text"
+              .formatted(type.getName(), time.getUnit()));
+    } else if (meaning instanceof Float16LogicalTypeAnnotation
+        ? Math.abs(float16(group.getBinary(field, i))) >= FIRST_INEXACT_FLOAT16
+        : type.getPrimitiveTypeName() == PrimitiveTypeName.FLOAT
+            && Math.abs(group.getFloat(field, i)) >= FIRST_INEXACT_FLOAT) {
+      throw new IOException(
+          "its column '%s' has a float so large that it may have lost digits. Write it as an integer"
+              .formatted(type.getName()));
     }
   }
 
@@ -215,6 +266,18 @@ final class ParquetValues {
       out.writeEndObject();
     }
     out.writeEndArray();
+  }
+
+  /** Refuses a name that a group has twice, as after a join. */
+  static void checkNamedOnce(GroupType group) throws IOException {
+    Set<String> names = new HashSet<>();
+    for (Type column : group.getFields()) {
+      if (!names.add(column.getName())) {
+        throw Columns.namedTwice(column.getName());
+      } else if (!column.isPrimitive()) {
+        checkNamedOnce(column.asGroupType());
+      }
+    }
   }
 
   /** A column in another letter case stands for a field only if no sibling has the exact name. */
@@ -351,7 +414,7 @@ final class ParquetValues {
     } else if (meaning instanceof UUIDLogicalTypeAnnotation) {
       out.writeString(uuidOf(value).toString());
     } else if (meaning instanceof Float16LogicalTypeAnnotation) {
-      out.writeNumber(float16(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getShort()));
+      out.writeNumber(float16(value));
     } else if (isStrict
         && meaning != null
         && !(meaning instanceof StringLogicalTypeAnnotation)
@@ -364,7 +427,8 @@ final class ParquetValues {
   }
 
   /** Java has this only from release 20 on. */
-  private static double float16(short bits) {
+  private static double float16(Binary value) {
+    short bits = ByteBuffer.wrap(value.getBytesUnsafe()).order(ByteOrder.LITTLE_ENDIAN).getShort();
     int exponent = bits >> 10 & 0x1F;
     int fraction = bits & 0x3FF;
     double size;

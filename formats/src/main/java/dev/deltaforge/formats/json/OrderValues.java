@@ -1,5 +1,6 @@
 package dev.deltaforge.formats.json;
 
+import java.util.regex.Pattern;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.store.text.ScalarText;
@@ -9,6 +10,9 @@ import dev.deltaforge.store.text.ScalarText;
  * number may be in quotes, as the JSON of Protocol Buffers has it.
  */
 final class OrderValues {
+  /** pandas holds whole numbers as doubles once one is missing. */
+  private static final Pattern FLOATING = Pattern.compile("-?\\d{1,19}(\\.0{1,38}|(\\.\\d{1,38})?[eE][-+]?\\d{1,3})");
+
   private OrderValues() {}
 
   static Stamp read(String field, JsonScanner in) {
@@ -17,7 +21,9 @@ final class OrderValues {
     }
     String text = in.atNumber() ? in.number() : in.peek() == '"' ? Encoder.text(in) : "";
     Stamp stamp = Stamp.parse(field, text);
-    if (!stamp.hasValue()) {
+    if (!stamp.hasValue() && FLOATING.matcher(text).matches()) {
+      return Stamp.ofNumber(field, Numbers.whole(text, "a whole number, though it orders the input"));
+    } else if (!stamp.hasValue()) {
       throw new TypeMismatchException(
           "orders the input, but is neither a 64-bit whole number nor "
               + ScalarText.expected(Shape.Scalar.INSTANT));

@@ -5,6 +5,7 @@ import static dev.deltaforge.formats.ingest.Site.page;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.Proxy;
 import dev.deltaforge.store.io.FileStatus;
 import java.util.function.BiConsumer;
 import dev.deltaforge.api.input.Input;
@@ -155,7 +156,7 @@ public class RemoteFilesTest extends SiteTest {
   void anObjectDoesNotHideTheFolderOfItsName() {
     Storage objects = Disk.bucket("test", 0).connect();
     Storage bucket =
-        Intercepted.storage(
+        (Storage) Proxy.newProxyInstance(Storage.class.getClassLoader(), new Class<?>[] {Storage.class},
             (proxy, method, arguments) -> {
               // Like S3, it lists the name as an object and as a common prefix.
               if (method.getName().equals("describeEach") && arguments[0].equals("day")) {
