@@ -8,6 +8,6 @@
 
 **Fix.** For a whole number, a float is refused from where it may have lost digits, and a `TIME` unless it is in microseconds. Converting it would have mixed the new unit with stored records, in silence.
 
-**Test.** `MisreadParquetTest.aWholeNumberMustBeExactAndOfOneUnit`.
+**Test.** `MisreadParquetTest.aFloatFillsAWholeNumberOnlyWhileItHasAllItsDigits` and `ParquetValuesTest.aTimeFillsANumberOnlyInMicroseconds`.
 
 **Cost.** A producer of times in another unit must cast them.

@@ -57,6 +57,10 @@ public final class ParquetLines extends Conversion {
   private final Columns declared;
   private final List<String> wanted;
   private final HeapLimits limits;
+
+  /** What the columns fill. An order that the record does not declare is checked as a number. */
+  private final Shape.Struct shapes;
+
   private MessageType columns;
   private ParquetValues values;
   private Iterator<RowGroup> groups;
@@ -75,6 +79,7 @@ public final class ParquetLines extends Conversion {
     this.declared = declared;
     this.limits = limits;
     wanted = declared.wanted().names();
+    shapes = new Shape.Struct(declared.wanted().fields().stream().map(it -> declared.isUndeclaredOrder(it.name()) ? new Shape.Field(it.name(), Shape.Scalar.LONG) : it).toList());
   }
 
   /**
@@ -123,7 +128,7 @@ public final class ParquetLines extends Conversion {
     }
     if (rows != null) {
       rows.read();
-      values.writeColumns(builder.getCurrentRecord(), declared.wanted(), out);
+      values.writeColumns(builder.getCurrentRecord(), shapes, out);
       // This lets go of the row.
       builder.getRootConverter().start();
     }

@@ -55,8 +55,6 @@ final class ParquetValues {
   /** Printing a number takes time that grows faster than its length. */
   private static final int LONGEST_DECIMAL_BITS = 4000;
 
-  private static final float FIRST_INEXACT_FLOAT = 0x1p24f;
-  private static final double FIRST_INEXACT_FLOAT16 = 0x1p11;
   private static final long JULIAN_DAY_OF_1970 = 2_440_588;
   private static final Duration HALF_OF_ALL_MICROS =
       ChronoUnit.MICROS.getDuration().multipliedBy(Long.MIN_VALUE).negated();
@@ -203,9 +201,8 @@ final class ParquetValues {
       }
       return;
     }
-    // An order that the record does not declare is wanted as a text.
-    if (isStrict && (wanted == Shape.Scalar.INT || wanted == Shape.Scalar.LONG || wanted == Shape.Scalar.STRING)) {
-      checkWhole(group, field, i);
+    if (isStrict && (wanted == Shape.Scalar.INT || wanted == Shape.Scalar.LONG)) {
+      checkWhole(group, field, i, wanted == Shape.Scalar.INT ? 0x1p31 : 0x1p53);
     }
     switch (type.asPrimitiveType().getPrimitiveTypeName()) {
       case BOOLEAN -> out.writeBoolean(group.getBoolean(field, i));
@@ -233,18 +230,21 @@ final class ParquetValues {
     }
   }
 
-  /** Refuses a value that would be another whole number if its writer had chosen another type. */
-  private static void checkWhole(Group group, int field, int i) throws IOException {
+  /** Refuses a value that would be another whole number if its writer had chosen another type. From {@code tooLarge} on, the JSON's reader does that. */
+  private static void checkWhole(Group group, int field, int i, double tooLarge) throws IOException {
     PrimitiveType type = group.getType().getType(field).asPrimitiveType();
     LogicalTypeAnnotation meaning = type.getLogicalTypeAnnotation();
+    double size =
+        Math.abs(
+            meaning instanceof Float16LogicalTypeAnnotation
+                ? float16(group.getBinary(field, i))
+                : type.getPrimitiveTypeName() == PrimitiveTypeName.FLOAT ? group.getFloat(field, i) : 0);
+    double firstInexact = meaning instanceof Float16LogicalTypeAnnotation ? 0x1p11 : 0x1p24;
     if (meaning instanceof TimeLogicalTypeAnnotation time && time.getUnit() != LogicalTypeAnnotation.TimeUnit.MICROS) {
       throw new IOException(
-          "its column '%s' is a TIME in %s, which a number cannot tell. Write it in microseconds, or as an integer or a text"
+          "its column '%s' is a TIME in %s, which a number cannot tell. Write it in microseconds, or as an integer"
               .formatted(type.getName(), time.getUnit()));
-    } else if (meaning instanceof Float16LogicalTypeAnnotation
-        ? Math.abs(float16(group.getBinary(field, i))) >= FIRST_INEXACT_FLOAT16
-        : type.getPrimitiveTypeName() == PrimitiveTypeName.FLOAT
-            && Math.abs(group.getFloat(field, i)) >= FIRST_INEXACT_FLOAT) {
+    } else if (size >= firstInexact && size < tooLarge) {
       throw new IOException(
           "its column '%s' has a float so large that it may have lost digits. Write it as an integer"
               .formatted(type.getName()));

@@ -1,6 +1,7 @@
 package dev.deltaforge.formats.convert;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -55,6 +56,16 @@ class ParquetValuesTest {
     assertThat(json(row, AsMap.class)).isEqualTo("{\"m\":[{\"key\":1,\"value\":2}]}");
   }
 
+  @Test
+  void aTimeFillsANumberOnlyInMicroseconds() throws IOException {
+    record Alarm(long at) {}
+    Group micros = rowOf("required int64 at (TIME(MICROS,false));").append("at", 1_000_000L);
+    Group millis = rowOf("required int32 at (TIME(MILLIS,false));").append("at", 1000);
+
+    assertThat(json(micros, Alarm.class)).isEqualTo("{\"at\":1000000}");
+    assertThatThrownBy(() -> json(millis, Alarm.class)).hasMessageContaining("microseconds");
+  }
+
   private static Group rowOf(String columns) {
     return new SimpleGroup(MessageTypeParser.parseMessageType("message m { " + columns + " }"));
   }
@@ -63,7 +74,7 @@ class ParquetValuesTest {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try (JsonGenerator out = new JsonFactory().createGenerator(text)) {
       out.writeStartObject();
-      new ParquetValues(Map.of()).writeColumns(row, Codec.of(type).shape(), out);
+      new ParquetValues(Map.of(), missing -> {}).writeColumns(row, Codec.of(type).shape(), out);
       out.writeEndObject();
     }
     return text.toString(StandardCharsets.UTF_8);

@@ -32,15 +32,14 @@ class MisreadParquetTest extends SiteTest {
     site = new Site(folder, ROWS, "id");
   }
 
-  @ParameterizedTest
-  @CsvSource({"20000001::float, 16777215::float, lost digits", "'00:00:01'::time_ns, '00:00:01'::time, microseconds"})
-  void aWholeNumberMustBeExactAndOfOneUnit(String doubtful, String sound, String cause)
-      throws Exception {
-    save("select " + doubtful + " as id");
-    assertRefused(() -> site.submit("a.parquet"), BAD_INPUT, "'id'", cause);
+  @Test
+  void aFloatFillsAWholeNumberOnlyWhileItHasAllItsDigits() throws Exception {
+    save("select 20000001::float as id");
+    assertRefused(() -> site.submit("a.parquet"), BAD_INPUT, "'id'", "lost digits");
 
-    save("select " + sound + " as id");
+    save("select 16777215::float as id");
     site.submit("a.parquet");
+    assertThat(site.records().at("/0/id").asLong()).isEqualTo(16777215);
   }
 
   @ParameterizedTest
