@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.attribute.FileTime;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -24,6 +23,7 @@ import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,7 +108,8 @@ class ClientTest {
     URI failing =
         serve(
             call -> {
-              Files.setLastModifiedTime(Files.writeString(file, "id,n\nb,34"), FileTime.fromMillis(0));
+              Files.setLastModifiedTime(
+                  Files.writeString(file, "id,n\nb,34"), FileTime.fromMillis(0));
               call.close();
             });
     Client client = client(failing, serve(call -> reply(call, 200, ACCEPTED)));

@@ -52,7 +52,8 @@ public final class FetchStamps {
    *
    * @param tagsAnyStatus as release 0.3.0 did, whose batches may be repeated
    */
-  static Stamp ofAnswer(MessageHeaders warc, WarcCapture capture, WarcDates dates, boolean tagsAnyStatus) {
+  static Stamp ofAnswer(
+      MessageHeaders warc, WarcCapture capture, WarcDates dates, boolean tagsAnyStatus) {
     Head head = capture.head();
     boolean hasTags = tagsAnyStatus || head.status() < 300;
     long digest = digestOf(warc);

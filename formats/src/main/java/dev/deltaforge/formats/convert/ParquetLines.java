@@ -79,7 +79,15 @@ public final class ParquetLines extends Conversion {
     this.declared = declared;
     this.limits = limits;
     wanted = declared.wanted().names();
-    shapes = new Shape.Struct(declared.wanted().fields().stream().map(it -> declared.isUndeclaredOrder(it.name()) ? new Shape.Field(it.name(), Shape.Scalar.LONG) : it).toList());
+    shapes =
+        new Shape.Struct(
+            declared.wanted().fields().stream()
+                .map(
+                    it ->
+                        declared.isUndeclaredOrder(it.name())
+                            ? new Shape.Field(it.name(), Shape.Scalar.LONG)
+                            : it)
+                .toList());
   }
 
   /**
@@ -230,7 +238,8 @@ public final class ParquetLines extends Conversion {
     ParquetValues.checkNamedOnce(columns);
     checkRowCounts(stored.getNum_rows(), blocks, all);
     checkIsOneFile(blocks, footerStart);
-    values = new ParquetValues(footer.getFileMetaData().getKeyValueMetaData(), declared::warnOfMissing);
+    values =
+        new ParquetValues(footer.getFileMetaData().getKeyValueMetaData(), declared::warnOfMissing);
     groups = blocks.iterator();
   }
 

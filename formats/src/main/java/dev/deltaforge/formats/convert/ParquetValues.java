@@ -1,12 +1,5 @@
 package dev.deltaforge.formats.convert;
 
-import java.util.HashSet;
-import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation;
-import org.apache.parquet.schema.PrimitiveType;
-import java.util.function.Consumer;
-import java.util.IdentityHashMap;
-import java.util.Collections;
-import java.util.Set;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.deltaforge.api.codec.Shape;
 import java.io.IOException;
@@ -18,9 +11,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.parquet.example.data.Group;
@@ -35,9 +33,11 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapKeyValueTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.VariantLogicalTypeAnnotation;
+import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
 
@@ -223,24 +223,32 @@ final class ParquetValues {
     if (compared.add(group)) {
       for (Shape.Field field : record.fields()) {
         if (TextCells.isOptional(field.shape())
-            && group.getFields().stream().noneMatch(it -> it.getName().equalsIgnoreCase(field.name()))) {
+            && group.getFields().stream()
+                .noneMatch(it -> it.getName().equalsIgnoreCase(field.name()))) {
           onMissing.accept(group.getName() + "." + field.name());
         }
       }
     }
   }
 
-  /** Refuses a value that would be another whole number if its writer had chosen another type. From {@code tooLarge} on, the JSON's reader does that. */
-  private static void checkWhole(Group group, int field, int i, double tooLarge) throws IOException {
+  /**
+   * Refuses a value that would be another whole number if its writer had chosen another type. From
+   * {@code tooLarge} on, the JSON's reader does that.
+   */
+  private static void checkWhole(Group group, int field, int i, double tooLarge)
+      throws IOException {
     PrimitiveType type = group.getType().getType(field).asPrimitiveType();
     LogicalTypeAnnotation meaning = type.getLogicalTypeAnnotation();
     double size =
         Math.abs(
             meaning instanceof Float16LogicalTypeAnnotation
                 ? float16(group.getBinary(field, i))
-                : type.getPrimitiveTypeName() == PrimitiveTypeName.FLOAT ? group.getFloat(field, i) : 0);
+                : type.getPrimitiveTypeName() == PrimitiveTypeName.FLOAT
+                    ? group.getFloat(field, i)
+                    : 0);
     double firstInexact = meaning instanceof Float16LogicalTypeAnnotation ? 0x1p11 : 0x1p24;
-    if (meaning instanceof TimeLogicalTypeAnnotation time && time.getUnit() != LogicalTypeAnnotation.TimeUnit.MICROS) {
+    if (meaning instanceof TimeLogicalTypeAnnotation time
+        && time.getUnit() != LogicalTypeAnnotation.TimeUnit.MICROS) {
       throw new IOException(
           "its column '%s' is a TIME in %s, which a number cannot tell. Write it in microseconds, or as an integer"
               .formatted(type.getName(), time.getUnit()));

@@ -1,9 +1,9 @@
 package dev.deltaforge.formats.json;
 
-import java.util.regex.Pattern;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.store.text.ScalarText;
+import java.util.regex.Pattern;
 
 /**
  * Reads the value of the field by which an input is ordered: a time, a whole number, or null. A
@@ -11,7 +11,8 @@ import dev.deltaforge.store.text.ScalarText;
  */
 final class OrderValues {
   /** pandas holds whole numbers as doubles once one is missing. */
-  private static final Pattern FLOATING = Pattern.compile("-?\\d{1,19}(\\.0{1,38}|(\\.\\d{1,38})?[eE][-+]?\\d{1,3})");
+  private static final Pattern FLOATING =
+      Pattern.compile("-?\\d{1,19}(\\.0{1,38}|(\\.\\d{1,38})?[eE][-+]?\\d{1,3})");
 
   private OrderValues() {}
 
@@ -22,7 +23,8 @@ final class OrderValues {
     String text = in.atNumber() ? in.number() : in.peek() == '"' ? Encoder.text(in) : "";
     Stamp stamp = Stamp.parse(field, text);
     if (!stamp.hasValue() && FLOATING.matcher(text).matches()) {
-      return Stamp.ofNumber(field, Numbers.whole(text, "a whole number, though it orders the input"));
+      return Stamp.ofNumber(
+          field, Numbers.whole(text, "a whole number, though it orders the input"));
     } else if (!stamp.hasValue()) {
       throw new TypeMismatchException(
           "orders the input, but is neither a 64-bit whole number nor "

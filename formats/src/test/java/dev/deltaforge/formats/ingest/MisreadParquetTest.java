@@ -43,7 +43,9 @@ class MisreadParquetTest extends SiteTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {"{city: 'a', %s: 'b'} as home", "[{city: 'a', %s: 'b'}] as former"})
+  @CsvSource(
+      delimiter = '|',
+      value = {"{city: 'a', %s: 'b'} as home", "[{city: 'a', %s: 'b'}] as former"})
   void aMissingOptionalColumnIsReportedAtAnyDepth(String column) throws Exception {
     save("select 1 as id, " + column.formatted("zip_code"));
     assertThat(site.submit("a.parquet").warnings()).anyMatch(it -> it.text().contains("zipCode"));

@@ -191,7 +191,9 @@ class RandomParquetTest extends SiteTest {
         // JSON does not tell that such a whole number was a float, so only Parquet refuses it.
         float value = (float) real;
         boolean isRounded =
-            column.name.matches("(?i)id|small|place|count") && Math.abs(value) >= 0x1p24 && Math.abs(value) < 0x1p53;
+            column.name.matches("(?i)id|small|place|count")
+                && Math.abs(value) >= 0x1p24
+                && Math.abs(value) < 0x1p53;
         yield floating(isRounded ? value % 0x1p24f : value, "float");
       }
       case DOUBLE -> floating(real, "double");

@@ -5,9 +5,6 @@ import static dev.deltaforge.formats.ingest.Site.page;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.lang.reflect.Proxy;
-import dev.deltaforge.store.io.FileStatus;
-import java.util.function.BiConsumer;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.source.StoredFile;
@@ -15,6 +12,7 @@ import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Disk;
 import dev.deltaforge.store.faults.Intercepted;
+import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.io.StorageProvider;
@@ -23,6 +21,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +29,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -156,16 +156,19 @@ public class RemoteFilesTest extends SiteTest {
   void anObjectDoesNotHideTheFolderOfItsName() {
     Storage objects = Disk.bucket("test", 0).connect();
     Storage bucket =
-        (Storage) Proxy.newProxyInstance(Storage.class.getClassLoader(), new Class<?>[] {Storage.class},
-            (proxy, method, arguments) -> {
-              // Like S3, it lists the name as an object and as a common prefix.
-              if (method.getName().equals("describeEach") && arguments[0].equals("day")) {
-                @SuppressWarnings("unchecked")
-                var visitor = (BiConsumer<String, FileStatus>) arguments[2];
-                visitor.accept("late", new FileStatus(FileStatus.Kind.FOLDER, 0, 0, 0));
-              }
-              return method.invoke(objects, arguments);
-            });
+        (Storage)
+            Proxy.newProxyInstance(
+                Storage.class.getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (proxy, method, arguments) -> {
+                  // Like S3, it lists the name as an object and as a common prefix.
+                  if (method.getName().equals("describeEach") && arguments[0].equals("day")) {
+                    @SuppressWarnings("unchecked")
+                    var visitor = (BiConsumer<String, FileStatus>) arguments[2];
+                    visitor.accept("late", new FileStatus(FileStatus.Kind.FOLDER, 0, 0, 0));
+                  }
+                  return method.invoke(objects, arguments);
+                });
     bucket.putIfAbsent("day/late", new byte[0]);
     bucket.putIfAbsent("day/late/b.jsonl", new byte[1]);
 
