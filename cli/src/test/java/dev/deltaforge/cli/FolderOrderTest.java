@@ -110,11 +110,25 @@ class FolderOrderTest extends SourceCase {
   @Test
   void theSameBytesUnderTheSameNameAreNoChange() throws IOException {
     take("1.jsonl", "a=1");
+    take("1.jsonl", "a=1");
+    setRepeats("skip");
     take("2.jsonl", "a=2");
     arrive("1.jsonl", "a=1");
     assertThat(synced(store)).isEqualTo("a=2");
     arrive("1.jsonl", "a=3");
     sync(store).failed(2, "1.jsonl has changed");
+  }
+
+  @Test
+  void theSameBytesUnderTheSameNameMayBeNewDataAfterAnotherFile() throws IOException {
+    take("on.jsonl", "a=1");
+    arrive("off.jsonl", "a=2");
+    arrive("on.jsonl", "a=1");
+    sync(store).failed(2, "on.jsonl has changed");
+    assertThat(synced(store, "--skip-changed")).isEqualTo("a=2");
+    assertThat(synced(store, "--reload")).isEqualTo("a=2");
+    arrive("on.jsonl", "a=1");
+    assertThat(synced(store, "--replay-changed")).isEqualTo("a=1");
   }
 
   @Test
@@ -174,6 +188,7 @@ class FolderOrderTest extends SourceCase {
     assertThat(sync(store).succeeded().json().at("/source/batches").asInt()).isEqualTo(2);
     seconds = 200;
     arrive("new.jsonl", "a=1");
+    sync(store, "--skip-changed").succeeded();
     take("next.jsonl", "b=3");
     assertThat(synced(store)).isEqualTo("a=2 b=3");
     Files.move(drop.resolve("new.jsonl"), drop.resolve("archived.jsonl"));

@@ -60,7 +60,7 @@ final class FolderBatch {
     if (entry.kind() == Kind.NEW || entry.kind() == Kind.AGAIN) {
       toRead.add(entry);
     } else if (entry.kind() == Kind.CHANGED
-        && repeats != Repeats.TAKE
+        && mayPassIfUnchanged(entry.mark())
         && contents.isUnchanged(file, entry.mark())) {
       // As when a producer repeats a put whose answer was lost.
       FileMark old = entry.mark();
@@ -82,6 +82,13 @@ final class FolderBatch {
     } else {
       skip(file, Fate.OUT, entry.place(), folder.checksumOf(file));
     }
+  }
+
+  /** Once another file has counted, old bytes under their old name may be new data. */
+  private boolean mayPassIfUnchanged(FileMark mark) {
+    return repeats == Repeats.SKIP
+        || intake.choice() == Resume.SKIP_CHANGED
+        || (repeats == Repeats.STOP && toRead.isEmpty() && marks.lastPlace().equals(Optional.of(mark.place())));
   }
 
   /** Has the files so far accepted, if there are any. */
