@@ -88,7 +88,9 @@ final class FolderBatch {
   private boolean mayPassIfUnchanged(FileMark mark) {
     return repeats == Repeats.SKIP
         || intake.choice() == Resume.SKIP_CHANGED
-        || (repeats == Repeats.STOP && toRead.isEmpty() && marks.lastPlace().equals(Optional.of(mark.place())));
+        || (repeats == Repeats.STOP
+            && toRead.isEmpty()
+            && marks.lastPlace().equals(Optional.of(mark.place())));
   }
 
   /** Has the files so far accepted, if there are any. */
