@@ -176,7 +176,7 @@ class VersionsTest {
 
   @Test
   void withoutAnyRuleAVersionOutlastsItsReplacementByAnHour() {
-    advance(store, "b", 52);
+    publishHoursAgo(new int[52]);
 
     assertThat(store.clean(RetentionOptions.NONE).versionsExpired()).isZero();
     var counted = new RetentionOptions(OptionalInt.of(50), Optional.empty());

@@ -234,8 +234,11 @@ class InboxLeftoversTest extends SiteTest {
     Files.move(site.folder.resolve("store"), site.folder.resolve("lost"));
     Files.move(restored, site.folder.resolve("store"));
 
-    assertThat(site.publish()).containsOnlyKeys("a");
-    assertThat(site.returned()).containsOnlyKeys("_notes");
+    try (Site reopened =
+        new Site(site.folder, Store.open(site.store.storage()), Site.PAGES, "url")) {
+      assertThat(reopened.publish()).containsOnlyKeys("a");
+      assertThat(reopened.returned()).containsOnlyKeys("_notes");
+    }
   }
 
   /** A restore onto the same disk can give a file its old inode, with a new time. */

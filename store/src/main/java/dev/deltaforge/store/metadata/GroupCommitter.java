@@ -1,5 +1,6 @@
 package dev.deltaforge.store.metadata;
 
+import java.util.function.LongSupplier;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Folders;
@@ -135,9 +136,10 @@ final class GroupCommitter {
   }
 
   private Map<String, Receipt> commitUntilWon(List<Proposal> proposals) {
-    while (true) {
+    // A lost race has just confirmed the head.
+    for (LongSupplier head = log::head; ; head = log::knownHead) {
       long start = System.nanoTime();
-      Optional<Map<String, Receipt>> receipts = tryCommit(proposals);
+      Optional<Map<String, Receipt>> receipts = tryCommit(proposals, head.getAsLong());
       if (receipts.isPresent()) {
         long took = Math.min(System.nanoTime() - start, LONGEST_PAUSE_NANOS);
         boolean yields = commits.hasQueue() && entriesInARow < ENTRIES_TO_BE_ALONE;
@@ -149,8 +151,8 @@ final class GroupCommitter {
   }
 
   /** Returns the receipts by id, or nothing after a lost race. */
-  private Optional<Map<String, Receipt>> tryCommit(List<Proposal> proposals) {
-    Map.Entry<Long, BatchEntry> last = tail.advanceTo(log.head());
+  private Optional<Map<String, Receipt>> tryCommit(List<Proposal> proposals, long head) {
+    Map.Entry<Long, BatchEntry> last = tail.advanceTo(head);
     BatchEntry before = last.getValue();
     Map<String, Receipt> receipts = receiptsSoFar(proposals);
     List<Refusal> refused = new ArrayList<>();
