@@ -79,6 +79,8 @@ record RollbackRequest(
     Map<String, SourcePoint> sources;
     long lastPlace;
     try {
+      // A store that takes no batch must not be left with a lease.
+      logs.batches().gate().requireNotFollowing();
       Version version = store.version(toVersion);
       sources = SourcePoint.savedIn(version);
       target = new RollbackTarget(toVersion, version.inputVersion());

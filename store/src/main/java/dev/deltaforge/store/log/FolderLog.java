@@ -87,7 +87,7 @@ final class FolderLog extends SlotLog {
   long confirmLast(long known) {
     Seen seen;
     do {
-      seen = storage.confirm(() -> last(known));
+      seen = storage.confirm(() -> last(known, true));
     } while (seen.number > known && !stampOf(seen.number).equals(OptionalLong.of(seen.stamp)));
     if (!seen.equals(anchor.get())) {
       checkSameLog();
@@ -124,16 +124,24 @@ final class FolderLog extends SlotLog {
 
   /** Finds the last filled slot, and has it synced. {@code durable} is one known before, or -1. */
   Seen last(long durable) {
+    return last(durable, false);
+  }
+
+  /** {@code isCheckedAgain} says that the caller looks again at any slot after that one. */
+  private Seen last(long durable, boolean isCheckedAgain) {
     long slot = durable;
     for (int listings = 0; listings <= Epochs.LISTINGS; listings++, slot = epochs.lastListed()) {
       if (slot < 0) {
         continue;
       }
-      while (stampOf(slot + 1).isPresent()) {
-        slot++;
+      OptionalLong stamp = OptionalLong.empty();
+      for (OptionalLong next; (next = stampOf(slot + 1)).isPresent(); slot++) {
+        stamp = next;
       }
       // If this slot is still there, then the next was missing because it is empty, not dropped.
-      OptionalLong stamp = stampOf(slot);
+      if (stamp.isEmpty() || slot <= durable || !isCheckedAgain) {
+        stamp = stampOf(slot);
+      }
       if (stamp.isPresent()) {
         // An entry's writer had confirmed all before it, so only the last needs a sync.
         if (slot != durable) {

@@ -1,6 +1,5 @@
 package dev.deltaforge.store.metadata;
 
-import java.util.function.LongSupplier;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Folders;
@@ -136,23 +135,24 @@ final class GroupCommitter {
   }
 
   private Map<String, Receipt> commitUntilWon(List<Proposal> proposals) {
-    // A lost race has just confirmed the head.
-    for (LongSupplier head = log::head; ; head = log::knownHead) {
+    while (true) {
       long start = System.nanoTime();
-      Optional<Map<String, Receipt>> receipts = tryCommit(proposals, head.getAsLong());
+      Optional<Map<String, Receipt>> receipts = tryCommit(proposals);
       if (receipts.isPresent()) {
         long took = Math.min(System.nanoTime() - start, LONGEST_PAUSE_NANOS);
         boolean yields = commits.hasQueue() && entriesInARow < ENTRIES_TO_BE_ALONE;
         pauseNanos = yields ? ThreadLocalRandom.current().nextLong(took + 1) : 0;
         return receipts.get();
       }
+      // Catching up before the next try confirms the head leaves rivals less time to get in.
+      tail.advanceTo(log.knownHead());
       rightOfWay.lost(Duration.ofNanos(System.nanoTime() - start));
     }
   }
 
   /** Returns the receipts by id, or nothing after a lost race. */
-  private Optional<Map<String, Receipt>> tryCommit(List<Proposal> proposals, long head) {
-    Map.Entry<Long, BatchEntry> last = tail.advanceTo(head);
+  private Optional<Map<String, Receipt>> tryCommit(List<Proposal> proposals) {
+    Map.Entry<Long, BatchEntry> last = tail.advanceTo(log.head());
     BatchEntry before = last.getValue();
     Map<String, Receipt> receipts = receiptsSoFar(proposals);
     List<Refusal> refused = new ArrayList<>();
