@@ -152,7 +152,12 @@ final class GroupCommitter {
 
   /** Returns the receipts by id, or nothing after a lost race. */
   private Optional<Map<String, Receipt>> tryCommit(List<Proposal> proposals) {
+    long known = log.knownHead();
     Map.Entry<Long, BatchEntry> last = tail.advanceTo(log.head());
+    if (known >= 0 && last.getKey() > known + 1) {
+      // Busy rivals have likely gone on while their entries were read.
+      last = tail.advanceTo(log.head());
+    }
     BatchEntry before = last.getValue();
     Map<String, Receipt> receipts = receiptsSoFar(proposals);
     List<Refusal> refused = new ArrayList<>();
