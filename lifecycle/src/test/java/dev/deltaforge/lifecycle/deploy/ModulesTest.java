@@ -477,6 +477,50 @@ class ModulesTest {
         .hasMessageContainingAll("cannot hand Row", "constructor");
   }
 
+  @Test
+  void stateThatAChangedMapHasFedIsNotKept() throws IOException {
+    // The guard does not see this setting, which stands for a clock.
+    Security.setProperty("modules.clock", "morning");
+    sources.put(
+        "Count.java",
+        """
+        public class Count implements JobModule<Rows<Count.Note>> {
+          record Note(String id, String text) {}
+          record Word(String word, long count) {}
+          public Rows<Note> define(Pipeline job) {
+            Rows<Note> notes = job.input(Input.of("notes", Note.class, "id"));
+            job.output("words", notes.groupBy(String.class, note -> note.text() + java.security.Security.getProperty("modules.clock"))
+                .totals("count", Word.class), "word");
+            return notes;
+          }
+        }""");
+    sources.put(
+        "Whole.java",
+        """
+        public class Whole implements Job {
+          public void define(Pipeline job) {
+            job.output("copy" + job.parameters().integer("copy", 1), job.include(Count.class), "id");
+          }
+        }""");
+    build();
+    for (String text : List.of("owl", "cat")) {
+      words.put("notes", "k", text);
+      words.publish(Mode.INCREMENTAL);
+    }
+    for (String copy : List.of("2", "3")) {
+      parameters.put("copy", copy);
+      redeploy();
+      assertThat(store.head().report().get("reason").asText()).endsWith("'table copy%s')".formatted(copy));
+    }
+
+    Security.setProperty("modules.clock", "evening");
+    parameters.put("copy", "4");
+    redeploy();
+
+    assertThat(words.words()).contains("catevening").doesNotContain("morning");
+    assertThat(store.head().report().get("reason").asText()).contains("non-deterministic", "'count'");
+  }
+
   private void handOver(String type, String made, String read) throws IOException {
     sources.put(
         "Count.java",

@@ -1,5 +1,6 @@
 package dev.deltaforge.testkit.engine;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,6 +58,28 @@ class SampledCheckTest {
 
       assertThat(mapped).hasSize(9000).doesNotHaveDuplicates();
       driver.checkAgainstRerun();
+    }
+  }
+
+  @Test
+  void anUnchangedRecordThatNoLongerFitsTheHeapStopsNoRunAndHidesNoOther() {
+    AtomicBoolean isHeapSmall = new AtomicBoolean();
+    AtomicLong clock = new AtomicLong();
+    UnaryOperator<Item> map =
+        item -> {
+          if (item.id() % 10 == 3 && isHeapSmall.get()) {
+            throw new OutOfMemoryError("Java heap space");
+          }
+          return item.id() == 17 ? new Item(17, clock.get()) : item;
+        };
+    try (JobDriver driver = built(20, map)) {
+      isHeapSmall.set(true);
+      changeOtherInput(driver, 1280, 3);
+      assertThat(driver.rows("out", Item.class)).hasSize(20);
+
+      clock.set(1);
+      assertThatThrownBy(() -> changeOtherInput(driver, 1280, 4))
+          .hasMessageContainingAll("non-deterministic", "17");
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.deltaforge.testkit.engine;
 
+import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import static dev.deltaforge.testkit.engine.Scoring.note;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -151,6 +152,55 @@ class SlicedRunsTest {
         .endsWith("in " + (slices + 1) + " slices");
     assertThat(store.head().job()).isEqualTo("next");
     assertExactAndTidy();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResumedBuildKeepsItsSlicesThoughTheBatchesAreGone(boolean beganWithBatch) throws IOException {
+    driver.submit("notes", notes("old", NOTES));
+    driver.run();
+    if (beganWithBatch) {
+      driver.submit("notes", List.of(note(2, "before")));
+    }
+    killAfter(4, this::cutOverWithPending);
+    driver.submit("notes", List.of(note(1, "meanwhile")));
+    driver.run();
+    store.clean(1);
+
+    slices = 0;
+    cutOverWithPending();
+
+    // Four slices were done before, and catching up took two workflows.
+    assertThat(store.head().report().get("reason").asText()).endsWith("in " + (slices + 2) + " slices");
+    assertExactAndTidy();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResumedBuildDoesNotFailOnARecordThatIsInQuarantine(boolean cameFirst) {
+    driver.submit("notes", notes("old", NOTES));
+    driver.run();
+    Runnable poison = () -> driver.submit("notes", List.of(note(NOTES, "poison")));
+    if (cameFirst) {
+      poison.run();
+    }
+    killAfter(1, this::cutOverWithPending);
+    poison.run();
+    try (Runner runner = runnerOf(store)) {
+      Lifecycle.engine(store, runner, new PoisonPolicy(9)).run(driver.job(), Mode.INCREMENTAL);
+    }
+
+    cutOverWithPending();
+
+    assertThat(store.head().job()).isEqualTo("next");
+    assertThat(driver.rows("counts", Count.class)).contains(new Count("old", NOTES));
+  }
+
+  private void cutOverWithPending() {
+    var request = new Cutover.Request(JobCode.of("next", COUNTS), Mode.FULL, true, () -> {});
+    try (Runner runner = runnerOf(store)) {
+      new Cutover(store, driver.engine(), runner, runner).to(request, Progress.IGNORED);
+    }
   }
 
   @Test
