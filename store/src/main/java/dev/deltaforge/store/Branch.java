@@ -59,6 +59,7 @@ public final class Branch implements AutoCloseable {
   private final DraftFolders folders;
   private final String name;
   private final Version base;
+  private final boolean isJoined;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Branch::daemon);
   private volatile boolean closed;
@@ -84,7 +85,8 @@ public final class Branch implements AutoCloseable {
             ? Optional.empty()
             : drafts.joinShared(folder -> leased.contains(Folders.randomPartOf(folder)), purpose);
     Optional<Version> itsBase = shared.map(Folders::randomPartOf).flatMap(this::joinLease);
-    if (itsBase.isPresent()) {
+    isJoined = itsBase.isPresent();
+    if (isJoined) {
       name = Folders.randomPartOf(shared.get());
       base = itsBase.get();
       folders = new DraftFolders(storage, drafts, shared.get(), purpose).joined();
@@ -139,6 +141,11 @@ public final class Branch implements AutoCloseable {
                 leastEndOfFreshLease(now).isBefore(lease.until())
                     || versions.version(lease.version()).orElse(head).job().equals(head.job()));
     return List.copyOf(leases.keySet());
+  }
+
+  /** Returns whether another process began it. */
+  public boolean isJoined() {
+    return isJoined;
   }
 
   /** Returns the version that it started from. */

@@ -7,6 +7,7 @@ import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.metadata.Manifests;
 import dev.deltaforge.store.metadata.SavedState;
+import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +22,7 @@ import java.util.Set;
  */
 public final class Checkpoints {
   private static final String PREFIX = "checkpoint-";
+  private static final String BATCHES = "batches";
 
   private final Storage storage;
   private final DraftFolders folders;
@@ -70,6 +72,26 @@ public final class Checkpoints {
       }
       last = saved;
       return new Saved<>(saved.state(), SavedJson.read(file.summary(), summary));
+    }
+  }
+
+  /** Notes the batches that a branch begins with, since their log entries may go before it ends. */
+  public void beginWith(List<Batch> batches) {
+    if (!batches.isEmpty()) {
+      storage.putIfAbsent(
+          folders.input() + "/" + BATCHES,
+          EntryFile.encode(0, 0, new byte[0], SavedJson.write(batches)));
+    }
+  }
+
+  /** Returns the batches that were noted first. */
+  public List<Batch> firstBatches() {
+    String path = folders.input() + "/" + BATCHES;
+    if (!storage.list(folders.input()).contains(BATCHES)) {
+      return List.of();
+    }
+    try (EntryFile file = new EntryFile(storage, path, 0)) {
+      return List.of(SavedJson.read(file.body(), Batch[].class));
     }
   }
 

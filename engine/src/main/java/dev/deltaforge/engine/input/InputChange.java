@@ -4,7 +4,9 @@ import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.operator.OperatorContext;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The size of a change to the inputs: what one operator reports of it, or the sum of several. */
 public final class InputChange implements Serializable {
@@ -27,6 +29,9 @@ public final class InputChange implements Serializable {
 
   /** From a mapper, the slices of the sample that it has checked. */
   public final List<SampleRotation.Checked> checked = new ArrayList<>();
+
+  /** From a mapper, what it has sent, by its input. */
+  public final Map<String, SentRows> sent = new HashMap<>();
 
   /** What the stores of its tasks did to blob files. */
   final BlobChanges blobs = new BlobChanges();
@@ -55,5 +60,6 @@ public final class InputChange implements Serializable {
     add(other.work);
     blobs.add(other.blobs);
     checked.addAll(other.checked);
+    other.sent.forEach((input, rows) -> sent.merge(input, rows, SentRows::plus));
   }
 }

@@ -61,6 +61,7 @@ public final class TaskMonitor implements AutoCloseable {
   private volatile String placeOfFault = "";
   private final Set<Object> restartReasons;
   private boolean mustRestart;
+  private boolean leavesOutWork;
   private final Queue<Throwable> overflowTraces = new ArrayDeque<>();
   private volatile boolean computes;
   private boolean resultStands;
@@ -225,6 +226,27 @@ public final class TaskMonitor implements AutoCloseable {
       restartReasons.add(reason.get());
       mustRestart = true;
     }
+  }
+
+  /**
+   * Takes what ended some work that the task can do without. If that work ran out of time, or out
+   * of heap with no other task running, this throws, and the task {@linkplain #restartFor starts
+   * again} for it.
+   */
+  public void restartIfExhaustedBy(Supplier<Object> work, Throwable thrown) {
+    boolean filledHeap = isolated && (crowded || thrown instanceof OutOfHeapException);
+    if (!unwanted && (filledHeap || stall != null)) {
+      taint();
+      restartReasons.add(work.get());
+      mustRestart = true;
+      leavesOutWork = true;
+      endIfRestarting();
+    }
+  }
+
+  /** Returns whether the attempt was stuck in work that the next one would do again. */
+  boolean wouldStallAgain() {
+    return stall != null && !leavesOutWork;
   }
 
   /** Returns whether an earlier attempt was dropped for an equal reason. */

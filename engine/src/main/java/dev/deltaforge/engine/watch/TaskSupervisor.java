@@ -109,7 +109,7 @@ public record TaskSupervisor(
           return result;
         }
       } catch (DeltaForgeException e) {
-        if (monitor.stall() != null || !monitor.mustRestart()) {
+        if (monitor.wouldStallAgain() || !monitor.mustRestart()) {
           throw e;
         }
       }

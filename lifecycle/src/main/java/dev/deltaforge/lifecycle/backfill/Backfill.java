@@ -24,6 +24,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -58,26 +59,35 @@ public record Backfill(Start start, Function<Start, RunResult> rest) {
     } else if (requested.isOpen() && wouldMapMuchTwice(plan, base, pending)) {
       String why = "; every input must be mapped again, and much is pending";
       return runFrom(base, ModeChoice.full(requested.reason() + why));
-    } else if (pending.operations().isEmpty()) {
-      return backfill(plan, base, choice);
     }
     int earlier = run.irreplaceable().size();
+    boolean hasPending = !pending.operations().isEmpty();
     RunResult backfilled = null;
+    String why;
     try {
       backfilled = backfill(plan, base, choice);
-      ModeChoice next = new ModeChoice(requested.mode(), "the pending batches were applied");
-      return runFrom(backfilled.state(), next).after(backfilled);
+      Optional<PlannedStep> stale = plan.staleStepIn(backfilled.state());
+      if (stale.isEmpty()) {
+        ModeChoice next = new ModeChoice(requested.mode(), "the pending batches were applied");
+        return hasPending ? runFrom(backfilled.state(), next).after(backfilled) : backfilled;
+      }
+      // The records' new hashes would vouch for rows that this step never got.
+      why =
+          "; the job is non-deterministic, as the same records now give '%s' other rows"
+              .formatted(stale.get().name());
     } catch (DeltaForgeException e) {
-      if (e.code().blame() != ErrorCode.Blame.JOB || (backfilled != null && !concernsOldRows(e))) {
+      if (!hasPending
+          || e.code().blame() != ErrorCode.Blame.JOB
+          || (backfilled != null && !concernsOldRows(e))) {
         throw e;
       }
       // The pending batches may correct or delete the very rows that the code fails on.
-      String why = "; it failed on the input as it was before the pending batches";
-      // Keep what costly maps answered in the failed attempt, so that they are not called again.
-      List<Addition> paidFor = run.irreplaceable().subList(earlier, run.irreplaceable().size());
-      State withAnswers = new StateEdit(base).addAll(paidFor).finish();
-      return runFrom(withAnswers, ModeChoice.full(requested.reason() + why));
+      why = "; it failed on the input as it was before the pending batches";
     }
+    // Keep what costly maps answered in the failed attempt, so that they are not called again.
+    List<Addition> paidFor = run.irreplaceable().subList(earlier, run.irreplaceable().size());
+    State withAnswers = new StateEdit(base).addAll(paidFor).finish();
+    return runFrom(withAnswers, ModeChoice.full(requested.reason() + why));
   }
 
   private RunResult runFrom(State state, ModeChoice choice) {

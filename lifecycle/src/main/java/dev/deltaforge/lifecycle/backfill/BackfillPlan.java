@@ -1,6 +1,8 @@
 package dev.deltaforge.lifecycle.backfill;
 
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.cost.CostModel;
+import dev.deltaforge.engine.input.SentRows;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.operator.costly.AnswerLookup;
 import dev.deltaforge.engine.plan.Plan;
@@ -84,6 +86,24 @@ public final class BackfillPlan {
   /** Returns whether a derived set stays as it is. */
   boolean keeps(String set) {
     return plan.steps().stream().anyMatch(it -> decisionFor(it).action.keepsSets() && it.owns(set));
+  }
+
+  /** Returns a kept step to which an input, mapped again, no longer sends the rows that it did. */
+  Optional<PlannedStep> staleStepIn(State backfilled) {
+    long[] ids = plan.channelIds();
+    for (PlannedStep remapped : steps(StateAction.REMAP)) {
+      if (remapped.declaration() instanceof Input<?> input) {
+        SentRows before = SentRows.in(state, input.name());
+        SentRows now = SentRows.in(backfilled, input.name());
+        for (PlannedStep kept : steps(StateAction.KEEP, StateAction.REPLAY)) {
+          if (kept.planNodes().stream()
+              .anyMatch(it -> before.to(ids[it.channel()]) != now.to(ids[it.channel()]))) {
+            return Optional.of(kept);
+          }
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns whether anything is gained over a full run. */

@@ -7,6 +7,7 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
@@ -16,6 +17,7 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 
 /**
@@ -60,16 +62,28 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
    * process published that version.
    */
   public RunReport to(Request request, Progress progress) {
+    return attempt(request, progress, request.takesPending())
+        .or(() -> attempt(request, progress, /* mayResume= */ false))
+        .orElseThrow();
+  }
+
+  /** Returns nothing if it has given up a branch from an older version. */
+  private Optional<RunReport> attempt(Request request, Progress progress, boolean mayResume) {
     try (Branch branch = store.branch(request.deployment() + " " + request.job().identity());
         ProgressTracker tracker =
             new ProgressTracker(store.numberAfter(branch.base().number()), progress)) {
       if (isOf(request, branch.base())) {
-        return Engine.idleAt(branch.base());
+        return Optional.of(Engine.idleAt(branch.base()));
       }
       try (ShadowBuild shadow =
           new ShadowBuild(store, branch, request.job(), tracker, engine.inEachAttempt())) {
-        build(request, shadow, branch.base());
-        return cutOver(request, shadow);
+        if (!mayResume || !branch.isJoined() || store.head().number() == branch.base().number()) {
+          build(request, shadow, branch);
+        } else if (!resume(request, shadow, branch)) {
+          branch.giveUp();
+          return Optional.empty();
+        }
+        return Optional.of(cutOver(request, shadow));
       } catch (DeltaForgeException e) {
         if (e.code().blame() != ErrorCode.Blame.JOB) {
           branch.checkHeld();
@@ -83,20 +97,45 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
     }
   }
 
-  private void build(Request request, ShadowBuild shadow, Version base) {
+  /**
+   * Goes on with another process's build, and returns false if a new one may do better. Batches
+   * that the old job has published since are left to the catch-up: their files may be gone, and
+   * they do not say which records it has quarantined.
+   */
+  private boolean resume(Request request, ShadowBuild shadow, Branch branch) {
+    try {
+      List<Batch> first = branch.draft(branch.base()).checkpoints().firstBatches();
+      shadow.build(background, first, request.mode());
+      return true;
+    } catch (DeltaForgeException e) {
+      if (isGone(e) || e.code().blame() == ErrorCode.Blame.JOB) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /** Once another process has published the batches, clean-up may delete them. */
+  private static boolean isGone(DeltaForgeException failure) {
+    return failure.code() == ErrorCode.EXPIRED || failure.code() == ErrorCode.DAMAGED_FILE;
+  }
+
+  private void build(Request request, ShadowBuild shadow, Branch branch) {
+    Version base = branch.base();
     if (request.takesPending()) {
       try {
         List<Batch> pending = store.batches(base.inputVersion(), store.accepted());
         // Only a run of the live job can keep the records of an input that it does not declare.
         if (Batch.byInput(PendingRollback.of(pending).later()).stream()
             .allMatch(it -> request.job().hasInput(it.input()))) {
+          branch.draft(base).checkpoints().beginWith(pending);
           shadow.build(background, pending, request.mode());
           return;
         }
       } catch (DeltaForgeException e) {
-        // Once another process has published the batches, clean-up may delete them.
-        boolean isGone = e.code() == ErrorCode.EXPIRED || e.code() == ErrorCode.DAMAGED_FILE;
-        if (!isGone || store.head().number() == base.number()) {
+        // The old job may since have quarantined the record.
+        boolean mayBePast = isGone(e) || e instanceof PoisonRecordException;
+        if (!mayBePast || store.head().number() == base.number()) {
           throw e;
         }
       }

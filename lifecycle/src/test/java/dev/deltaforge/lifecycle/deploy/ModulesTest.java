@@ -510,7 +510,8 @@ class ModulesTest {
     for (String copy : List.of("2", "3")) {
       parameters.put("copy", copy);
       redeploy();
-      assertThat(store.head().report().get("reason").asText()).endsWith("'table copy%s')".formatted(copy));
+      assertThat(store.head().report().get("reason").asText())
+          .endsWith("'table copy%s')".formatted(copy));
     }
 
     Security.setProperty("modules.clock", "evening");
@@ -518,7 +519,8 @@ class ModulesTest {
     redeploy();
 
     assertThat(words.words()).contains("catevening").doesNotContain("morning");
-    assertThat(store.head().report().get("reason").asText()).contains("non-deterministic", "'count'");
+    assertThat(store.head().report().get("reason").asText())
+        .contains("non-deterministic", "'count'");
   }
 
   private void handOver(String type, String made, String read) throws IOException {

@@ -1,6 +1,5 @@
 package dev.deltaforge.testkit.engine;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import dev.deltaforge.testkit.JobDriver;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -74,11 +74,11 @@ class SampledCheckTest {
         };
     try (JobDriver driver = built(20, map)) {
       isHeapSmall.set(true);
-      changeOtherInput(driver, 1280, 3);
+      changeOtherInput(driver, 320, 40);
       assertThat(driver.rows("out", Item.class)).hasSize(20);
 
       clock.set(1);
-      assertThatThrownBy(() -> changeOtherInput(driver, 1280, 4))
+      assertThatThrownBy(() -> changeOtherInput(driver, 320, 50))
           .hasMessageContainingAll("non-deterministic", "17");
     }
   }

@@ -1,6 +1,5 @@
 package dev.deltaforge.testkit.engine;
 
-import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import static dev.deltaforge.testkit.engine.Scoring.note;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +16,7 @@ import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.deploy.Cutover;
 import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
+import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
@@ -156,7 +156,8 @@ class SlicedRunsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aResumedBuildKeepsItsSlicesThoughTheBatchesAreGone(boolean beganWithBatch) throws IOException {
+  void aResumedBuildKeepsItsSlicesThoughTheBatchesAreGone(boolean beganWithBatch)
+      throws IOException {
     driver.submit("notes", notes("old", NOTES));
     driver.run();
     if (beganWithBatch) {
@@ -171,7 +172,8 @@ class SlicedRunsTest {
     cutOverWithPending();
 
     // Four slices were done before, and catching up took two workflows.
-    assertThat(store.head().report().get("reason").asText()).endsWith("in " + (slices + 2) + " slices");
+    assertThat(store.head().report().get("reason").asText())
+        .endsWith("in " + (slices + 2) + " slices");
     assertExactAndTidy();
   }
 

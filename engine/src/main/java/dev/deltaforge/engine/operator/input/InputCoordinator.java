@@ -174,6 +174,7 @@ public final class InputCoordinator
   @Override
   public void applyTo(StateEdit next) {
     stores.apply(mapped, next);
+    mapped.sent.forEach((input, rows) -> rows.addTo(next, input));
     // The run may have turned full after the sample was planned.
     if (!mapped.checked.isEmpty()) {
       rotation.advance(mapped, next);

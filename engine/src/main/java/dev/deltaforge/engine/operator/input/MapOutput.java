@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.cost.MapWork.InputVolume;
+import dev.deltaforge.engine.input.SentRows;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.RowOutput;
 import dev.deltaforge.engine.operator.input.InputCoordinator.InputConfig;
@@ -12,6 +13,8 @@ import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -26,10 +29,10 @@ import java.util.stream.IntStream;
 final class MapOutput implements RowOutput {
   private static final Hasher64 MIXER = Hashing.komihash5_0();
 
-  private final RowOutput counted = this::passOn;
   private final Hasher64 secretHash;
   private final BufferedRows held;
   private final long[] channelIds;
+  private final long[] sentByChannel;
   private RowOutput next;
   private boolean onlyHashes;
   private boolean holding;
@@ -40,6 +43,7 @@ final class MapOutput implements RowOutput {
 
   MapOutput(RowOutput next, OperatorContext context) {
     this.channelIds = context.channelIds();
+    this.sentByChannel = new long[channelIds.length];
     this.held = new BufferedRows(context.thresholds().spills());
     this.next = next;
     this.secretHash = Hashing.polymurHash2_0(0, InputConfig.of(context).salt());
@@ -76,7 +80,7 @@ final class MapOutput implements RowOutput {
   /** Sends the buffered rows, and returns how many rows were sent since the last release. */
   long release() {
     holding = false;
-    held.release(counted);
+    held.release(this);
     long changedRows = passedOn;
     passedOn = 0;
     return changedRows;
@@ -97,7 +101,7 @@ final class MapOutput implements RowOutput {
     }
     if (!holding || !tryToHold(rowHash, channel, via, row, weight)) {
       holdsAll = false;
-      passOn(channel, via, row, weight);
+      passOn(rowHash, channel, via, row, weight);
     }
   }
 
@@ -121,14 +125,28 @@ final class MapOutput implements RowOutput {
     return rows;
   }
 
+  /** Returns what it has sent for all records. */
+  SentRows sent() {
+    Map<Long, Long> byId = new HashMap<>();
+    for (int channel = 0; channel < channelIds.length; channel++) {
+      if (sentByChannel[channel] != 0) {
+        byId.merge(channelIds[channel], sentByChannel[channel], Long::sum);
+      }
+    }
+    return new SentRows(byId);
+  }
+
   /** The old record is mapped last, so a retraction that finds no equal row never will. */
   private boolean tryToHold(long rowHash, int channel, int via, RowWriter row, long weight) {
     return held.addToEqualRow(rowHash, channel, via, row, weight)
         || (weight > 0 && held.add(rowHash, channel, via, row, weight));
   }
 
-  private void passOn(int channel, int via, RowWriter row, long weight) {
-    passedOn += channel == CONTROL ? 0 : Math.abs(weight);
+  private void passOn(long rowHash, int channel, int via, RowWriter row, long weight) {
+    if (channel != CONTROL) {
+      passedOn += Math.abs(weight);
+      sentByChannel[channel] += weight * rowHash;
+    }
     next.send(channel, via, row, weight);
   }
 
@@ -152,6 +170,7 @@ final class MapOutput implements RowOutput {
 
     /** Used again and again, so that holding a row allocates nothing. */
     private static final class Row {
+      long hash;
       int channel;
       int via;
       int start;
@@ -189,6 +208,7 @@ final class MapOutput implements RowOutput {
         Arrays.setAll(rows, i -> i < count ? rows[i] : new Row());
       }
       Row held = rows[count++];
+      held.hash = hash;
       held.channel = channel;
       held.via = via;
       held.weight = weight;
@@ -204,12 +224,12 @@ final class MapOutput implements RowOutput {
     }
 
     /** Sends the rows that have not cancelled, and forgets all. */
-    void release(RowOutput output) {
+    void release(MapOutput output) {
       for (int i = 0; i < count; i++) {
         Row held = rows[i];
         if (held.weight != 0) {
           released.truncate(0).writeBytes(bytes.bytes(), held.start, held.end);
-          output.send(held.channel, held.via, released, held.weight);
+          output.passOn(held.hash, held.channel, held.via, released, held.weight);
         }
       }
       clear();

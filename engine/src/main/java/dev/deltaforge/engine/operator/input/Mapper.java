@@ -14,6 +14,7 @@ import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.input.InputStore;
 import dev.deltaforge.engine.input.MapShare;
 import dev.deltaforge.engine.input.SampleRotation;
+import dev.deltaforge.engine.input.SentRows;
 import dev.deltaforge.engine.operator.GroupCursor;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.OperatorContext;
@@ -26,6 +27,7 @@ import dev.deltaforge.engine.operator.input.InputCoordinator.InputConfig;
 import dev.deltaforge.engine.operator.input.MapOutput.OutputHash;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.SetWriter;
+import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -34,10 +36,13 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.ZSetCursor;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies the real changes to the kept input, and maps them: the new record with weight +1, the old
@@ -52,6 +57,8 @@ import java.util.function.Supplier;
 public record Mapper<T>(
     InputLayout source, Shape key, Optional<Codec<T>> codec, Sink.Factory<T> output)
     implements Operator {
+  private static final Logger LOG = LoggerFactory.getLogger(Mapper.class);
+
   /** A task maps at most so many records twice. */
   private static final int MOST_TRIALS = 100;
 
@@ -102,6 +109,11 @@ public record Mapper<T>(
   }
 
   @Override
+  public void copyNotes(State from, StateEdit to) {
+    SentRows.in(from, input()).addTo(to, input());
+  }
+
+  @Override
   public Optional<Lookups> lookups() {
     return Optional.of(
         Lookups.ofKeys(key, List.of(SetNames.fingerprints(input()), SetNames.records(input())))
@@ -116,6 +128,7 @@ public record Mapper<T>(
     Cursor changes = isBulk ? new BulkLoad.LastLines(delta, key, pass.result) : delta;
     walk(new GroupCursor(changes, key), pass, context);
     pass.failed.finish();
+    pass.result.sent.put(input(), pass.made.sent());
     context.declareChange(pass.kept.finish());
     // This comes last, so that rows which are only hashed cannot make a key hot for real ones.
     for (SampleRotation.Slice slice : InputConfig.of(context).toCheck()) {
@@ -234,8 +247,31 @@ public record Mapper<T>(
       fingerprintChanges.replace(savedFingerprint, newFingerprint);
     }
 
-    /** Maps a kept record again, throws unless that gives its saved hash, and returns its size. */
+    /**
+     * Maps a kept record again, throws unless that gives its saved hash, and returns its size.
+     *
+     * <p>The record may have been mapped with more heap or time than this run has. It is then
+     * skipped, since the run does not need its rows.
+     */
     int check(GroupCursor fingerprint) {
+      Supplier<Object> record =
+          () -> List.of(input(), ByteBuffer.wrap(fingerprint.key().toArray()));
+      if (monitor.wasRestartedFor(record)) {
+        LOG.warn(
+            "The sampled check skips the record {} of '{}', which needs more heap or time than this run has.",
+            fingerprint.keyText(),
+            input());
+        return 0;
+      }
+      try {
+        return compare(fingerprint);
+      } catch (DeltaForgeException | ThreadDeath e) {
+        monitor.restartIfExhaustedBy(record, e);
+        throw e;
+      }
+    }
+
+    private int compare(GroupCursor fingerprint) {
       copy(fingerprint, savedFingerprint);
       context.withKey(
           fingerprint,
