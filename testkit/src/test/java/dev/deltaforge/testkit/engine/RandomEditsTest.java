@@ -250,6 +250,7 @@ class RandomEditsTest {
   /** A table is untouched if its module and all above it are. No row may be sent to it again. */
   private static void checkReuse(
       List<Draft> before, List<Draft> now, RunReport report, boolean hadBatches, Set<String> seen) {
+    assertThat(report.reason()).doesNotContain("non-deterministic");
     Map<String, String> old = EditedJob.resourcesOf(before);
     Map<String, String> untouched = EditedJob.resourcesOf(now);
     untouched.entrySet().retainAll(old.entrySet());
