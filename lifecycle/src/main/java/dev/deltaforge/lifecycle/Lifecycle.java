@@ -3,6 +3,7 @@ package dev.deltaforge.lifecycle;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.input.QuarantineUpgrade;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.Phases;
 import dev.deltaforge.engine.run.Run;
@@ -88,7 +89,9 @@ public final class Lifecycle implements Phases {
             .filter(it -> it > head.inputVersion());
     return replayed.isPresent() || job.graph().checks().isEmpty()
         ? replayed
-        : new Holds(store).approval(head, null, job.identity()::equals).map(Hold::inputVersion);
+        : new Holds(store)
+            .approval(head, null, it -> JobIdentity.areOfOneDeployment(it, job.identity()))
+            .map(Hold::inputVersion);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.Check;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.state.Note;
@@ -129,7 +130,8 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
   /** Returns by table what an operator has approved of a result with this input. */
   private Map<String, FailedCheck> approvedUpTo(long inputVersion) {
     return new Holds(store)
-        .approval(base, deployment, job.identity()::equals).stream()
+            .approval(base, deployment, it -> JobIdentity.areOfOneDeployment(it, job.identity()))
+            .stream()
             .filter(hold -> deployment != null || hold.inputVersion() <= inputVersion)
             .flatMap(hold -> hold.checks().stream())
             .collect(Collectors.toMap(FailedCheck::table, check -> check));
@@ -232,11 +234,11 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
           ErrorCode.LOST_RACE, "Another run published first. Nothing is lost: run again.");
     }
     List<String> contents = failed.stream().map(it -> it.table() + " " + it.digest()).toList();
+    String heldAs = new Holds(store).identityOf(job.identity(), base);
     String id =
-        RequestKeys.keyOf(base.id(), job.identity(), deployment, inputVersion, contents)
-            .substring(24);
+        RequestKeys.keyOf(base.id(), heldAs, deployment, inputVersion, contents).substring(24);
     Hold hold = new Hold(id, inputVersion, deployment, failed, false, false);
-    new Holds(store).add(base, job.identity(), hold);
+    new Holds(store).add(base, heldAs, hold);
     return new DeltaForgeException(ErrorCode.CHECK_FAILED, hold.text());
   }
 

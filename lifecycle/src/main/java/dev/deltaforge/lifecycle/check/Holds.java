@@ -1,5 +1,6 @@
 package dev.deltaforge.lifecycle.check;
 
+import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Hold;
@@ -114,6 +115,15 @@ public record Holds(Store store) {
       current(store.head(), null).forEach(hold -> approve(hold.id(), null));
       run.run();
     }
+  }
+
+  /** Returns a job's identity as its open holds have it, so that their ids outlast an upgrade. */
+  String identityOf(String job, Version head) {
+    return open(store.knownHolds(), head)
+        .map(Entry::job)
+        .filter(held -> JobIdentity.areOfOneDeployment(held, job))
+        .findFirst()
+        .orElse(job);
   }
 
   /** Makes a hold the newest, and forgets those that are closed. */
