@@ -6,8 +6,8 @@
 
 **Cause.** Only the inbox, URLs and sources asked for writers, or compared a file after reading it.
 
-**Fix.** `OpenFiles` asks for the writers of every local file of `submit`, and `FileState` compares its size and time afterwards. The clients compare them before they send the last bytes, so the server never has a whole request. The client libraries ask for no writers: the Java one has no native code, and a program often holds its own flushed file open.
+**Fix.** `OpenFiles` asks for the writers of every local file of `submit`, and `FileState` compares its size and time afterwards. The clients compare them before they send the last bytes, so the server never has a whole request. They find writers in `/proc` by the file's name, and so miss one in another container.
 
-**Test.** `RemoteFilesTest.aLocalFileIsRefusedUntilItsWriterClosesIt` and `aLocalFileThatChangesWhileItIsReadIsRefused`, `ClientTest.aFileThatChangesDuringItsUploadNeverArrivesWhole`, and its like in Python.
+**Test.** `RemoteFilesTest.aLocalFileIsRefusedUntilItsWriterClosesIt` and `aLocalFileThatChangesWhileItIsReadIsRefused`, `ClientTest.aFileThatChangesDuringItsUploadNeverArrivesWhole`, `aFileIsNotSentUntilItsWriterClosesIt`, and their likes in Python.
 
-**Cost.** A whole file that its writer has not closed is refused too. Every `submit` of local files loads JNA, and searches `/proc` where Linux grants no lease.
+**Cost.** A whole file that its writer has not closed is refused too. Every `submit` of local files loads JNA, and searches `/proc` where Linux grants no lease. A client searches it for each batch of files.

@@ -82,6 +82,14 @@ class ClientTest(unittest.TestCase):
             self.assertRaisesRegex(DeltaForgeError, "changed while", client.submit, file)
         self.assertEqual(client.submit(file)["input_version"], 1)
 
+    @unittest.skipUnless(os.path.exists("/proc/self/fd"), "only Linux shows writers")
+    def test_a_file_is_not_sent_until_its_writer_closes_it(self) -> None:
+        client = self.connect("off")
+        with open(self.folder / "a.csv", "w") as writer:
+            print("id,text\na,cut", file=writer, flush=True)
+            self.assertRaisesRegex(DeltaForgeError, "still open", client.submit, writer.name)
+        self.assertEqual(client.submit(writer.name)["input_version"], 1)
+
     def test_a_batch_counts_once_though_servers_freeze_and_die(self) -> None:
         client = self.connect("off", "off", "off")
         client.status()

@@ -288,6 +288,7 @@ def _opened(content: Content) -> Iterator[tuple[IO[bytes], str | None]]:
     with tempfile.SpooledTemporaryFile(MOST_BYTES_IN_MEMORY) as copy:
         if isinstance(content, (str, os.PathLike)):
             with UnchangingFile(content) as file:
+                file.check_closed()
                 if not file.seekable():
                     shutil.copyfileobj(file, copy)
                 yield file if file.seekable() else copy, _name_of(content)

@@ -1,8 +1,15 @@
 """Reads the files of a batch."""
+import contextlib
+import glob
 import io
 import os
+import stat
+import time
 
 from ._servers import DeltaForgeError
+
+# A process that is being started holds its parent's descriptors for a moment.
+GRACE_SECONDS = 0.5
 
 
 class UnchangingFile(io.FileIO):
@@ -23,6 +30,24 @@ class UnchangingFile(io.FileIO):
                 f"{self._path} changed while it was read, so this try was not accepted. "
                 "Repeat it once the file is whole.")
         return data
+
+    def check_closed(self) -> None:
+        """Refuses a file, but not a pipe, if Linux shows a process that has it open for writing."""
+        if self.seekable() and self._has_writer():
+            time.sleep(GRACE_SECONDS)
+            if self._has_writer():
+                raise DeltaForgeError(
+                    "BAD_USAGE",
+                    f"{self._path} is still open for writing. None of the batch was accepted. "
+                    "Submit it once its producer has closed it.")
+
+    def _has_writer(self) -> bool:
+        name = os.path.realpath(self._path)
+        for descriptor in glob.iglob("/proc/[0-9]*/fd/*") if os.path.isfile(name) else ():
+            with contextlib.suppress(OSError):
+                if os.readlink(descriptor) == name and os.lstat(descriptor).st_mode & stat.S_IWUSR:
+                    return True
+        return False
 
     def _state(self) -> tuple[int, int]:
         status = os.fstat(self.fileno())

@@ -62,12 +62,14 @@ final class Uploads {
 
   Submitted submit(NewBatch batch, List<Path> files) {
     if (files.size() == 1) {
+      VisibleWriters.refuseAmong(files);
       return servers.ask(withFile(request("PUT", batch), files.get(0)), Submitted.class);
     }
     return stageAndAccept(batch.id(), Map.of(batch.input(), files), request("POST", batch));
   }
 
   private Submitted stageAndAccept(String id, Map<String, List<Path>> byInput, Request accept) {
+    VisibleWriters.refuseAmong(byInput.values().stream().flatMap(List::stream).toList());
     for (int tries = 1; ; tries++) {
       // A later try has every body written, so that no clean-up can overtake it.
       List<String> receipts = stageAll(id, byInput, tries == 1);
@@ -95,6 +97,7 @@ final class Uploads {
 
   /** The batch's id may be null. */
   String stage(String input, String batch, Path file) {
+    VisibleWriters.refuseAmong(List.of(file));
     return stage(input, batch, file, 0, /* isResendable= */ false);
   }
 

@@ -37,6 +37,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -116,6 +118,21 @@ class ClientTest {
 
     assertThatThrownBy(() -> client.submit(NewBatch.of("crawl"), List.of(file)))
         .hasMessageContaining("a.csv changed while it was read");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFileIsNotSentUntilItsWriterClosesIt(@TempDir Path folder) throws IOException {
+    Client client = client(serve(call -> reply(call, 200, ACCEPTED)));
+    Path file = folder.resolve("a.csv");
+    try (var writer = Files.newBufferedWriter(file)) {
+      writer.append("id,n\na,12").flush();
+      assertThatThrownBy(() -> client.submit(NewBatch.of("crawl"), List.of(file)))
+          .hasMessageContaining("a.csv is still open");
+      assertThatThrownBy(() -> client.stage("crawl", file)).hasMessageContaining("still open");
+    }
+    client.submit(NewBatch.of("crawl"), List.of(file));
+    assertThat(requests).hasSize(1);
   }
 
   @Test

@@ -90,23 +90,13 @@ final class FileSources {
 
   /** Throws if one of the files has a writer. HDFS does not even know the size of such a file. */
   static void checkClosed(Storage storage, List<StoredFile> files) {
-    checkNoWriter(storage, files.stream().map(StoredFile::path).toList(), "");
-  }
-
-  /** The message puts {@code prefix} before a path. */
-  static void checkNoWriter(Storage storage, List<String> paths, String prefix) {
-    List<String> open = storage.openForWriting(paths);
+    List<String> open = storage.openForWriting(files.stream().map(StoredFile::path).toList());
     if (!open.isEmpty()) {
-      throw new SendAgainException(
-          ErrorCode.BAD_USAGE,
-          """
-          %s is still open for writing. None of the batch was accepted. \
-          Submit it once its producer has closed it.%s"""
-              .formatted(
-                  prefix + open.get(0),
-                  BatchFiles.isUrl(storage.location())
-                      ? " If that has died, close it with `hdfs debug recoverLease -path FILE`."
-                      : ""));
+      throw FileState.stillOpen(
+          open.get(0),
+          BatchFiles.isUrl(storage.location())
+              ? " If that has died, close it with `hdfs debug recoverLease -path FILE`."
+              : "");
     }
   }
 

@@ -3,19 +3,11 @@ package dev.deltaforge.formats.ingest;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.protocol.FileState;
 import dev.deltaforge.store.io.LocalStorage;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 
 /** Looks for the writers of a batch's local files. A file that is half written can look whole. */
 public final class OpenFiles {
-  /** A process that is being started holds its parent's descriptors for a moment. */
-  private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
   private OpenFiles() {}
 
   /** Throws if a file at these locations has a writer, which a server could not tell. */
@@ -27,7 +19,7 @@ public final class OpenFiles {
 
   /** Describes those of the files that are no pipes, and throws if one of them has a writer. */
   static List<FileState> statesIfClosed(List<Path> files) {
-    List<FileState> states = files.stream().flatMap(OpenFiles::named).map(FileState::of).toList();
+    List<FileState> states = FileState.ofAllButPipes(files);
     if (states.isEmpty()) {
       return states;
     }
@@ -35,21 +27,11 @@ public final class OpenFiles {
     List<String> paths = states.stream().map(it -> root.relativize(it.file()).toString()).toList();
     try (LocalStorage disk = new LocalStorage(root)) {
       // The second check searches all the machine's processes.
-      if (!disk.surelyClosed(paths).equals(paths) && !disk.openForWriting(paths).isEmpty()) {
-        LockSupport.parkNanos(GRACE_NANOS);
-        FileSources.checkNoWriter(disk, paths, root.toString());
-        states.forEach(FileState::checkUnchanged);
+      if (!disk.surelyClosed(paths).equals(paths)) {
+        FileState.checkClosed(
+            states, () -> disk.openForWriting(paths).stream().map(root::resolve).findFirst());
       }
     }
     return states;
-  }
-
-  /** A file without a name, such as a shell's here-document, stands for a pipe. */
-  private static Stream<Path> named(Path file) {
-    try {
-      return Stream.of(file.toRealPath()).filter(Files::isRegularFile);
-    } catch (IOException nameless) {
-      return Stream.empty();
-    }
   }
 }

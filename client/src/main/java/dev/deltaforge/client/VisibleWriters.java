@@ -1,0 +1,53 @@
+package dev.deltaforge.client;
+
+import dev.deltaforge.protocol.FileState;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Finds the writers that Linux's {@code /proc} shows. Unlike a store, a client goes by names alone,
+ * so that it needs no native code, and another program's hung mount cannot block it.
+ */
+final class VisibleWriters {
+  private VisibleWriters() {}
+
+  static void refuseAmong(List<Path> files) {
+    List<FileState> states = FileState.ofAllButPipes(files);
+    Set<Path> names = states.stream().map(FileState::file).collect(Collectors.toSet());
+    FileState.checkClosed(
+        states,
+        () ->
+            entriesOf(new File("/proc"))
+                .filter(process -> Character.isDigit(process.getName().charAt(0)))
+                .flatMap(process -> entriesOf(new File(process, "fd")))
+                .flatMap(descriptor -> writtenBy(descriptor.toPath(), names))
+                .findAny());
+  }
+
+  private static Stream<File> entriesOf(File folder) {
+    return Stream.of(Objects.requireNonNullElse(folder.listFiles(), new File[0]));
+  }
+
+  /** The permissions of a descriptor's link tell how the file was opened. */
+  private static Stream<Path> writtenBy(Path descriptor, Set<Path> names) {
+    try {
+      Path file = Files.readSymbolicLink(descriptor);
+      return names.contains(file)
+              && Files.getPosixFilePermissions(descriptor, LinkOption.NOFOLLOW_LINKS)
+                  .contains(PosixFilePermission.OWNER_WRITE)
+          ? Stream.of(file)
+          : Stream.empty();
+    } catch (IOException closedOrHidden) {
+      return Stream.empty();
+    }
+  }
+}
