@@ -43,6 +43,12 @@ public final class KeptVersions {
     return find(number, logs.versions()::version);
   }
 
+  /** As {@link #version}, for a caller that checks by itself that the version is kept. */
+  Version published(long number) {
+    requirePublished(number);
+    return entryFor(number, number, logs.versions()::version);
+  }
+
   State state(long number) {
     return find(number, logs.versions()::state);
   }

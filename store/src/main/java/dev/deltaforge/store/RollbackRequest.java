@@ -81,10 +81,11 @@ record RollbackRequest(
     try {
       // A store that takes no batch must not be left with a lease.
       logs.batches().gate().requireNotFollowing();
-      Version version = store.version(toVersion);
+      Version version = store.kept().published(toVersion);
       sources = SourcePoint.savedIn(version);
       target = new RollbackTarget(toVersion, version.inputVersion());
-      lastPlace = confirmed ? store.accepted() + room : placeAfterPublished(target);
+      // The look for a receipt has just read the log, and too little room only costs a try.
+      lastPlace = confirmed ? logs.batches().knownAccepted() + room : placeAfterPublished(target);
       attempt.checkNotRefused(logs.batches());
       RollbackLease lease = new RollbackLease(toVersion, lastPlace);
       logs.retentionState()
@@ -133,8 +134,8 @@ record RollbackRequest(
   private long placeAfterPublished(RollbackTarget target) {
     long accepted = store.accepted();
     long published = store.head().inputVersion();
+    store.kept().require(toVersion);
     if (accepted > published) {
-      store.kept().require(toVersion);
       throw unconfirmed(undone(target, accepted, LISTED_IN_A_REFUSAL), accepted - published);
     }
     guard.run();
