@@ -44,6 +44,12 @@ public interface CommitLog {
   /** Returns the last number that this process has confirmed, or -1. Costs nothing. */
   long knownHead();
 
+  /**
+   * Throws if another log has taken this one's place. Confirming the head does so too, so this is
+   * for a writer that confirmed it long ago.
+   */
+  void checkSameLog();
+
   /** Returns the number of the oldest entry that has not been dropped. */
   long first();
 

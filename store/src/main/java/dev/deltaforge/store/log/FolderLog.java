@@ -17,7 +17,7 @@ import java.util.function.Function;
  * before it. And an epoch is born only by a rename out of the one before it, so once it is gone,
  * nobody can bring it back.
  *
- * <p>That holds only while the folder is the same. So each confirmation, and each try at a commit,
+ * <p>That holds only while the folder is the same. So each confirmation, and each commit that wins,
  * sees that the last confirmed slot still holds its file.
  */
 final class FolderLog extends SlotLog {
@@ -97,7 +97,7 @@ final class FolderLog extends SlotLog {
   }
 
   @Override
-  void checkSameLog() {
+  public void checkSameLog() {
     super.checkSameLog();
     Seen known = anchor.get();
     OptionalLong stamp = known.number < 0 ? OptionalLong.empty() : stampOf(known.number);

@@ -45,8 +45,8 @@ abstract class SlotLog implements CommitLog {
   /** Returns whether a confirmed entry seems to be the last, by a look that is cheap. */
   abstract boolean seemsLast(long slot);
 
-  /** Throws unless the log at this place is still the one that this process knows. */
-  void checkSameLog() {
+  @Override
+  public void checkSameLog() {
     guard.checkNotStopped();
   }
 
@@ -116,7 +116,7 @@ abstract class SlotLog implements CommitLog {
     DeltaForgeException failure = null;
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       try {
-        checkSameLog();
+        guard.checkNotStopped();
         if (fill(number, entry)) {
           remember(number, writer);
           confirmed.accumulateAndGet(number, Math::max);

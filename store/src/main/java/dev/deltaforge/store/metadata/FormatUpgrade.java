@@ -93,6 +93,11 @@ final class FormatUpgrade {
     }
 
     @Override
+    public void checkSameLog() {
+      log.checkSameLog();
+    }
+
+    @Override
     public long knownHead() {
       return log.knownHead();
     }

@@ -282,6 +282,7 @@ public final class VersionLog {
 
     byte[] summary = SavedJson.write(version);
     byte[] body = state.encode();
+    log.checkSameLog();
     CommitLog.Outcome outcome = log.append(slotOf(version.number()), summary, body);
     if (outcome == CommitLog.Outcome.WON) {
       // A copy, which the caller cannot change, and which equals what any other process reads.
