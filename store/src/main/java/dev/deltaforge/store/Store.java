@@ -367,7 +367,7 @@ public final class Store implements AutoCloseable {
 
   /** A clock that is behind must not put every upload behind the fence. */
   long uploadNumber() {
-    return Math.max(clock.millis(), logs.batches().knownUploadFence());
+    return Math.max(clock.millis(), logs.batches().lowestUploadNumber());
   }
 
   /** Returns the confirmed number of accepted batches. */
@@ -412,6 +412,11 @@ public final class Store implements AutoCloseable {
   /** Returns once no upload with a {@linkplain Upload#number number} below this can be accepted. */
   public void fenceUploads(long fence) {
     logs.batches().fenceUploads(fence);
+  }
+
+  /** As {@link #fenceUploads}, but files that those uploads staged can still join later batches. */
+  public void fenceOffers(long fence) {
+    logs.batches().fenceOffers(fence);
   }
 
   /**

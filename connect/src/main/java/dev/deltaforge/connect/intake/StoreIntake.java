@@ -6,8 +6,6 @@ import dev.deltaforge.connect.ConnectorRegistry;
 import dev.deltaforge.connect.SyncOrder;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.SourceBatch;
-import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.engine.schema.BatchSchema;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -90,7 +88,7 @@ final class StoreIntake implements Intake, AutoCloseable {
     this.order = order;
     this.checkWanted = checkWanted;
     at = store.sources().of(spec.name()).orElse(null);
-    input = sources.job().get().input(inputOf(spec));
+    input = sources.ingest().get().jobsOf(inputOf(spec)).input();
     subject = new SourcePoint.Subject(prefix, input.name());
     start = point();
     marks = new SourceMarks(store.storage(), segments());
@@ -158,9 +156,13 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   @Override
   public Shape.Struct fields() {
-    JobCode job = sources.job().get();
-    Input<?> declared = job.input(Optional.of(input.name()));
-    return new BatchSchema(store, job.identity(), declared).preview().current();
+    return sources
+        .ingest()
+        .get()
+        .jobsOf(Optional.of(input.name()))
+        .schemaIn(store)
+        .preview()
+        .current();
   }
 
   @Override

@@ -26,8 +26,11 @@ import java.util.stream.Stream;
  * @param usage which versions are retired, and which may still be
  * @param deleteMarker the delete marker of its versions, if a deployment may have given it a new
  *     one; else null
- * @param limits for each version that keeps a double where an older job reads a float, the schema
- *     with that float. Its values are within a float's range, and that job reads them rounded
+ * @param limits for each version that keeps a double or a decimal where an older job reads a
+ *     narrower number, the schema with that number. Its values are within that type's range, and
+ *     that job reads them rounded or without their scale
+ * @param readers for each version in which two jobs' fields differ only in letter case, the schemas
+ *     of its jobs, oldest first. Each matches a line's names as it would alone
  */
 public record InputSchema(
     List<Shape.Struct> versions,
@@ -35,12 +38,14 @@ public record InputSchema(
     Shape.Struct deployed,
     SchemaUsage usage,
     @JsonInclude(JsonInclude.Include.NON_NULL) String deleteMarker,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Shape.Struct> limits)
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Shape.Struct> limits,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, List<Shape.Struct>> readers)
     implements Serializable {
   public InputSchema {
     // An older release saved no usage. Its writers make no claims, so none of its versions can go.
     usage = Objects.requireNonNullElse(usage, SchemaUsage.NONE.writtenIn(versions.size() - 1));
     limits = Objects.requireNonNullElse(limits, Map.of());
+    readers = Objects.requireNonNullElse(readers, Map.of());
   }
 
   /** Returns the schema of an input that has never changed. */
@@ -50,14 +55,20 @@ public record InputSchema(
 
   static InputSchema of(Shape.Struct shape, int keyFields) {
     return new InputSchema(
-        List.of(shape), keyFields, shape, SchemaUsage.OF_FIRST_VERSION, null, Map.of());
+        List.of(shape), keyFields, shape, SchemaUsage.OF_FIRST_VERSION, null, Map.of(), Map.of());
   }
 
   /** Returns the schema of an input that a deployment adds, and that so has no batch yet. */
   static InputSchema ofNew(Input<?> input) {
     Shape.Struct shape = input.shape();
     return new InputSchema(
-        List.of(shape), input.keyFields(), shape, SchemaUsage.NONE, input.deleteMarker(), Map.of());
+        List.of(shape),
+        input.keyFields(),
+        shape,
+        SchemaUsage.NONE,
+        input.deleteMarker(),
+        Map.of(),
+        Map.of());
   }
 
   /** Returns the number of the version for new batches. The first is 0. */
@@ -86,14 +97,21 @@ public record InputSchema(
 
   /** Returns whether new batches must still suit a job from before the last deployment. */
   public boolean servesAnOlderJob() {
-    return !current().equals(deployed) || limits.containsKey(number());
+    return !current().equals(deployed)
+        || limits.containsKey(number())
+        || readers.containsKey(number());
+  }
+
+  /** Returns the schemas that a new line must fit, each as if it were the only one. */
+  public List<Shape.Struct> currentReaders() {
+    return readers.getOrDefault(number(), List.of(limitOf(number())));
   }
 
   /** Returns the schema as it was while this version was the one for new batches. */
   public InputSchema asOf(int version) {
     Shape.Struct then = version(version);
     List<Shape.Struct> known = List.copyOf(versions.subList(0, version + 1));
-    return new InputSchema(known, keyFields, then, usage, deleteMarker, Map.of());
+    return new InputSchema(known, keyFields, then, usage, deleteMarker, Map.of(), readers);
   }
 
   /** Returns whether lines that were parsed in this version have all that is kept now. */
@@ -156,7 +174,7 @@ public record InputSchema(
 
   /** Returns the schema under which new batches need suit only the last deployed job. */
   InputSchema afterCutover() {
-    return then(deployed, deployed, deployed);
+    return then(deployed, deployed, List.of(deployed), deployed);
   }
 
   /**
@@ -169,7 +187,7 @@ public record InputSchema(
     boolean isSpare =
         number() > usage.written()
             && previous >= 0
-            && !current().equals(live)
+            && !(current().equals(live) && currentReaders().size() == 1)
             && SchemaEvolution.hasAllFields(versions.get(previous), live);
     return isSpare ? retiringCurrent(live).retiringUnwritten(live) : this;
   }
@@ -202,16 +220,16 @@ public record InputSchema(
   InputSchema restartedAs(Input<?> input) {
     List<Shape.Struct> all = Stream.concat(versions.stream(), Stream.of(input.shape())).toList();
     return new InputSchema(
-        all, input.keyFields(), input.shape(), usage, input.deleteMarker(), limits);
+        all, input.keyFields(), input.shape(), usage, input.deleteMarker(), limits, readers);
   }
 
   InputSchema with(SchemaUsage other) {
-    return new InputSchema(versions, keyFields, deployed, other, deleteMarker, limits);
+    return new InputSchema(versions, keyFields, deployed, other, deleteMarker, limits, readers);
   }
 
   private InputSchema retiringCurrent(Shape.Struct declared) {
     return new InputSchema(
-        versions, keyFields, declared, usage.retiring(number()), deleteMarker, limits);
+        versions, keyFields, declared, usage.retiring(number()), deleteMarker, limits, readers);
   }
 
   /** Returns the last version before this one that is not retired, or -1. */
@@ -224,22 +242,33 @@ public record InputSchema(
   }
 
   private InputSchema thenForBoth(Shape.Struct other, Shape.Struct declared) {
-    return then(
-        (Shape.Struct) SchemaEvolution.keepingBoth(current(), other),
-        (Shape.Struct) SchemaEvolution.forBoth(limitOf(number()), other),
-        declared);
+    var next = (Shape.Struct) SchemaEvolution.keepingBoth(current(), other);
+    var limit = (Shape.Struct) SchemaEvolution.forBoth(limitOf(number()), other);
+    List<Shape.Struct> jobs =
+        SchemaEvolution.hasNamesAlikeButForCase(next)
+            ? Stream.concat(currentReaders().stream(), Stream.of(other)).distinct().toList()
+            : List.of(limit);
+    return then(next, limit, jobs, declared);
   }
 
-  private InputSchema then(Shape.Struct next, Shape.Struct limit, Shape.Struct declared) {
+  private InputSchema then(
+      Shape.Struct next, Shape.Struct limit, List<Shape.Struct> jobs, Shape.Struct declared) {
     List<Shape.Struct> all = new ArrayList<>(versions);
     Map<Integer, Shape.Struct> allLimits = new TreeMap<>(limits);
-    if (!next.equals(current()) || !limit.equals(limitOf(number()))) {
+    Map<Integer, List<Shape.Struct>> allReaders = new TreeMap<>(readers);
+    if (!next.equals(current())
+        || !limit.equals(limitOf(number()))
+        || !jobs.equals(currentReaders())) {
       if (!limit.equals(next)) {
         allLimits.put(all.size(), limit);
       }
+      if (jobs.size() > 1) {
+        allReaders.put(all.size(), jobs);
+      }
       all.add(next);
     }
-    return new InputSchema(List.copyOf(all), keyFields, declared, usage, deleteMarker, allLimits);
+    return new InputSchema(
+        List.copyOf(all), keyFields, declared, usage, deleteMarker, allLimits, allReaders);
   }
 
   /**

@@ -6,7 +6,8 @@ import java.math.BigDecimal;
 
 /**
  * Converts numbers between types. A number fits only if converting it back would give it, except
- * that a job which declares a float reads a double rounded.
+ * that a job which declares a float reads a double rounded, and one that declares another number
+ * reads a whole decimal without its scale.
  */
 final class NumberConverter {
   private NumberConverter() {}
@@ -42,12 +43,20 @@ final class NumberConverter {
         return Double.compare(value, (float) value) == 0
             || (extra == Converter.ExtraFields.DROP && Float.isFinite((float) value));
       };
-    } else if (from == Shape.Scalar.DECIMAL && isWhole(to)) {
+    } else if (from == Shape.Scalar.DECIMAL && (isWhole(to) || to == Shape.Scalar.DOUBLE)) {
       return (source, in, out) -> {
         BigDecimal value = in.readDecimal();
-        return value.scale() == 0
-            && value.unscaledValue().bitLength() < Long.SIZE
-            && writeWhole(value.longValue(), to, out);
+        boolean isWhole =
+            value.scale() == 0
+                || (extra == Converter.ExtraFields.DROP && value.stripTrailingZeros().scale() <= 0);
+        if (!isWhole || value.toBigInteger().bitLength() >= Long.SIZE) {
+          return false;
+        } else if (to == Shape.Scalar.DOUBLE) {
+          // Two jobs have widened an int in different ways.
+          out.writeDouble(value.intValue());
+          return extra == Converter.ExtraFields.DROP && value.longValue() == value.intValue();
+        }
+        return writeWhole(value.longValue(), to, out);
       };
     }
     return (source, in, out) -> false;

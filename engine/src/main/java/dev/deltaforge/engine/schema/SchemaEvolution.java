@@ -85,8 +85,8 @@ final class SchemaEvolution {
   }
 
   /**
-   * As {@link #forBoth}, but with a double where either has one. Any other narrow type refuses what
-   * it cannot hold, but a float would round it.
+   * As {@link #forBoth}, but with the wider number where the narrow one would lose something. A
+   * float would round a double, and a whole number would drop the scale of 100.00.
    */
   static Shape keepingBoth(Shape kept, Shape wanted) {
     return union(kept, wanted, (old, now) -> rounds(old, now) ? now : old);
@@ -143,7 +143,19 @@ final class SchemaEvolution {
   }
 
   private static boolean rounds(Shape shape, Shape other) {
-    return shape == Shape.Scalar.FLOAT && other == Shape.Scalar.DOUBLE;
+    return other == Shape.Scalar.DECIMAL
+        ? shape == Shape.Scalar.INT || shape == Shape.Scalar.LONG
+        : shape == Shape.Scalar.FLOAT && other == Shape.Scalar.DOUBLE;
+  }
+
+  /** Returns whether two fields of one record, at any depth, differ only in letter case. */
+  static boolean hasNamesAlikeButForCase(Shape shape) {
+    return contents(shape) instanceof Shape.Struct struct
+        && struct.fields().stream()
+            .anyMatch(
+                field ->
+                    struct.names().stream().filter(field.name()::equalsIgnoreCase).count() > 1
+                        || hasNamesAlikeButForCase(field.shape()));
   }
 
   static boolean isOptional(Shape shape) {

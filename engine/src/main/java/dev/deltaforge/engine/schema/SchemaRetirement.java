@@ -95,7 +95,7 @@ public record SchemaRetirement(Store store, boolean isPreview) {
     if (proposed.equals(seen) || !usage.hasOpenClaim()) {
       return proposed;
     } else if (!isPreview) {
-      store.fenceUploads(usage.lastUpload() + 1);
+      store.fenceOffers(usage.lastUpload() + 1);
     }
     int written =
         store

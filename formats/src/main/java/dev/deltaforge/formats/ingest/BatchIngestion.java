@@ -3,7 +3,6 @@ package dev.deltaforge.formats.ingest;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
-import dev.deltaforge.engine.schema.BatchSchema;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.SchemaRetirement;
 import dev.deltaforge.engine.schema.Schemas;
@@ -39,7 +38,8 @@ import java.util.stream.Stream;
  * The ingestion of a batch's lines for one input. Closing it deletes its files, unless they were
  * accepted or kept.
  *
- * @param outgoing the job that still publishes in place of {@code job}, if there is one
+ * @param job the one by whose rules the lines are read
+ * @param other a second job that may read the batch, as while it is built
  * @param later present if this may be the store's first batch; returns the store's job at the time
  *     of the commit
  * @param schema the one in which its lines are parsed
@@ -49,7 +49,7 @@ import java.util.stream.Stream;
 record BatchIngestion(
     Store store,
     JobCode job,
-    Optional<JobName> outgoing,
+    Optional<JobName> other,
     Optional<Supplier<JobCode>> later,
     Submission submission,
     Input<?> input,
@@ -62,19 +62,19 @@ record BatchIngestion(
 
   static BatchIngestion begin(
       Store store,
-      JobCode job,
-      Optional<JobName> outgoing,
+      InputJobs jobs,
       Optional<Supplier<JobCode>> later,
       Submission submission,
       Optional<Receipt> earlier,
       Attempt attempt,
       KeptKeys.Owners owners) {
-    Input<?> input = job.input(submission.input());
-    InputSchema schema = new BatchSchema(store, job.identity(), input).save();
+    jobs.requireKnownChecks();
+    Input<?> input = jobs.input();
+    InputSchema schema = jobs.schemaIn(store).save();
     return new BatchIngestion(
         store,
-        job,
-        outgoing,
+        jobs.reader(),
+        jobs.otherChecker().map(JobName::of),
         later,
         submission,
         input,
@@ -117,7 +117,7 @@ record BatchIngestion(
     return new BatchIngestion(
         store,
         job,
-        outgoing,
+        other,
         later,
         submission,
         input,
@@ -153,7 +153,7 @@ record BatchIngestion(
     // or are those of a whole input.
     boolean compress = isSnapshot() || BatchFiles.isUrl(store.storage().location());
     return new ParseConfig(
-        outgoing.orElse(null),
+        other.orElse(null),
         schema,
         store.secret(),
         destination,
@@ -173,7 +173,7 @@ record BatchIngestion(
         input.orderField().orElse(null),
         lines,
         isRepeat(),
-        Stream.concat(Stream.of(job.identity()), outgoing.stream().map(JobName::identity))
+        Stream.concat(Stream.of(job.identity()), other.stream().map(JobName::identity))
             .map(LateChecks::nameOf)
             .toList(),
         partialExport,

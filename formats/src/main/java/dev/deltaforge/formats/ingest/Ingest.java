@@ -104,6 +104,11 @@ public final class Ingest implements AutoCloseable {
     admission = new UploadAdmission(heap / 5, WAIT_FOR_TURN);
   }
 
+  /** Returns the jobs that have a say in the lines of this input, or else of the only one. */
+  public InputJobs jobsOf(Optional<String> input) {
+    return ingestions.jobsOf(input);
+  }
+
   /** Returns what finds the records that need not be written. */
   public Markings markings() {
     return markings;

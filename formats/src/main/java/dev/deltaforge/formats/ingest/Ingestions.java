@@ -2,7 +2,6 @@ package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Begins each batch with the right job and schema, as a new batch or as a repeat. Thread-safe. */
 final class Ingestions {
@@ -130,26 +128,20 @@ final class Ingestions {
     }
     Optional<Supplier<JobCode>> later = hasBatches ? Optional.empty() : Optional.of(job);
     JobCode newest = (attempt.outlook().isPresent() ? knownJob : job).get();
-    if (submission.input().isEmpty() && hasBatches) {
-      checkOnlyInputIsLive(newest);
-    }
     // The live job's input takes batches for as long as it is live, whatever is being built.
-    JobCode now =
+    JobCode declaring =
         submission
             .input()
             .filter(name -> hasBatches && !newest.hasInput(name))
             .flatMap(name -> outgoingJob.get().filter(live -> live.hasInput(name)))
             .orElse(newest);
     return earlier
-        .flatMap(first -> beginRepeat(now, submission, first))
+        .flatMap(first -> beginRepeat(declaring, submission, first))
         .orElseGet(
             () ->
                 BatchIngestion.begin(
                     store,
-                    now,
-                    now.identity().equals(newest.identity())
-                        ? outgoingBeside(now).map(JobName::of)
-                        : Optional.empty(),
+                    beside(newest).of(submission.input()),
                     later,
                     submission,
                     earlier,
@@ -157,17 +149,15 @@ final class Ingestions {
                     owners));
   }
 
-  /** A producer that names no input may mean the live job's, or that of the one being built. */
-  private void checkOnlyInputIsLive(JobCode newest) {
-    String only = newest.input(Optional.empty()).name();
-    if (outgoingBeside(newest).filter(live -> !live.hasInput(only)).isPresent()) {
-      throw new BatchRefusedException(
-          ErrorCode.BAD_USAGE,
-          """
-          The job that is being built has the input '%s', but the live one does not. None of the \
-          batch was accepted. Say with --input which one is meant."""
-              .formatted(only));
-    }
+  /** Returns the jobs that have a say in an input's lines now. */
+  InputJobs jobsOf(Optional<String> input) {
+    return beside(job.get()).of(input);
+  }
+
+  private CurrentJobs beside(JobCode newest) {
+    Optional<JobCode> outgoing = outgoingBeside(newest);
+    return new CurrentJobs(
+        newest, outgoing, outgoing.isPresent() && store.head().inputVersion() > 0);
   }
 
   /** Begins to read one input's lines as the batch with this receipt did. */
@@ -218,7 +208,7 @@ final class Ingestions {
     if (given.isEmpty() && !isSole) {
       soleJob = new WeakReference<>(now);
     }
-    // The new job may stand in for one that cannot be loaded, and that may yet return.
+    // After a failed deployment, the live job is both.
     Optional<JobCode> outgoing = given.filter(it -> !it.identity().equals(now.identity()));
     outgoing.ifPresent(old -> checkDeleteMarkers(old, now));
     return outgoing;
@@ -245,7 +235,7 @@ final class Ingestions {
    */
   LateChecks checksSince(Optional<byte[]> deployment) {
     return Arrays.equals(deployment.orElse(null), store.peekDeployment().orElse(null))
-        ? new LateChecks(store, List.of())
+        ? new LateChecks(store, Optional.empty())
         : checksOf(job.get());
   }
 
@@ -260,7 +250,6 @@ final class Ingestions {
   }
 
   private LateChecks checksOf(JobCode now) {
-    return new LateChecks(
-        store, Stream.concat(Stream.of(now), outgoingBeside(now).stream()).toList());
+    return new LateChecks(store, Optional.of(beside(now)));
   }
 }

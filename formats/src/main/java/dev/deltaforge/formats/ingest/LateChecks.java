@@ -21,14 +21,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The checks of jobs that were deployed after a file was parsed. They run on its parts, so a sound
  * file need not be sent again, however many deployments have come since.
  *
- * @param jobs those that will read a batch which is accepted now, the newest first
+ * @param jobs those that will read a batch which is accepted now; nothing if they are still those
+ *     that read it
  */
-record LateChecks(Store store, List<JobCode> jobs) {
+record LateChecks(Store store, Optional<CurrentJobs> jobs) {
   /** Returns what a staged file calls the job with this identity. */
   static String nameOf(String identity) {
     return UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)).toString();
@@ -41,9 +43,9 @@ record LateChecks(Store store, List<JobCode> jobs) {
 
   /** Returns the jobs whose checks a file has yet to pass. */
   private List<JobCode> missedBy(StagedBatch file) {
-    return jobs.stream()
-        .filter(
-            job -> job.hasInput(file.input()) && !file.checkedBy().contains(nameOf(job.identity())))
+    return jobsOf(file).stream()
+        .flatMap(it -> Stream.concat(Stream.of(it.reader()), it.other().stream()))
+        .filter(job -> !file.checkedBy().contains(nameOf(job.identity())))
         .filter(job -> InputChecks.existFor(job.input(Optional.of(file.input()))))
         .toList();
   }
@@ -81,11 +83,13 @@ record LateChecks(Store store, List<JobCode> jobs) {
 
   /** The lines of such a file lack their values, and so would replace newer ones. */
   private boolean hasOtherOrder(StagedBatch file) {
-    return jobs.stream()
-        .filter(job -> job.hasInput(file.input()))
-        .limit(1)
-        .map(job -> job.input(Optional.of(file.input())).orderField())
+    return jobsOf(file).stream()
+        .map(it -> it.input().orderField())
         .anyMatch(field -> !field.equals(Optional.ofNullable(file.orderField())));
+  }
+
+  private Optional<InputJobs> jobsOf(StagedBatch file) {
+    return jobs.filter(it -> it.hasInput(file.input())).map(it -> it.of(Optional.of(file.input())));
   }
 
   private Optional<String> problemWith(

@@ -31,35 +31,44 @@ interface Encoder {
   void encode(JsonScanner in, RowWriter out);
 
   static Encoder of(Shape shape) {
+    return of(shape, Readers.NONE);
+  }
+
+  /** Returns an encoder of values that these jobs will read, each in its own shape. */
+  static Encoder of(Shape shape, Readers readers) {
     if (shape instanceof Shape.Struct struct) {
-      return new ObjectEncoder(struct, 0, null);
+      return new ObjectEncoder(struct, readers, 0, null);
     }
     if (shape instanceof Shape.Choice choice) {
       return (in, out) -> out.writeLong(choose(in, choice.names()));
     }
     if (shape instanceof Shape.Maybe maybe) {
-      return optional(of(maybe.value()));
+      return optional(of(maybe.value(), readers));
     }
     if (shape instanceof Shape.Many many) {
-      return list(of(many.element()));
+      return list(of(many.element(), readers));
     }
     if (shape instanceof Shape.SetOf set) {
       return set(set);
     }
     if (shape instanceof Shape.MapOf map) {
-      return new MapEncoder(map);
+      return new MapEncoder(map, readers);
     }
     if (shape instanceof Shape.Reversed reversed) {
-      return reversed(of(reversed.value()));
+      return reversed(of(reversed.value(), readers));
     }
-    return switch ((Shape.Scalar) shape) {
+    return readers.checkedBefore(shape, scalar((Shape.Scalar) shape));
+  }
+
+  private static Encoder scalar(Shape.Scalar shape) {
+    return switch (shape) {
       case STRING -> Encoder::string;
       case BOOLEAN -> Encoder::truth;
       case INT -> (in, out) -> out.writeLong(integer(in));
       case LONG -> (in, out) -> out.writeLong(whole(in, "a 64-bit integer"));
       case FLOAT -> (in, out) -> out.writeFloat(floating(in, Float::valueOf));
       case DOUBLE -> (in, out) -> out.writeDouble(floating(in, Double::valueOf));
-      case DATE, INSTANT, UUID -> quoted((Shape.Scalar) shape);
+      case DATE, INSTANT, UUID -> quoted(shape);
       case BYTES -> Encoder::binary;
       case DECIMAL -> Encoder::decimal;
     };

@@ -58,6 +58,7 @@ public final class InputChecks<T extends Record> {
 
   /** The checks, and the constructors of the records that they see, run under {@code loader}. */
   public InputChecks(Input<T> input, InputSchema schema, ClassLoader loader, CallTimer timer) {
+    UnknownCheck.refuseIn(input);
     this.timer = timer;
     this.loader = loader;
     this.input = input;

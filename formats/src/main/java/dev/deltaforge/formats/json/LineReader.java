@@ -27,6 +27,7 @@ public final class LineReader extends RecordReader {
   public LineReader(Input<?> input, InputSchema schema, byte[] bytes, int length) {
     this(input.deleteMarker(), new BodyEncoder(schema), bytes, length);
     in.strictness = Strictness.of(input);
+    object.readFor(input.shape());
     input.orderField().ifPresent(object::orderBy);
   }
 

@@ -30,11 +30,11 @@ final class MapEncoder implements Encoder {
   private final Encoder entry;
   private final boolean hasUnquotedKeys;
 
-  MapEncoder(Shape.MapOf map) {
+  MapEncoder(Shape.MapOf map, Readers readers) {
     this.map = map;
     key = Encoder.ofKey(map.key());
     value = Encoder.of(map.value());
-    entry = new ObjectEncoder(map.entry(), 1, null);
+    entry = new ObjectEncoder(map.entry(), readers, 1, null);
     hasUnquotedKeys = UNQUOTED.contains(map.key());
   }
 

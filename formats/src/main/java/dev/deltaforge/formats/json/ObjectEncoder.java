@@ -27,6 +27,13 @@ final class ObjectEncoder implements Encoder {
   private final RowWriter name = new RowWriter();
   private final Field marker;
 
+  /**
+   * Whether two fields differ only in letter case. If they are of two jobs, a member may fill both.
+   */
+  private final boolean hasTwins;
+
+  private Field[] ofNewerJobs = new Field[0];
+
   /** The fields that may give a line its order value, the input's own first. */
   private final List<Field> orders = new ArrayList<>();
 
@@ -37,11 +44,19 @@ final class ObjectEncoder implements Encoder {
    * Makes an encoder of records whose key is their first {@code keyFields}. {@code markerName}
    * names the field that {@link #flag} tells of, and may be null.
    */
-  ObjectEncoder(Shape.Struct shape, int keyFields, String markerName) {
+  ObjectEncoder(Shape.Struct shape, Readers readers, int keyFields, String markerName) {
     fields = new Field[shape.fields().size()];
-    Arrays.setAll(
-        fields,
-        i -> new Field(shape.fields().get(i), i < keyFields ? Encoder::ofKey : Encoder::of));
+    for (int i = 0; i < fields.length; i++) {
+      Shape.Field field = shape.fields().get(i);
+      fields[i] =
+          new Field(
+              field,
+              i < keyFields ? Encoder::ofKey : it -> Encoder.of(it, readers.ofField(field.name())));
+      fields[i].competeWith(readers.namesBeside(field.name(), shape));
+    }
+    hasTwins =
+        shape.names().stream()
+            .anyMatch(it -> shape.names().stream().filter(it::equalsIgnoreCase).count() > 1);
     marker =
         markerName == null
             ? null
@@ -52,6 +67,14 @@ final class ObjectEncoder implements Encoder {
     if (marker != null) {
       orderBy(Stamp.ARCHIVE_DATE, OrderValues::readArchiveDate);
     }
+  }
+
+  /** Says which fields the job has whose marker and order it reads. */
+  void readFor(Shape.Struct declared) {
+    ofNewerJobs =
+        Arrays.stream(fields)
+            .filter(it -> !declared.names().contains(it.name))
+            .toArray(Field[]::new);
   }
 
   /** Lets the string fields from this one on be the {@link LongString} of a line. */
@@ -85,6 +108,8 @@ final class ObjectEncoder implements Encoder {
     Encoder encoder = (in, out) -> reader.apply(in).appendTo(out);
     orders.add(0, new Field(new Shape.Field(field, Shape.Scalar.LONG), any -> encoder));
     undeclared = Stream.concat(Stream.of(marker), orders.stream()).toArray(Field[]::new);
+    List<String> names = Arrays.stream(undeclared).map(it -> it.name).toList();
+    Arrays.stream(undeclared).forEach(it -> it.competeWith(names));
   }
 
   @Override
@@ -204,16 +229,25 @@ final class ObjectEncoder implements Encoder {
   private void readValue(JsonScanner in) {
     int start = in.position;
     boolean isUndeclared = readExact(undeclared, in, start);
-    if (readExact(fields, in, start) || isUndeclared) {
-      return;
+    boolean isExact = readExact(fields, in, start);
+    boolean isRead = isExact || isUndeclared;
+    if (in.matchesAnyCase && !isUndeclared) {
+      isRead |= (!isExact || isOfNewerJob()) && readInAnyCase(undeclared, in, start);
+      isRead |= (!isExact || hasTwins) && readInAnyCase(fields, in, start);
     }
-    if (in.matchesAnyCase) {
-      isUndeclared = readInAnyCase(undeclared, in, start);
-      if (readInAnyCase(fields, in, start) || isUndeclared) {
-        return;
+    if (!isRead) {
+      in.skipValue();
+    }
+  }
+
+  /** A field that the live job lacks must not take the place of its marker or its order. */
+  private boolean isOfNewerJob() {
+    for (Field field : ofNewerJobs) {
+      if (nameIs(field.encodedName)) {
+        return true;
       }
     }
-    in.skipValue();
+    return false;
   }
 
   private boolean readExact(Field[] among, JsonScanner in, int start) {
@@ -235,14 +269,14 @@ final class ObjectEncoder implements Encoder {
       boolean isSpeltExactly = field.present && field.spelling == null;
       if (!isSpeltExactly && nameIsInAnyCase(field)) {
         String given = nameAsText();
+        if (field.rivals.contains(given)) {
+          continue;
+        }
         if (field.present && !given.equals(field.spelling)) {
           field.ambiguity = "is given both as \"" + field.spelling + "\" and as \"" + given + "\"";
         }
-        for (Field other : among) {
-          if (other != field && other.name.equalsIgnoreCase(given)) {
-            field.ambiguity =
-                "may be given as \"" + given + "\", and so may \"" + other.name + "\"";
-          }
+        for (String rival : field.rivals) {
+          field.ambiguity = "may be given as \"" + given + "\", and so may \"" + rival + "\"";
         }
         in.position = start;
         field.read(in);
@@ -298,6 +332,9 @@ final class ObjectEncoder implements Encoder {
     /** What reads its lines, if it may be their {@link LongString}; otherwise null. */
     private JsonScanner skipping;
 
+    /** The other fields of its job whose names differ from its own only in letter case. */
+    private List<String> rivals = List.of();
+
     private int triesLeft = TRIES;
 
     Field(Shape.Field declared, Function<Shape, Encoder> encoders) {
@@ -306,6 +343,10 @@ final class ObjectEncoder implements Encoder {
       isAscii = encodedName.length == name.length() + 1;
       encoder = encoders.apply(declared.shape());
       absent = absent(declared.shape());
+    }
+
+    void competeWith(List<String> names) {
+      rivals = names.stream().filter(it -> it.equalsIgnoreCase(name) && !it.equals(name)).toList();
     }
 
     void forget() {

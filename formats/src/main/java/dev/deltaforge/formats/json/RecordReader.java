@@ -6,6 +6,7 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.schema.BodyFormat.BodyEncoder;
 import dev.deltaforge.engine.schema.KeyScales;
+import java.util.List;
 
 /**
  * Reads upserts and deletes of one input, and encodes them as rows. A subclass only finds each
@@ -30,7 +31,12 @@ public abstract sealed class RecordReader permits LineReader, FieldReader {
     this.bodies = bodies;
     this.markerName = markerName;
     keyFields = bodies.schema().keyFields();
-    object = new ObjectEncoder(shape, keyFields, markerName);
+    object =
+        new ObjectEncoder(
+            shape,
+            new Readers(List.copyOf(bodies.schema().currentReaders())),
+            keyFields,
+            markerName);
     fields = shape.fields().size();
     keyScales = new KeyScales(shape, bodies.schema().key());
     rest = new Shape.Struct(shape.fields().subList(keyFields, fields));
@@ -93,7 +99,7 @@ public abstract sealed class RecordReader permits LineReader, FieldReader {
     int restStart = out.length();
     object.write(keyFields, fields, out);
     if (!bodies.isWithinLimits(out, restStart)) {
-      throw new BadLineException("holds a number that is too large for a float");
+      throw new BadLineException("holds a number that does not fit the older job's type");
     }
     bodies.encode(out, restStart);
     if (keyScales.occur()) {

@@ -28,15 +28,15 @@ public final class CheckThreads {
   // All are guarded by the class.
   private static ExecutorService pool = newPool();
   private static WeakReference<ClassLoader> lastJob = new WeakReference<>(null);
-  private static WeakReference<ClassLoader> lastOutgoing = new WeakReference<>(null);
+  private static WeakReference<ClassLoader> lastOther = new WeakReference<>(null);
 
   private CheckThreads() {}
 
   /**
-   * Does work that runs the checks of a job and of an outgoing one, which may be null. The work is
+   * Does work that runs the checks of a job and of a second one, which may be null. The work is
    * given what lets the caller go on with a result, should the work's thread never return.
    */
-  public static <T> T call(ClassLoader job, ClassLoader outgoing, Function<Consumer<T>, T> work) {
+  public static <T> T call(ClassLoader job, ClassLoader other, Function<Consumer<T>, T> work) {
     if (Thread.currentThread() instanceof TaskThread) {
       // Only its runner can go on without it.
       TaskMonitor task = TaskMonitor.current();
@@ -51,7 +51,7 @@ public final class CheckThreads {
           }
         };
     return HelperThreads.join(
-            List.of(start(job, outgoing, asCaller).applyToEither(instead, result -> result)))
+            List.of(start(job, other, asCaller).applyToEither(instead, result -> result)))
         .get(0);
   }
 
@@ -64,12 +64,12 @@ public final class CheckThreads {
   }
 
   private static synchronized <T> CompletableFuture<T> start(
-      ClassLoader job, ClassLoader outgoing, Supplier<T> work) {
-    if (!lastJob.refersTo(job) || !lastOutgoing.refersTo(outgoing)) {
+      ClassLoader job, ClassLoader other, Supplier<T> work) {
+    if (!lastJob.refersTo(job) || !lastOther.refersTo(other)) {
       pool.shutdown();
       pool = newPool();
       lastJob = new WeakReference<>(job);
-      lastOutgoing = new WeakReference<>(outgoing);
+      lastOther = new WeakReference<>(other);
     }
     return CompletableFuture.supplyAsync(work, pool);
   }

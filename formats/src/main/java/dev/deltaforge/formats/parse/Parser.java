@@ -70,7 +70,7 @@ public final class Parser {
   private final BufferPool buffers;
   private final HelperThreads threads;
   private final ClassLoader jobLoader;
-  private final Optional<Graph> outgoing;
+  private final Optional<Graph> other;
   private final FileIO files;
   private Marking marking = Marking.NONE;
   private final AtomicLong bytesRead = new AtomicLong();
@@ -89,7 +89,7 @@ public final class Parser {
     this.files = files;
     this.buffers = buffers;
     this.threads = threads;
-    outgoing = Optional.ofNullable(config.outgoing()).map(job -> job.findOrLoad(files));
+    other = Optional.ofNullable(config.other()).map(job -> job.findOrLoad(files));
   }
 
   /** Has it write markers in place of the bodies that the store has. */
@@ -104,24 +104,23 @@ public final class Parser {
     if (InputChecks.existFor(input)) {
       checks.add(new InputChecks<>(input, config.schema(), jobLoader, timer));
     }
-    outgoingInput()
+    otherInput()
         .ifPresent(
-            old ->
-                checks.add(
-                    new InputChecks<>(old, config.schema(), outgoing.get().loader(), timer)));
+            its ->
+                checks.add(new InputChecks<>(its, config.schema(), other.get().loader(), timer)));
     return checks;
   }
 
-  /** Returns the input as the live job declares it, if another job waits. Its checks come last. */
-  private Optional<Input<?>> outgoingInput() {
-    return outgoing.stream()
+  /** Returns the input as the other job declares it. Its checks come last. */
+  private Optional<Input<?>> otherInput() {
+    return other.stream()
         .<Input<?>>flatMap(job -> job.inputs().stream())
-        .filter(old -> old.name().equals(input.name()) && config.schema().suits(old))
+        .filter(its -> its.name().equals(input.name()) && config.schema().suits(its))
         .findAny();
   }
 
   private boolean hasChecks() {
-    return Stream.concat(Stream.of(input), outgoing.stream().flatMap(job -> job.inputs().stream()))
+    return Stream.concat(Stream.of(input), other.stream().flatMap(job -> job.inputs().stream()))
         .anyMatch(it -> it.keyCheck().isPresent() || it.recordCheck().isPresent());
   }
 
@@ -170,14 +169,15 @@ public final class Parser {
   /**
    * All that a process must know to parse files of one batch.
    *
-   * @param outgoing the job that is about to be replaced, whose checks lines must pass too; or null
+   * @param other a second job, such as one that is being built, whose checks lines must pass too;
+   *     or null
    * @param folder where the parts go: a folder, or the pack of the only source
    * @param bodies how they keep their bodies
    * @param knownBytes how large the batch is already known to be
    * @param reading the rules for its lines
    */
   public record ParseConfig(
-      JobName outgoing,
+      JobName other,
       InputSchema schema,
       byte[] secret,
       String folder,
@@ -186,13 +186,13 @@ public final class Parser {
       Reading reading)
       implements Serializable {
     public ParseConfig(
-        JobName outgoing,
+        JobName other,
         InputSchema schema,
         byte[] secret,
         String folder,
         Layout bodies,
         long knownBytes) {
-      this(outgoing, schema, secret, folder, bodies, knownBytes, Reading.NEW);
+      this(other, schema, secret, folder, bodies, knownBytes, Reading.NEW);
     }
 
     /** Returns whether the batch is in the log, so that its lines are only to be compared. */
@@ -298,7 +298,7 @@ public final class Parser {
                   ? parse(chunker, chunk, instead -> {})
                   : CheckThreads.call(
                       jobLoader,
-                      outgoing.map(Graph::loader).orElse(null),
+                      other.map(Graph::loader).orElse(null),
                       giveUp -> parse(chunker, chunk, giveUp));
       boolean shared = chunker.hasNext() && onlyPart.isEmpty();
       return shared ? threads.share(work) : HelperThreads.doHere(work);
@@ -374,8 +374,7 @@ public final class Parser {
 
     /** A page that is skipped is gone, so a job that may never go live cannot decide that. */
     private boolean liveJobTakes(RecordReader line, List<InputChecks<?>> checks) {
-      return outgoingInput().isPresent()
-          && checks.get(checks.size() - 1).problemWith(line).isEmpty();
+      return !InputChecks.existFor(input) || checks.get(0).problemWith(line).isEmpty();
     }
 
     private static Optional<String> problemWith(RecordReader line, List<InputChecks<?>> checks) {
@@ -414,7 +413,7 @@ public final class Parser {
                       line,
                       source.name(),
                       chunk.problem().get(),
-                      config.outgoing() != null || config.schema().servesAnOlderJob()
+                      config.other() != null || config.schema().servesAnOlderJob()
                           ? TWO_JOBS
                           : ""));
         }

@@ -98,8 +98,7 @@ class SnapshotTest extends SiteTest {
     try (BatchIngestion ingestion =
         BatchIngestion.begin(
             site.store,
-            site.job,
-            Optional.empty(),
+            site.ingest.jobsOf(Optional.empty()),
             Optional.empty(),
             dump,
             Optional.empty(),

@@ -53,6 +53,7 @@ import java.util.stream.Stream;
  * @param orderFields likewise the fields by which they are ordered
  * @param caseSensitive likewise those whose records are marked {@code CaseSensitive}
  * @param replacesSurrogates likewise those marked {@code ReplacesSurrogates}
+ * @param hasChecks likewise whether each has a check, which older releases did not record
  * @param codes this job's code and that of the latest ones before it, newest first
  * @param rollout whether it is live yet, and the deployments before it
  * @param binding null if it is empty, so that earlier releases can read such a record
@@ -70,6 +71,7 @@ record Deployment(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> orderFields,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> caseSensitive,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> replacesSurrogates,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Boolean> hasChecks,
     List<String> codes,
     Deployment.Rollout rollout,
     @JsonInclude(JsonInclude.Include.NON_NULL) JobBinding binding) {
@@ -87,6 +89,7 @@ record Deployment(
     orderFields = Objects.requireNonNullElse(orderFields, Map.of());
     caseSensitive = Objects.requireNonNullElse(caseSensitive, Set.of());
     replacesSurrogates = Objects.requireNonNullElse(replacesSurrogates, Set.of());
+    hasChecks = Objects.requireNonNullElse(hasChecks, Map.of());
     binding = JobBinding.NONE.equals(binding) ? null : binding;
   }
 
@@ -114,6 +117,7 @@ record Deployment(
         orderFields,
         caseSensitive,
         replacesSurrogates,
+        hasChecks,
         codes,
         rollout.following(earlier),
         binding);
@@ -188,6 +192,7 @@ record Deployment(
         orderFields,
         caseSensitive,
         replacesSurrogates,
+        hasChecks,
         codes,
         other,
         bound);
@@ -207,6 +212,7 @@ record Deployment(
         orderFields,
         caseSensitive,
         replacesSurrogates,
+        hasChecks,
         List.of(),
         rollout,
         binding);
@@ -222,8 +228,7 @@ record Deployment(
   boolean differsFromOrigin() {
     List<String> here =
         CandidateJob.jarsAt(origin).keySet().stream().map(BundleFile::hash).toList();
-    return !here.isEmpty()
-        && !here.equals(jars.stream().map(BundleFile::at).map(BundleFile::hash).toList());
+    return !here.isEmpty() && !here.equals(hashesOfJars());
   }
 
   /**
@@ -291,6 +296,21 @@ record Deployment(
 
   boolean hasSameCodeAs(Deployment other) {
     return identityWithoutPlan().equals(other.identityWithoutPlan());
+  }
+
+  /**
+   * Returns whether this is {@code refused} once more, with only its files and the like declared.
+   */
+  boolean mends(Deployment refused) {
+    Map<String, String> parameters = new TreeMap<>(refused.origin.parameters());
+    parameters.keySet().removeAll(files.keySet());
+    return className.equals(refused.className)
+        && hashesOfJars().equals(refused.hashesOfJars())
+        && origin.parameters().equals(parameters);
+  }
+
+  private List<String> hashesOfJars() {
+    return jars.stream().map(BundleFile::at).map(BundleFile::hash).toList();
   }
 
   /** As {@link #hasCodeOf}, whatever Java and release loaded it. */

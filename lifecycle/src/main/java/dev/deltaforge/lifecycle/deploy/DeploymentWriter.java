@@ -10,6 +10,7 @@ import dev.deltaforge.engine.schema.SchemaChange;
 import dev.deltaforge.engine.schema.SchemaRetirement;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.json.InputChecks;
 import dev.deltaforge.lifecycle.deploy.Deployment.Rollout;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
 import dev.deltaforge.store.Store;
@@ -123,7 +124,9 @@ record DeploymentWriter(Store store, CandidateJob job) {
     Map<String, String> markers =
         new TreeMap<>(kept.map(Deployment::deleteMarkers).orElse(Map.of()));
     Map<String, String> orders = new TreeMap<>(kept.map(Deployment::orderFields).orElse(Map.of()));
+    Map<String, Boolean> checks = new TreeMap<>(kept.map(Deployment::hasChecks).orElse(Map.of()));
     for (Input<?> input : job.graph().inputs()) {
+      checks.put(input.name(), InputChecks.existFor(input));
       orders.compute(input.name(), (name, before) -> input.orderField().orElse(null));
       inputs.put(input.name(), InputFormat.of(input));
       markers.put(input.name(), input.deleteMarker());
@@ -144,6 +147,7 @@ record DeploymentWriter(Store store, CandidateJob job) {
         orders,
         marked(CaseSensitive.class, kept.map(Deployment::caseSensitive)),
         marked(ReplacesSurrogates.class, kept.map(Deployment::replacesSurrogates)),
+        checks,
         Stream.concat(Stream.of(job.code()), last.stream().flatMap(old -> old.codes().stream()))
             .distinct()
             .limit(REMEMBERED_CODES)

@@ -38,8 +38,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The newest version decides: the job that it names goes on publishing until a version names
  * another. If this process cannot load that job as it was, as after an upgrade of Java, nobody can
- * continue its state. Then there is no shadow build, and the newest job publishes at once. A load
- * that fails for a reason which may pass is different: the build goes on, and runs fail meanwhile.
+ * continue its state. Its next run is then a full one. Only if it can never be loaded does the
+ * newest job publish at once. A load that fails for a reason which may pass is different: the build
+ * goes on, and runs fail meanwhile.
  *
  * <p>For a store without any deployment, every result is empty. Thread-safe.
  */
@@ -59,7 +60,7 @@ public record Deployments(Store store) {
   private JobCode publisher(Deployment newest) {
     return phaseOf(newest) == Phase.LIVE
         ? Jobs.load(store, newest)
-        : makerOfHead(newest).map(Loaded::job).orElseGet(() -> Jobs.load(store, accepting(newest)));
+        : liveJob(newest).orElseGet(() -> Jobs.load(store, accepting(newest)));
   }
 
   /** Returns the {@link #publisher} for an engine, or {@code other} if there is no deployment. */
@@ -71,7 +72,7 @@ public record Deployments(Store store) {
         // The new job must not run in place of a live one that is only away, so this throws then.
         newest
             .filter(it -> phaseOf(it) == Phase.BUILDING)
-            .ifPresent(it -> Jobs.outgoing(store, it));
+            .ifPresent(it -> Jobs.checkNotAway(store, it));
         return newest.map(Deployments.this::publisher).orElseGet(other);
       }
 
@@ -170,7 +171,7 @@ public record Deployments(Store store) {
   /** Returns whether the live job cannot be loaded now, but may publish again during a build. */
   private boolean isLiveJobAway(Deployment newest) {
     try {
-      var unused = Jobs.outgoing(store, newest);
+      Jobs.checkNotAway(store, newest);
       return false;
     } catch (DeltaForgeException e) {
       LOG.debug("The live job is away.", e);

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -171,30 +172,47 @@ public final class Jobs {
 
   /**
    * Returns the job that made the newest version, if a later deployment is about to replace it. If
-   * that job cannot be loaded but may yet read a batch, this throws {@code UNAVAILABLE}. But if its
-   * replacement {@linkplain Deployment.Rollout#waitsForInput waits for input}, that one stands in,
-   * since the batch may be the correction.
+   * that job cannot be loaded but may yet read a batch, this throws {@code UNAVAILABLE}. It gets a
+   * {@linkplain StandIns stand-in} if the guard refuses it, or if its replacement {@linkplain
+   * Deployment.Rollout#waitsForInput waits for input}, since the batch may be the correction.
    */
   public static Optional<JobCode> outgoing(Store store) {
-    Optional<Deployment> newest = Deployment.known(store);
-    try {
-      return newest.flatMap(it -> outgoing(store, it));
-    } catch (DeltaForgeException away) {
-      return Optional.of(
-          accepting(
-              store, newest.filter(it -> it.rollout().waitsForInput()).orElseThrow(() -> away)));
-    }
+    return Deployment.known(store).flatMap(newest -> outgoingOrStandIn(store, newest));
   }
 
-  static Optional<JobCode> outgoing(Store store, Deployment newest) {
+  private static Optional<JobCode> outgoingOrStandIn(Store store, Deployment newest) {
+    return outgoing(
+        store,
+        newest,
+        (live, failure) ->
+            (failure instanceof RefusedException
+                    ? !newest.mends(live)
+                    : newest.rollout().waitsForInput())
+                ? Optional.of(StandIns.of(store, live, failure))
+                : Optional.empty());
+  }
+
+  /** Throws {@code UNAVAILABLE} if the live job cannot be loaded now, but may publish again. */
+  static void checkNotAway(Store store, Deployment newest) {
+    var unused = outgoing(store, newest, (live, failure) -> Optional.empty());
+  }
+
+  private static Optional<JobCode> outgoing(
+      Store store,
+      Deployment newest,
+      BiFunction<Deployment, DeltaForgeException, Optional<JobCode>> standIns) {
     Optional<Deployment> outgoing = newest.earlierMakerOfHead(store);
     try {
       return outgoing.map(it -> load(store, it));
     } catch (DeltaForgeException e) {
       if (!tellsOfJob(e)) {
         throw e;
-      } else if (!canNeverBeLoaded(e)
-          && isStillLive(outgoing.orElseThrow(), newest, store.head())) {
+      }
+      Optional<Deployment> live = outgoing.filter(it -> isStillLive(it, newest, store.head()));
+      Optional<JobCode> standIn = live.flatMap(it -> standIns.apply(it, e));
+      if (standIn.isPresent()) {
+        return standIn;
+      } else if (live.isPresent() && !canNeverBeLoaded(e)) {
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE,
             """

@@ -9,14 +9,17 @@ import dev.deltaforge.engine.job.PlanFingerprint;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.UnfitJobException;
+import dev.deltaforge.formats.json.UnknownCheck;
 import dev.deltaforge.guard.RefusedException;
 import dev.deltaforge.store.Store;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
@@ -24,17 +27,22 @@ import java.util.zip.ZipInputStream;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps uploads going while the guard refuses a deployed job's {@code define}. A stand-in has the
- * inputs that the deployment recorded, without checks, and no tables. It never publishes.
+ * Keeps uploads going while a deployed job cannot be loaded. A stand-in has the inputs that the
+ * deployment recorded, and no tables. It never publishes. An input that may have checks takes no
+ * new batch, since nothing can run them.
  */
 final class StandIns {
   /** Spares each upload another try at loading the job. Runs go on trying. */
   private static final Map<Store, StandIn> BY_STORE =
       Collections.synchronizedMap(new WeakHashMap<>());
 
-  /** The method of {@link Input} that takes a delete marker, and its constructor's parameters. */
-  private static final Pattern SETS_MARKER =
-      Pattern.compile("deletedWhen|Ljava/lang/Class;ILjava/lang/String;Ljava/util/Optional;");
+  /** The parameters of the constructor of {@link Input}, which can set all that its methods can. */
+  private static final String CONSTRUCTS =
+      "Ljava/lang/Class;ILjava/lang/String;Ljava/util/Optional;|Struct;ILjava/lang/String;Ljava/util/Optional;";
+
+  private static final Pattern SETS_MARKER = Pattern.compile("deletedWhen|" + CONSTRUCTS);
+  private static final Pattern SETS_CHECK =
+      Pattern.compile("checkingKeys|checkingRecords|" + CONSTRUCTS);
 
   private record StandIn(String key, JobCode job) {}
 
@@ -53,7 +61,7 @@ final class StandIns {
       BY_STORE.put(store, new StandIn(deployment.key(), job));
       LoggerFactory.getLogger(StandIns.class)
           .warn(
-              "Until the job is deployed again, batches are accepted without its checks, and stay pending. {}",
+              "Until the job is deployed again, only inputs without checks take batches, which stay pending. {}",
               refusal.getMessage());
       return job;
     } catch (UnfitJobException e) {
@@ -67,20 +75,25 @@ final class StandIns {
     BY_STORE.computeIfPresent(store, (same, it) -> it.key.equals(deployment.key()) ? null : it);
   }
 
-  private static JobCode of(Store store, Deployment deployment, RefusedException refusal) {
+  /** Returns a stand-in for a job that cannot be loaded for this reason. */
+  static JobCode of(Store store, Deployment deployment, DeltaForgeException refusal) {
     if (!deployment.deleteMarkers().keySet().containsAll(deployment.inputs().keySet())
-        && deployment.jars().stream()
-            .anyMatch(jar -> BundleFile.at(jar).read(store.storage(), StandIns::maySetMarker))) {
+        && mayCall(SETS_MARKER, store, deployment)) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
           refusal.getMessage()
               + " Until then no batch is accepted, since the release that deployed the job did not record which field marks a delete.",
           refusal);
     }
-    List<Input<?>> inputs =
-        deployment.inputs().keySet().stream()
-            .<Input<?>>map(name -> deployment.recorded(name).standIn(name))
-            .toList();
+    List<Input<?>> inputs = new ArrayList<>();
+    for (String name : deployment.inputs().keySet()) {
+      Input<?> input = deployment.recorded(name).standIn(name);
+      boolean mayHaveChecks =
+          Objects.requireNonNullElseGet(
+              deployment.hasChecks().get(name), () -> mayCall(SETS_CHECK, store, deployment));
+      inputs.add(
+          mayHaveChecks ? input.checkingKeys(new UnknownCheck(refusal.getMessage())) : input);
+    }
     String code = JobIdentity.of(deployment.className(), deployment.bundle());
     return new JobCode(
         JobIdentity.with(code, PlanFingerprint.NONE, deployment.bound().revision()),
@@ -89,8 +102,13 @@ final class StandIns {
         deployment.jars());
   }
 
-  /** Returns false if no class in the jar can give an input any but the usual delete marker. */
-  private static boolean maySetMarker(InputStream jar) throws IOException {
+  /** Returns false if no class in the job's jars names such a method. */
+  private static boolean mayCall(Pattern method, Store store, Deployment deployment) {
+    return deployment.jars().stream()
+        .anyMatch(jar -> BundleFile.at(jar).read(store.storage(), in -> mayCall(method, in)));
+  }
+
+  private static boolean mayCall(Pattern method, InputStream jar) throws IOException {
     try (ZipInputStream files = new ZipInputStream(jar)) {
       ZipEntry file = files.getNextEntry();
       // A jar that starts with a script cannot be read as a stream.
@@ -99,7 +117,7 @@ final class StandIns {
         may =
             file.getName().endsWith(".class")
                 && !file.getName().startsWith("dev/deltaforge/api/")
-                && SETS_MARKER
+                && method
                     .matcher(new String(files.readAllBytes(), StandardCharsets.ISO_8859_1))
                     .find();
       }

@@ -9,6 +9,7 @@ import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.schema.InputSchema;
+import dev.deltaforge.engine.schema.SchemaRetirement;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
@@ -17,6 +18,7 @@ import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.Upload;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
@@ -188,6 +190,27 @@ class JobsThatAreNotLiveTest {
 
     assertThat(schema("rows").number()).isEqualTo(1);
     assertThatThrownBy(() -> deploy("rows=AsText")).hasMessageContaining("may have it as long");
+  }
+
+  @Test
+  void aCancellationThatVoidsAClaimLeavesStagedFilesAlone() throws IOException {
+    start();
+    String line = "{'id':'staged'}";
+    var file =
+        site.ingest.stage(
+            "rows",
+            "body",
+            StreamCompression.UNSTATED,
+            new ByteArrayInputStream(ChangingStore.bytesOf(line)));
+    deploy("rows=AsLong");
+    try (Upload refused = store.upload()) {
+      assertThat(SchemaRetirement.claim(store, "rows", 1, refused.number())).isTrue();
+    }
+    process.deployments.cancel();
+
+    site.ingest.accept(Submission.fresh(), List.of(file));
+    process.run();
+    assertThat(site.table()).contains(line);
   }
 
   /** A backup copies the batch log first, so its schemas may have a claim from a later time. */

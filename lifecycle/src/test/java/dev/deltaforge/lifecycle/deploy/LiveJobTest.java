@@ -81,9 +81,7 @@ class LiveJobTest {
   void aServerBuildsANewJobAlsoIfTheOldOneCannotGoOn() {
     try (WordStore one = create()) {
       one.submit("notes", "fox");
-      JobCode old = Jobs.current(one.store);
-      String onOlderJava = old.identity().replaceFirst(" java\\d+", " java11");
-      one.publishWithoutPhases(new JobCode(onOlderJava, old.graph(), old.className(), old.jars()));
+      one.publishOnOlderJava();
       one.deploy(second);
 
       assertThat(one.build()).isPresent();
@@ -94,12 +92,25 @@ class LiveJobTest {
   }
 
   @Test
+  void afterAnUpgradeTheLiveJobMakesTheRunsUntilTheCutover() {
+    try (WordStore one = create()) {
+      one.submit("notes", "fox");
+      one.publishOnOlderJava();
+      one.deploy(second);
+      one.submit("notes", "owl");
+
+      one.publish(Mode.AUTO);
+
+      assertThat(one.words()).contains("first-owl");
+      assertThat(one.states()).containsExactly("building", "live");
+    }
+  }
+
+  @Test
   void aNewJobThatFailsAfterAnUpgradeLeavesTheOldOneLive() {
     try (WordStore one = create()) {
       one.submit("notes", "second");
-      JobCode old = Jobs.current(one.store);
-      String onOlderJava = old.identity().replaceFirst(" java\\d+", " java11");
-      one.publishWithoutPhases(new JobCode(onOlderJava, old.graph(), old.className(), old.jars()));
+      one.publishOnOlderJava();
       one.deploy(second);
       one.submit("notes", "fox");
 
@@ -116,8 +127,7 @@ class LiveJobTest {
       one.submit("notes", "fox");
       one.deploy(WordStore.jar(jars, "both", "others"));
       JobCode old = Jobs.current(one.store);
-      String onOlderJava = old.identity().replaceFirst(" java\\d+", " java11");
-      one.publishWithoutPhases(new JobCode(onOlderJava, old.graph(), old.className(), old.jars()));
+      one.publishOnOlderJava();
       one.deploy(second);
 
       assertThatCode(() -> one.submit("others", "fox")).doesNotThrowAnyException();

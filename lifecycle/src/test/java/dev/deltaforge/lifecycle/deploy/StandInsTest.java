@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.watch.JobClasses;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.guard.RefusedException;
@@ -33,15 +36,18 @@ class StandInsTest {
         @dev.deltaforge.api.input.CaseSensitive record Note(String id, %s) {}
         public void define(Pipeline job) {
           new java.io.File("%s").exists();
-          job.output("words", job.input(Input.of("notes", Note.class, "id").deletedWhen("gone")), "id");
+          job.output("words", job.input(Input.of("notes", Note.class, "id").deletedWhen("gone")%s), "id");
         }
       }""";
 
+  private static final String NOT_NEGATIVE =
+      ".checkingRecords(it -> Optional.of(\"it is negative\").filter(x -> it.size() < 0))";
   private static final String NARROW = "int size";
   private static final String WIDE = "long size, Optional<String> tag";
 
   @TempDir Path folder;
   private WordStore words;
+  private String checks = "";
 
   @BeforeEach
   void open() throws IOException {
@@ -138,8 +144,60 @@ class StandInsTest {
         .hasMessageContaining("which field marks a delete");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anInputWithACheckTakesNoBatch(boolean isOfOlderRelease) throws IOException {
+    checks = NOT_NEGATIVE;
+    deploy("checking", NARROW);
+    words.run();
+    if (isOfOlderRelease) {
+      words.editDeployment(record -> record.remove("hasChecks"));
+    }
+    refuse("checking");
+
+    assertUnavailable("{'id':'a','size':-1}");
+  }
+
+  @Test
+  void norDoesItWhileAJobWithoutTheCheckIsBuilt() throws IOException {
+    checks = NOT_NEGATIVE;
+    deploy("checking", NARROW);
+    words.run();
+    refuse("checking");
+    checks = "";
+    deploy("lax", NARROW);
+
+    assertUnavailable("{'id':'a','size':-1}");
+    words.run();
+    submit("{'id':'a','size':-1}");
+    assertRows("{'id':'a','size':-1},{'id':'b','size':2}");
+  }
+
+  @Test
+  void norOnceThatBuildHasFailedBesideALiveJobThatIsAway() throws IOException {
+    checks = NOT_NEGATIVE;
+    deploy("checking", NARROW);
+    words.run();
+    Path stored =
+        folder.resolve("store").resolve(Deployment.of(words.store).orElseThrow().jars().get(0));
+    checks = ").filter(it -> 1 / (it.size() - 1) > 0";
+    deploy("unsound", NARROW);
+    words.editDeployment(
+        record -> ((ObjectNode) record.at("/rollout/earlier/0")).put("deployedAtMillis", 0));
+    Files.delete(stored);
+    assertThatThrownBy(words::run).hasMessageContaining("by zero");
+
+    assertUnavailable("{'id':'a','size':-1}");
+  }
+
+  private void assertUnavailable(String line) {
+    assertThatThrownBy(() -> submit(line))
+        .isInstanceOfSatisfying(
+            DeltaForgeException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+  }
+
   private void deploy(String name, String fields) throws IOException {
-    String source = SOURCE.formatted(fields, folder.resolve(name));
+    String source = SOURCE.formatted(fields, folder.resolve(name), checks);
     words.deploy(JobJars.build(folder, folder.resolve(name + ".jar"), source));
   }
 

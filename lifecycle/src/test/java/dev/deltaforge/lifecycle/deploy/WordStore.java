@@ -162,6 +162,13 @@ final class WordStore implements AutoCloseable {
     return new Engine(store, runner, Phases.NONE).run(job, Mode.INCREMENTAL);
   }
 
+  /** Publishes as the live job would have before an upgrade of Java. */
+  void publishOnOlderJava() {
+    JobCode live = deployments.publisher().orElseThrow();
+    String identity = live.identity().replaceFirst(" java\\d+", " java11");
+    publishWithoutPhases(new JobCode(identity, live.graph(), live.className(), live.jars()));
+  }
+
   void compact() {
     engine.prepare(deployments.publisher().orElseThrow());
   }

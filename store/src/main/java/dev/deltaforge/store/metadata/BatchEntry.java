@@ -23,6 +23,8 @@ import java.util.TreeSet;
  * @param accepted how many batches the log holds, up to and with this entry
  * @param receipts the batches that this entry adds, in order
  * @param uploadFence no later entry accepts an upload whose name has a number below this one
+ * @param offerFence no later entry accepts a batch whose own upload has a number below this one. It
+ *     may adopt older uploads
  * @param snapshots by input, what an earlier release kept for the next snapshot to name again. The
  *     next entry that adds a batch claims those uploads, and leaves this empty
  * @param claimed further uploads that are needed until these batches are published, and no longer:
@@ -40,6 +42,7 @@ public record BatchEntry(
     long accepted,
     List<Receipt> receipts,
     long uploadFence,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long offerFence,
     Map<String, KeptSnapshot> snapshots,
     Set<String> claimed,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Refusal> refused,
@@ -50,7 +53,7 @@ public record BatchEntry(
     @JsonInclude(JsonInclude.Include.NON_NULL) Seal seal) {
   static final BatchEntry FIRST =
       new BatchEntry(
-          0, List.of(), 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of(), Map.of(), null);
+          0, List.of(), 0, 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of(), Map.of(), null);
 
   public BatchEntry {
     refused = Objects.requireNonNullElse(refused, List.of());
@@ -60,10 +63,15 @@ public record BatchEntry(
 
   /** Returns an entry to follow this one, which adds no batch. */
   BatchEntry next(long newFence) {
+    return next(newFence, offerFence);
+  }
+
+  BatchEntry next(long newFence, long newOfferFence) {
     return new BatchEntry(
         accepted,
         List.of(),
         newFence,
+        newOfferFence,
         snapshots,
         Set.of(),
         List.of(),
@@ -80,6 +88,7 @@ public record BatchEntry(
         accepted,
         List.of(),
         uploadFence,
+        offerFence,
         snapshots,
         Set.of(),
         List.of(),
@@ -96,6 +105,7 @@ public record BatchEntry(
         accepted,
         List.of(),
         uploadFence,
+        offerFence,
         snapshots,
         Set.of(),
         List.of(),

@@ -250,6 +250,17 @@ public final class BatchLog implements AutoCloseable {
     committer.fenceUploads(fence);
   }
 
+  /** As {@link #fenceUploads}, but later batches may still adopt those uploads. */
+  public void fenceOffers(long fence) {
+    committer.fenceOffers(fence);
+  }
+
+  /** Returns the lowest number that a new upload may have, as far as this process knows. */
+  public long lowestUploadNumber() {
+    BatchEntry known = tail.advanceTo(log.knownHead()).getValue();
+    return Math.max(known.uploadFence(), known.offerFence());
+  }
+
   /** Returns once no marker whose basis is below {@code fence} can be accepted any more. */
   public void fenceBases(long fence) {
     committer.fenceBases(fence);

@@ -70,6 +70,12 @@ final class GroupCommitter {
     appendUntil(entry -> entry.uploadFence() >= fence, before -> before.next(fence));
   }
 
+  /** As {@link #fenceUploads}, but later batches may still adopt those uploads. */
+  void fenceOffers(long fence) {
+    appendUntil(
+        entry -> entry.offerFence() >= fence, before -> before.next(before.uploadFence(), fence));
+  }
+
   /** Returns once the log accepts no more markers whose basis is below {@code fence}. */
   void fenceBases(long fence) {
     appendUntil(entry -> entry.basisFence() >= fence, before -> before.fencingBases(fence));
@@ -178,7 +184,7 @@ final class GroupCommitter {
     List<Batch> batches = new ArrayList<>();
     for (BatchProposal proposal : offered) {
       Batch batch = proposal.batch();
-      if (receipts.containsKey(batch.id()) || !proposal.isIntact(before.uploadFence(), unclaimed)) {
+      if (receipts.containsKey(batch.id()) || !proposal.isIntact(before, unclaimed)) {
         continue;
       }
       if (batch.oldestBasis() < before.basisFence() || !before.isContinuedBy(batches, batch)) {
@@ -204,6 +210,7 @@ final class GroupCommitter {
             before.accepted() + added.size(),
             added,
             before.uploadFence(),
+            before.offerFence(),
             Map.of(),
             claimed,
             refused,
@@ -328,8 +335,9 @@ final class GroupCommitter {
     }
 
     /** Returns whether clean-up must still spare all its files, given what the log says. */
-    boolean isIntact(long uploadFence, Set<String> unclaimed) {
-      return Folders.numberIn(upload) >= uploadFence
+    boolean isIntact(BatchEntry before, Set<String> unclaimed) {
+      long uploadFence = before.uploadFence();
+      return Folders.numberIn(upload) >= Math.max(uploadFence, before.offerFence())
           && adopted.stream().allMatch(other -> Folders.numberIn(other) >= uploadFence)
           && packsOf(List.of(batch)).keySet().stream()
               .allMatch(pack -> PackName.of(pack).orElseThrow().number() >= uploadFence)
