@@ -52,6 +52,7 @@ final class ChangingStore implements AutoCloseable {
   private final Path folder;
   private final ThreadRunner runner;
   private int deployments;
+  private boolean cutsOverAtOnce;
 
   ChangingStore(Path folder) {
     this(folder, Store.create(new LocalStorage(folder.resolve("store")), 4));
@@ -62,6 +63,12 @@ final class ChangingStore implements AutoCloseable {
     this.store = store;
     ingest = Jobs.ingest(store, 2);
     runner = new ThreadRunner(store.storage(), 2);
+  }
+
+  /** Has each deployment go live before the next batch. Pending batches stay pending. */
+  ChangingStore cuttingOverAtOnce() {
+    cutsOverAtOnce = true;
+    return this;
   }
 
   /** Deploys a job with these declarations, among which is a record {@code Row} keyed by id. */
@@ -88,7 +95,12 @@ final class ChangingStore implements AutoCloseable {
       String source =
           SOURCE.formatted(types.replace("BigDecimal", "java.math.BigDecimal"), calls, forbidden);
       Path jar = JobJars.build(folder, folder.resolve("mine.jar"), source);
-      return Jobs.deploy(store, "Mine", List.of(jar), Map.of("deployment", "" + ++deployments));
+      JobCode job =
+          Jobs.deploy(store, "Mine", List.of(jar), Map.of("deployment", "" + ++deployments));
+      if (cutsOverAtOnce && new Deployments(store).seemsToBuild()) {
+        build(() -> {});
+      }
+      return job;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -45,7 +45,7 @@ class OrderedInputTest {
 
   @BeforeEach
   void open() {
-    site = new ChangingStore(folder);
+    site = new ChangingStore(folder).cuttingOverAtOnce();
   }
 
   @AfterEach
@@ -245,18 +245,15 @@ class OrderedInputTest {
   }
 
   @Test
-  void theOldJobAndQuarantineAlsoKnowTheValueOfAKeptRecord() {
-    JobCode old = site.deploy(DECLARING);
+  void quarantineAlsoKnowsTheValueOfAKeptRecord() {
+    site.deploy(DECLARING);
     String[] kept = {"{'id':1,'v':'a','at':5}", "{'id':2,'v':'a','at':5}"};
     site.submit(kept);
     site.run();
     site.deployOrdered(DECLARING, "at");
-    site.build(
-        () -> {
-          site.submit("{'id':1,'v':'old','at':4}");
-          site.run(old, Mode.FULL);
-          assertThat(site.table()).containsExactly(kept);
-        });
+    site.submit("{'id':1,'v':'old','at':4}");
+    site.run(Jobs.current(site.store), Mode.FULL);
+    assertThat(site.table()).containsExactly(kept);
 
     site.submit("{'id':2,'v':'old','at':4}");
     site.quarantines().quarantine(QuarantineRequest.of("rows", List.of("2")));

@@ -102,7 +102,7 @@ class WaitingJobTest {
     site.deploy("record Row(String id, double n) {}");
     site.build(() -> {});
 
-    assertThat(site.table()).containsExactly("{'id':'a','n':100.0}");
+    assertThat(liveTable()).containsExactly("{'id':'a','n':100.0}");
   }
 
   private void start(String types, String... lines) {
