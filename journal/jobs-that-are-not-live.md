@@ -44,3 +44,18 @@ so each task names the jobs that its driver holds. On a cluster of one worker, t
 
 The review also gave the job a static `ThreadLocal`, as Jackson and jsoup have. A server with 1 GiB and a table of 140 MiB then ran out of heap at the fifth deployment, because the task threads kept every class loader,
 and each loader kept its job. A loader now refers to its job softly, and the local task threads are replaced when the job changes. To clear another thread's locals would need `--add-opens`.
+
+## Reading a line for two jobs
+
+Lines were read by the newest job, and only checked by the live one. Trials found that this changed the live job's order, letter case and fields. The options were compared on paper.
+
+| option | why not |
+| --- | --- |
+| Refuse such a deployment | To respell a field or to add an order is sound use. |
+| Refuse each line that the two jobs read differently | With two orders that is every line, so producers would stop for the whole build. |
+| Keep each job's own records | Doubles the input, and the catch-up rests on both jobs having the same records. |
+| **The live job reads; a waiting job adds its fields and checks** | Chosen. The new job already lives with records from before its deployment. |
+
+`RandomDeploymentsTest` compares a store that gets deployments with one that gets none.
+
+**What is left.** A failed job's field can still refuse a batch, as described above. That is seen, and changes no row.

@@ -65,9 +65,9 @@ final class ChangingStore implements AutoCloseable {
     runner = new ThreadRunner(store.storage(), 2);
   }
 
-  /** Has each deployment go live before the next batch. Pending batches stay pending. */
-  ChangingStore cuttingOverAtOnce() {
-    cutsOverAtOnce = true;
+  /** Says whether each deployment goes live before the next batch. Pending batches stay pending. */
+  ChangingStore cuttingOverAtOnce(boolean atOnce) {
+    cutsOverAtOnce = atOnce;
     return this;
   }
 

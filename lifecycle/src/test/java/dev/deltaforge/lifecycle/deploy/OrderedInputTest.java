@@ -45,7 +45,7 @@ class OrderedInputTest {
 
   @BeforeEach
   void open() {
-    site = new ChangingStore(folder).cuttingOverAtOnce();
+    site = new ChangingStore(folder).cuttingOverAtOnce(true);
   }
 
   @AfterEach
@@ -406,6 +406,7 @@ class OrderedInputTest {
 
   @Test
   void aBuildKeepsTheValuesThatTheOldJobPublishesMeanwhile() {
+    site.cuttingOverAtOnce(false);
     JobCode old = site.deployOrdered(ROW, "at");
     site.submit("{'id':1,'v':'a','at':1}");
     site.run();

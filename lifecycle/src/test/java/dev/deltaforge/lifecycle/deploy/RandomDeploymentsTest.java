@@ -90,6 +90,7 @@ class RandomDeploymentsTest {
   private SplittableRandom random;
   private Site control;
   private Site trial;
+  private Map<String, String> live;
   private String fate;
 
   private record Site(ChangingStore batches, WordStore process) implements AutoCloseable {
@@ -126,7 +127,7 @@ class RandomDeploymentsTest {
         Site other = Site.in(folder.resolve("trial"))) {
       control = one;
       trial = other;
-      Map<String, String> live = draw(LIVE_TYPES, "banned", "lives");
+      live = draw(LIVE_TYPES, "banned", "lives");
       for (Site site : List.of(control, trial)) {
         Jobs.deploy(site.process.store, "Mine", List.of(jar), live);
         site.batches.submit(ANCHOR);
@@ -253,12 +254,22 @@ class RandomDeploymentsTest {
     return members;
   }
 
-  /** A waiting job's check may refuse a batch, but only until that job is cancelled. */
+  /**
+   * A waiting job's check may refuse a batch until it is cancelled, and its fields until the live
+   * job is deployed again.
+   */
   private void submit(String text, Consumer<ChangingStore> batch) {
     steps.add(text);
     String refusal = refusalBy(trial, batch);
     if (refusal.contains("it is " + UNWANTED)) {
       cancel();
+      refusal = refusalBy(trial, batch);
+    }
+    if (refusal.contains("may be given as")) {
+      steps.add("deploy the live job");
+      Jobs.deploy(trial.process.store, "Mine", List.of(jar), live);
+      trial.process.run();
+      control.process.run();
       refusal = refusalBy(trial, batch);
     }
     String expected = refusalBy(control, batch);
