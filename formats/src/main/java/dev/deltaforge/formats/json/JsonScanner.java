@@ -3,6 +3,7 @@ package dev.deltaforge.formats.json;
 import dev.deltaforge.api.codec.RowWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
+import java.util.function.Consumer;
 
 /**
  * Reads the tokens of one line of JSON. No token may hold a line feed, so the one that ends the
@@ -30,6 +31,9 @@ class JsonScanner {
 
   /** Whether a name in another letter case stands for its field. */
   boolean matchesAnyCase = true;
+
+  /** Is told of a name that is ignored only for its letter case; or null. */
+  Consumer<String> warnings;
 
   /** How many bytes of the line's record are encoded, besides those of the current field. */
   long encoded;

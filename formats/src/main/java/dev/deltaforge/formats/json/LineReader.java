@@ -8,6 +8,7 @@ import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.schema.BodyFormat.BodyEncoder;
 import dev.deltaforge.engine.schema.InputSchema;
+import java.util.function.Consumer;
 
 /** Reads JSON Lines from an array, as upserts and deletes of one input. For one thread. */
 public final class LineReader extends RecordReader {
@@ -54,6 +55,11 @@ public final class LineReader extends RecordReader {
   @Override
   public void readAsWritten(boolean matchesAnyCase) {
     in.matchesAnyCase = matchesAnyCase;
+  }
+
+  /** Has it report the names that it ignores for their case, in words that follow a file's name. */
+  public void warnTo(Consumer<String> warnings) {
+    in.warnings = warnings;
   }
 
   /** Returns whether an input's JSON Lines may spell names in any letter case. */

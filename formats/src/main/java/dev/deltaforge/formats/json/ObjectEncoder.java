@@ -144,6 +144,26 @@ final class ObjectEncoder implements Encoder {
     for (boolean more = !in.take('}'); more; more = in.more('}')) {
       in.name(name.truncate(0));
       readValue(in);
+      if (!in.matchesAnyCase && in.warnings != null) {
+        warnOfCase(undeclared, in);
+        warnOfCase(fields, in);
+      }
+    }
+  }
+
+  private void warnOfCase(Field[] among, JsonScanner in) {
+    for (Field field : among) {
+      if (!field.wasMisspelt
+          && !nameIs(field.encodedName)
+          && nameIsInAnyCase(field)
+          && Stream.of(fields, undeclared)
+              .flatMap(Stream::of)
+              .noneMatch(it -> nameIs(it.encodedName))) {
+        field.wasMisspelt = true;
+        in.warnings.accept(
+            "has the name \"%s\", which was ignored, since the input reads only \"%s\""
+                .formatted(nameAsText(), field.name));
+      }
     }
   }
 
@@ -321,6 +341,7 @@ final class ObjectEncoder implements Encoder {
     private RowWriter value = new RowWriter();
     private final byte[] absent;
     private boolean present;
+    private boolean wasMisspelt;
     private TypeMismatchException mismatch;
 
     /** The name under which it is present, if that is in another letter case. */

@@ -36,6 +36,7 @@ import dev.deltaforge.zset.io.FileIO;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -219,7 +220,7 @@ public final class Parser {
     private final Source source;
     private final int number;
     private final SegmentFile file;
-    private final Set<String> warnings = new LinkedHashSet<>();
+    private final Set<String> warnings = Collections.synchronizedSet(new LinkedHashSet<>());
     private SourceFormat format;
     private Optional<Supplier<Part.Original>> keeper;
     private Optional<PartWriter> onlyPart;
@@ -312,6 +313,9 @@ public final class Parser {
       }
       if (config.isRepeat()) {
         lines.readAsAccepted();
+      }
+      if (lines instanceof LineReader text) {
+        text.warnTo(warnings::add);
       }
       try (chunk;
           CallTimer timer = InputChecks.newTimer()) {

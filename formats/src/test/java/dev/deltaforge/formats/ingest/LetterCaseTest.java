@@ -74,6 +74,17 @@ class LetterCaseTest {
         .isEqualTo("[{'id':1,'netCents':null}]");
   }
 
+  @Test
+  void aNameThatIsIgnoredForItsCaseIsReported() throws IOException {
+    try (Site site = new Site(folder, Input.of("rows", Exact.class, "id"), "id")) {
+      site.file("a.jsonl", "{\"id\":1,\"DELETED\":true,\"other\":1}\n{\"id\":2,\"Deleted\":true}");
+
+      assertThat(site.submit("a.jsonl").warnings())
+          .singleElement()
+          .matches(it -> it.text().contains("\"DELETED\""));
+    }
+  }
+
   /** A compressed snapshot is kept as it came, so both its submission and the run parse it. */
   private String kept(Class<? extends Record> type, String... lines) throws IOException {
     return kept(Input.of("rows", type, "id"), lines);
