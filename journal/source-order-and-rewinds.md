@@ -35,6 +35,19 @@ An independent trial then broke the first rules in six ways, with two causes. A 
 
 Keeping the marks of deleted files through a reload would take memory for millions of them. So the reload notes its step, by which a later replay finds them in the marks' history.
 
+## Several sources of one input
+
+A place orders the files of one folder only. So each step also marks its batch's id, whose receipt has the batch's number for ever: the file's *turn*. A folder takes no file while another has an earlier turn to bring back, and `source sync` lets the replays alternate until none can go on.
+
+| option, reasoned about and not built | why not |
+| --- | --- |
+| Refuse a replay whose batches interleave with another source's | It leaves the operator no right way. It is kept for Kafka and users' sources, which cannot be told where to stop, and for format 6. |
+| Mark the count of accepted batches | Another source can commit between that look and the commit. |
+| Derive the other's next turn from its steps alone | A step whose files are gone would make each source wait for the other. So a replay that waits saves its next turn. |
+| Wait for removed sources too | To remove a wrong source and roll back is the usual case. One that comes back is told that its turn has passed. |
+
+A table's replay brings its present rows, and takes no turns.
+
 ## What remains
 
 - A writer that the server cannot see, and that pauses for a minute at a line end, looks like one that has finished.

@@ -6,7 +6,7 @@
 
 **Cause.** Any missing path counted as proof of a repeat.
 
-**Fix.** The receipt notes the paths and the other files, and a repeat must match them. A wildcard that finds nothing still passes, if the batch used the inbox and no file is offered.
+**Fix.** The receipt notes the paths and the other files, and a repeat must match them. A wildcard that finds nothing still passes, if it [stands for the first paths](a-wildcard-makes-any-batch-a-duplicate.md).
 
 **Test.** `RepeatTest.aMissingInboxPathProvesNoRepeat` and `theFilesBesideThoseThatLeftTheInboxAreCompared`.
 

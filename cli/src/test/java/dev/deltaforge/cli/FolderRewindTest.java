@@ -166,6 +166,20 @@ class FolderRewindTest extends SourceCase {
     }
   }
 
+  @Test
+  void aLongReloadThatMeetsABadFileChangesNothing() throws IOException {
+    for (int i = 1; i <= 1000; i++) {
+      arrive(i + ".jsonl", "k=" + i);
+    }
+    take("last.jsonl", "k=1001");
+    arrive("last.jsonl", "k=damaged");
+    sync(store, "--reload").failed(2, "last.jsonl");
+    assertThat(published(store)).isEqualTo("k=1001 z=1");
+
+    arrive("last.jsonl", "k=1002");
+    assertThat(synced(store, "--reload")).isEqualTo("k=1002 z=1");
+  }
+
   private void rollBack() {
     json("rollback", store, "--to", 1, "--confirm");
   }

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A plain model of a folder meets random corrections, reused names, rollbacks, skips, reloads,
- * deployments and rival leaders, and a second store follows the first one's table. The model says
+ * deployments, rival leaders and the files of a second folder, and a second store follows the first one's table. The model says
  * where a source must stop, and every other sync must succeed. Replay one case with {@code
  * -Dseed=N}. {@code RandomTopicIT} does the same for Kafka.
  */
@@ -38,6 +38,9 @@ class RandomSourcesTest extends SourceCase {
 
     /** Whether a reload has gone without it. */
     boolean isExcused;
+
+    /** The second folder's files stay as they are. */
+    boolean isOfOther;
   }
 
   /** The rows of a version, and how many of {@link #taken} it has. */
@@ -67,6 +70,7 @@ class RandomSourcesTest extends SourceCase {
   void bothInputsEqualTheModel(long seed) throws IOException {
     random = new Random(seed * 7919);
     setRepeats("skip");
+    addOther();
     next = init("next");
     json("source", "add", next, "in", "--from", "deltaforge:" + store + "#large");
     count(land(++clock));
@@ -98,7 +102,7 @@ class RandomSourcesTest extends SourceCase {
   }
 
   private void act() throws IOException {
-    int choice = present(taken).isEmpty() ? 0 : random.nextInt(19);
+    int choice = present(taken).isEmpty() ? 0 : random.nextInt(23);
     choices.add(choice);
     switch (choice) {
       case 0 -> count(land(random.nextInt(1000)));
@@ -114,8 +118,16 @@ class RandomSourcesTest extends SourceCase {
       case 14 -> delete(anyOf(present(taken)));
       case 15 -> findALostFile();
       case 16 -> changeTheFolder();
+      case 17, 18, 19, 20 -> landInTheOtherFolder();
       default -> landTogether();
     }
+  }
+
+  private void landInTheOtherFolder() throws IOException {
+    Content file = land("../other/" + ++clock + ".jsonl", random.nextInt(1000));
+    file.isOfOther = true;
+    count(file);
+    syncOther().succeeded();
   }
 
   private void landTogether() throws IOException {
@@ -133,9 +145,9 @@ class RandomSourcesTest extends SourceCase {
       count(land(++clock));
       sync(store).failed(2, bad.path);
     }
-    if (random.nextBoolean() && present(taken).equals(taken)) {
+    if (random.nextBoolean() && taken.stream().allMatch(it -> it.path != null)) {
       sync(store, "--reload").failed(2, bad.path);
-      taken.forEach(this::apply);
+      present(taken).forEach(this::apply);
     }
     save(bad, ++clock);
   }
@@ -210,7 +222,7 @@ class RandomSourcesTest extends SourceCase {
     }
     List<String> names = new ArrayList<>(present(taken).stream().map(it -> it.path).toList());
     Collections.shuffle(names, random);
-    taken.forEach(it -> it.path = null);
+    present(taken).forEach(it -> it.path = null);
     for (String name : names) {
       count(land(name, ++clock));
     }
@@ -257,6 +269,7 @@ class RandomSourcesTest extends SourceCase {
     }
     if (answer == 0) {
       undone.clear();
+      syncOther("--skip").succeeded();
       sync(store, "--skip").succeeded();
       return;
     } else if (answer == 2) {
@@ -266,10 +279,20 @@ class RandomSourcesTest extends SourceCase {
     } else if (answer == 4) {
       archive(anyOf(present(undone)));
     }
+    boolean isOtherFirst = random.nextBoolean();
+    if (isOtherFirst) {
+      syncOther("--replay").succeeded();
+    }
     Cli.Result result = sync(store, "--replay");
     if (undone.removeIf(it -> it.path == null)) {
       result.failed(2, "are gone", "--replay-remaining");
       result = sync(store, "--replay-remaining");
+    }
+    if (!isOtherFirst) {
+      // It finishes the first replay too.
+      Cli.Result second = syncOther("--replay");
+      result = result.code() == 0 ? second : result;
+      result = result.code() == 0 ? sync(store) : result;
     }
     // The rollback may have undone the operator's answer about a file that was found again.
     String stop = result.err();
@@ -363,7 +386,7 @@ class RandomSourcesTest extends SourceCase {
   }
 
   private static List<Content> present(List<Content> files) {
-    return files.stream().filter(it -> it.path != null).toList();
+    return files.stream().filter(it -> it.path != null && !it.isOfOther).toList();
   }
 
   private static long versionOf(Path target) {

@@ -97,8 +97,21 @@ abstract class SourceCase {
   }
 
   static Cli.Result sync(Path target, String... options) {
+    return syncOf(target, "in", options);
+  }
+
+  /** Has the source {@code other} fill the same input, from the folder of that name. */
+  void addOther() throws IOException {
+    json("source", "add", store, "other", "--from", Files.createDirectories(folder.resolve("other")));
+  }
+
+  Cli.Result syncOther(String... options) {
+    return syncOf(store, "other", options);
+  }
+
+  private static Cli.Result syncOf(Path target, String source, String... options) {
     return run(
-        Stream.concat(Stream.of("source", "sync", target, "in", "--json"), Stream.of(options))
+        Stream.concat(Stream.of("source", "sync", target, source, "--json"), Stream.of(options))
             .toArray());
   }
 

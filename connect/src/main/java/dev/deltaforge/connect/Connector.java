@@ -1,5 +1,6 @@
 package dev.deltaforge.connect;
 
+import java.util.List;
 import dev.deltaforge.protocol.ConnectorSpec;
 
 /**
@@ -27,6 +28,11 @@ public interface Connector {
    * @param order what the operator has asked for
    */
   void catchUp(SyncOrder order);
+
+  /** Returns the other sources whose replays are under way, and take turns with this one. */
+  default List<String> partners() {
+    return List.of();
+  }
 
   /** Makes the work under way, and all later work, fail soon. Any thread may call this. */
   void stop();

@@ -1,5 +1,8 @@
 package dev.deltaforge.connect;
 
+import java.util.List;
+import java.util.stream.Stream;
+import dev.deltaforge.store.model.SourcePosition;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
@@ -66,6 +69,7 @@ public final class Connectors implements AutoCloseable {
       }
       throw e;
     }
+    takeTurns(spec);
     return registry.status(kind, name);
   }
 
@@ -85,6 +89,37 @@ public final class Connectors implements AutoCloseable {
     closed = true;
     alarm.ring();
     running.values().forEach(RunningConnector::stop);
+  }
+
+  /** Lets the replays that wait for each other go on, for as long as one of them can. */
+  private void takeTurns(ConnectorSpec spec) {
+    for (boolean hasMoved = true; hasMoved; ) {
+      List<String> partners = runningOf(spec).partners();
+      if (partners.isEmpty()) {
+        return;
+      }
+      List<SourcePosition> before = positionsOf(spec, partners);
+      for (String name : partners) {
+        ConnectorStatus partner = registry.status(spec.kind(), name);
+        try {
+          if (!partner.paused()) {
+runningOf(partner.spec()).catchUp(SyncOrder.NONE);
+}
+        } catch (DeltaForgeException e) {
+          throw e.reworded(
+              "The source '%s', with which '%s' takes turns, has stopped. %s"
+                  .formatted(name, spec.name(), e.getMessage()));
+        }
+      }
+      runningOf(spec).catchUp(SyncOrder.NONE);
+hasMoved = !positionsOf(spec, partners).equals(before);
+    }
+  }
+
+  private List<SourcePosition> positionsOf(ConnectorSpec source, List<String> partners) {
+    return Stream.concat(Stream.of(source.name()), partners.stream())
+        .flatMap(it -> registry.store().sources().of(it).stream())
+        .toList();
   }
 
   private void followRegistry() {

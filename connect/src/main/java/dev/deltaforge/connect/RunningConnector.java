@@ -1,5 +1,6 @@
 package dev.deltaforge.connect;
 
+import java.util.List;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
@@ -63,6 +64,10 @@ final class RunningConnector {
       alarm.ring();
     }
     registry.note(spec, null);
+  }
+
+  List<String> partners() {
+    return connector.partners();
   }
 
   void keepGoing() {

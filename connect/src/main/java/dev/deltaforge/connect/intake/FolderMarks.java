@@ -38,7 +38,7 @@ final class FolderMarks {
   private static final String RELOAD = "/reload";
 
   /** While a replay or reload is under way, has the number of files that it has yet to take. */
-  private static final String OWED = "/owed";
+  static final String OWED = "/owed";
 
   /** A mark with its key, which is not its path if another file has had that name since. */
   record Marked(String key, String path, FileMark mark) {
@@ -99,6 +99,18 @@ final class FolderMarks {
     return newest(intake.markHistory(FOLDER))
         .filter(it -> !it.value().equals(identity))
         .isPresent();
+  }
+
+  /** Returns whether a reload has begun since a file was first taken at this place. */
+  boolean isReloaded(Place place) {
+    return get(RELOAD).filter(it -> place.step() < Long.parseLong(it)).isPresent();
+  }
+
+  /** Tells the input's other sources how far they may go before this one's replay goes on. */
+  void noteNextTurn(long turn) {
+    if (owed() > 0 && !get(Turns.NEXT).equals(Optional.of(Long.toString(turn)))) {
+      unsaved.put(Turns.NEXT, Long.toString(turn));
+    }
   }
 
   void noteReload() {

@@ -24,10 +24,12 @@ final class FolderRead {
   private final FolderMarks marks;
   private final FolderBatch batch;
   private final Repeats repeats;
+  private final Turns turns;
   private WaitingFiles waiting;
   private List<Entry> lastListed = List.of();
 
-  FolderRead(Intake intake, WatchedFolder folder, Repeats repeats) {
+  FolderRead(Intake intake, WatchedFolder folder, Repeats repeats, Turns turns) {
+    this.turns = turns;
     this.intake = intake;
     this.folder = folder;
     this.repeats = repeats;
@@ -40,7 +42,10 @@ final class FolderRead {
     folder.checkIsThere();
     String identity = folder.identity();
     if (intake.rewind().isPresent()) {
-      new FolderRewind(intake, folder, marks, repeats, identity).prepare();
+      new FolderRewind(intake, folder, marks, repeats, identity).prepare(turns);
+      if (intake.reloads() && marks.owed() > 0) {
+ checkReload();
+}
     }
     Optional<String> saved =
         intake.mark(FolderMarks.FOLDER).filter(it -> intake.rewind().isEmpty());
@@ -63,6 +68,29 @@ final class FolderRead {
     } else if (intake.rewind().isPresent()) {
       marks.save();
     }
+  }
+
+  /** A reload that stopped after its first batch would leave old values in place of newer ones. */
+  private void checkReload() {
+    Entry after = null;
+    do {
+      FolderQueue queue = list(after);
+      List<Entry> due = queue.entries().stream().takeWhile(it -> !it.place().isNew()).toList();
+      for (int from = after == null ? endOfBatch(due, 0) : 0, to; from < due.size(); from = to) {
+        to = endOfBatch(due, from);
+        List<Entry> entries = due.subList(from, to);
+        List<Readiness> states = readinessOf(entries);
+        for (int i = 0; i < entries.size(); i++) {
+          if (!isReady(entries.get(i), states.get(i))) {
+            throw notYet(entries.get(i), states.get(i));
+          }
+        }
+        intake.check(
+            folder.toRead(
+                entries.stream().map(Entry::file).filter(it -> it.status().bytes() > 0).toList()));
+      }
+      after = queue.isFull() && due.size() == lastListed.size() ? due.get(due.size() - 1) : null;
+    } while (after != null);
   }
 
   /** A server that lacks a mount sees another folder under the path, which is empty. */
@@ -142,12 +170,16 @@ final class FolderRead {
       if (due.get(from).place().isNew()) {
         checkNothingIsOwed();
       }
-      to = endOfBatch(due, from);
+      to = endOfTurn(due, from, endOfBatch(due, from));
+      if (to == from) {
+        giveWay(due.subList(from, due.size()));
+        return Readiness.OUT_OF_TURN;
+      }
       List<Readiness> states = readinessOf(due.subList(from, to));
       for (int i = from; i < to; i++) {
         Entry entry = due.get(i);
         Readiness state = states.get(i - from);
-        if (state == Readiness.FINISHED || (state == Readiness.UNENDED && isVouchedFor(entry))) {
+        if (isReady(entry, state)) {
           batch.add(entry);
         } else if (state == Readiness.OPEN && !entry.isPlaceSaved()) {
           // It is not finished, so the finished files are ahead of it.
@@ -162,6 +194,27 @@ final class FolderRead {
     return Readiness.FINISHED;
   }
 
+  /** Returns the first of these files that must wait for another source, or else the end. */
+  private int endOfTurn(List<Entry> due, int from, int to) {
+    for (int i = from; i < to && turns.isShared(); i++) {
+      Place place = due.get(i).place();
+      if ((i == from || place.step() != due.get(i - 1).place().step())
+          && !marks.isReloaded(place)
+          && turns.ahead(turns.turnOf(place, intake::markHistory)).isPresent()) {
+        return i;
+      }
+    }
+    return to;
+  }
+
+  private void giveWay(List<Entry> rest) throws IOException {
+    long turn = turns.turnOf(rest.get(0).place(), intake::markHistory);
+    String reason = Readiness.OUT_OF_TURN.reason.formatted(turns.ahead(turn).orElseThrow());
+    rest.forEach(it -> waiting.add(it.path(), reason));
+    marks.noteNextTurn(turn);
+    marks.save();
+  }
+
   /** A long replay or reload can lose files after it has found them all. */
   private void checkNothingIsOwed() throws IOException {
     if (marks.owed() > 0) {
@@ -174,6 +227,16 @@ final class FolderRead {
     }
   }
 
+  private boolean isReady(Entry entry, Readiness state) {
+    return state == Readiness.FINISHED || (state == Readiness.UNENDED && isVouchedFor(entry));
+  }
+
+  private DeltaForgeException notYet(Entry entry, Readiness state) {
+    return new DeltaForgeException(
+        ErrorCode.UNAVAILABLE,
+        "%s %s, so nothing has changed. Try again.".formatted(folder.nameOf(entry.path()), state.reason));
+  }
+
   private boolean isVouchedFor(Entry entry) {
     return entry.kind() != Kind.NEW
         || !entry.place().isNew()
@@ -183,9 +246,7 @@ final class FolderRead {
   private void stopAt(List<Entry> rest, Readiness state) throws IOException {
     String path = rest.get(0).path();
     if (isRetakeDue(rest)) {
-      throw new DeltaForgeException(
-          ErrorCode.UNAVAILABLE,
-          "%s %s, so nothing has changed. Try again.".formatted(folder.nameOf(path), state.reason));
+      throw notYet(rest.get(0), state);
     }
     batch.accept();
     if (state == Readiness.UNENDED) {

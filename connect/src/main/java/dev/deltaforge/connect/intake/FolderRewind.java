@@ -44,6 +44,9 @@ final class FolderRewind {
   private long missing;
   private long retakes;
 
+  /** The earliest place of a file that comes back. */
+  private Place first = new Place(Place.NEXT, 0);
+
   /** Is null until one is needed. */
   private Copies copies;
 
@@ -60,7 +63,7 @@ final class FolderRewind {
   }
 
   /** Throws if files are missing, unless the operator has accepted that. */
-  void prepare() {
+  void prepare(Turns turns) {
     marks.keepReservations();
     if (intake.reloads()) {
       marks.noteReload();
@@ -84,13 +87,25 @@ final class FolderRewind {
     }
     standIns.forEach(marks::reopen);
     marks.setAll(marks.owing(retakes));
+    if (retakes > 0 && marks.lastPlace().isEmpty()) {
+      // The replay may wait for its turn before it has taken a file.
+      marks.set(FolderMarks.LAST, reached.text());
+    }
+    List<String> faults = new ArrayList<>();
+    if (!intake.reloads() && !marks.isReloaded(first)) {
+      turns.past(turns.turnOf(first, intake::markHistory))
+          .ifPresent(it -> faults.add("The source '%s' has already taken newer files".formatted(it)));
+    }
     if (missing > 0) {
-      intake.missing(
+      faults.add(
           "These files under %s are gone: %s%s"
               .formatted(
                   folder.nameOf(""),
                   String.join(", ", named),
                   missing > named.size() ? ", and %d more".formatted(missing - named.size()) : ""));
+    }
+    if (!faults.isEmpty()) {
+      intake.missing(String.join(". ", faults));
     }
   }
 
@@ -141,7 +156,7 @@ final class FolderRewind {
               miss(
                   "%s as %s has it (if it is no correction of that, but new data, rename it)"
                       .formatted(path, it)));
-      retakes++;
+      retake(mark);
       // Any other file finds its place in its marks' history, which takes no memory.
       if (marks.of(path).isPresent() || marks.reservedFor(path).isPresent() || marks.isLate(path)) {
         marks.reopen(path, mark.place());
@@ -155,10 +170,15 @@ final class FolderRewind {
     }
     // Format 6 did not tell a copy from a taken file, so such a copy has been counted as one.
     if (marks.left(copy.get()).filter(it -> it.fate() == Fate.UNKNOWN).isEmpty()) {
-      retakes++;
+      retake(mark);
     }
     standIns.put(copy.get(), mark.place());
     settle(taken, Fate.COPY);
+  }
+
+  private void retake(FileMark mark) {
+    retakes++;
+    first = mark.place().compareTo(first) < 0 ? mark.place() : first;
   }
 
   private void goWithout(Marked taken, Optional<Found> namesake) {

@@ -8,7 +8,7 @@ import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.LocalPaths;
 import dev.deltaforge.store.io.Folders;
-import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.Store;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,12 +18,14 @@ import java.util.Set;
  * Takes each finished file under a folder once, the oldest first. Files arrive in any order, so the
  * position is the set of those taken: a mark for each path, which also shows a later change.
  */
-record FolderSource(WatchedFolder folder, Repeats repeats) implements Source {
+record FolderSource(Store store, String name, WatchedFolder folder, Repeats repeats) implements Source {
+  static final String PREFIX = "";
+
   /** Serves paths, and the URLs of storages. */
-  record Provider(Storage store) implements SourceProvider {
+  record Provider(Store store) implements SourceProvider {
     @Override
     public String prefix() {
-      return "";
+      return PREFIX;
     }
 
     @Override
@@ -49,7 +51,7 @@ record FolderSource(WatchedFolder folder, Repeats repeats) implements Source {
                     "The option '%s' is %s.".formatted(name, String.join(" or ", allowed)));
               });
       String watched = asFolder(spec.url());
-      String own = asFolder(store.location());
+      String own = asFolder(store.storage().location());
       Sources.require(
           !own.startsWith(watched)
               && (!watched.startsWith(own) || watched.startsWith(own + Folders.INBOX + "/")),
@@ -58,9 +60,9 @@ record FolderSource(WatchedFolder folder, Repeats repeats) implements Source {
 
     @Override
     public Source open(ConnectorConfig config) {
-      return new FolderSource(
+      return new FolderSource(store, config.spec().name(),
           new WatchedFolder(
-              store.beside(config.spec().url()),
+              store.storage().beside(config.spec().url()),
               Boolean.parseBoolean(config.spec().options().get(WatchedFolder.RENAMED))),
           Repeats.of(config.spec()));
     }
@@ -73,7 +75,7 @@ record FolderSource(WatchedFolder folder, Repeats repeats) implements Source {
 
   @Override
   public void read(Intake intake) throws IOException {
-    new FolderRead(intake, folder, repeats).run();
+    new FolderRead(intake, folder, repeats, new Turns(store, name, intake.input())).run();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.deltaforge.connect.intake;
 
+import java.util.List;
 import dev.deltaforge.connect.Connector;
 import dev.deltaforge.connect.ConnectorConfig;
 import dev.deltaforge.connect.SyncOrder;
@@ -73,6 +74,15 @@ final class SourceConnector implements Connector {
         }
       }
     }
+  }
+
+  @Override
+  public List<String> partners() {
+    String name = config.spec().name();
+    return sources.store().sources().peek(name)
+        .map(it -> sources.job().get().input(Optional.of(it.input())))
+        .map(it -> new Turns(sources.store(), name, it).underWay())
+        .orElse(List.of());
   }
 
   @Override

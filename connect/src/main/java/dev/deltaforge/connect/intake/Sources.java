@@ -68,7 +68,7 @@ public record Sources(
     ServiceLoader.load(SourceProvider.class, SourceProvider.class.getClassLoader())
         .forEach(all::add);
     all.add(new TableSource.Provider(store, stores));
-    all.add(new FolderSource.Provider(store.storage()));
+    all.add(new FolderSource.Provider(store));
     return all.stream().filter(it -> url.startsWith(it.prefix())).findFirst().orElseThrow();
   }
 

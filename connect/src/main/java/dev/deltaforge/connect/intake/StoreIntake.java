@@ -1,5 +1,6 @@
 package dev.deltaforge.connect.intake;
 
+import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.connect.ConnectorRegistry;
@@ -79,6 +80,9 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   private boolean rewinds;
   private SourceMarks marks;
+
+  /** Why the replay cannot keep the order of its records. The operator hears it with all else. */
+  private Optional<String> disorder = Optional.empty();
 
   StoreIntake(
       Sources sources, ConnectorSpec spec, String prefix, SyncOrder order, Runnable checkWanted) {
@@ -227,6 +231,10 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   @Override
   public void missing(String what) {
+    requireConsent(what + disorder.map(it -> ". " + it).orElse(""));
+  }
+
+  private void requireConsent(String what) {
     String verb = choice == Resume.RELOAD ? "reload" : "replay";
     Sources.require(
         choice == Resume.REPLAY_REMAINING || choice == Resume.RELOAD_REMAINING,
@@ -240,8 +248,16 @@ final class StoreIntake implements Intake, AutoCloseable {
   }
 
   @Override
+  public void check(List<FileSource> files) {
+    checkWanted.run();
+    var submission = new Submission(freshId(), Optional.of(input.name()), kindOfChanges(), true);
+    sources.ingest().get().check(submission, files, workersFor(files));
+  }
+
+  @Override
   public void accept(SourceBatch batch) throws IOException {
     checkWanted.run();
+    disorder.ifPresent(this::requireConsent);
     Sources.require(
         batch.position().toString().length() <= LONGEST_POSITION,
         "A source's position is too long. Use marks.");
@@ -296,7 +312,7 @@ final class StoreIntake implements Intake, AutoCloseable {
               id,
               batch.position(),
               reloads() && batch.position().isEmpty(),
-              marksOf(batch, Map.of()),
+              marksOf(id, batch, Map.of()),
               null));
       return;
     }
@@ -309,7 +325,7 @@ final class StoreIntake implements Intake, AutoCloseable {
     var move = new AtomicReference<SourceMove>();
     BiFunction<Batch, List<ParsedFile>, Batch> whenRead =
         (read, parsed) -> {
-          Map<String, String> newMarks = marksOf(batch, checksumsOf(files, parsed));
+          Map<String, String> newMarks = marksOf(id, batch, checksumsOf(files, parsed));
           checkWanted.run();
           move.set(
               new SourceMove(
@@ -321,15 +337,18 @@ final class StoreIntake implements Intake, AutoCloseable {
                       : List.of()));
           return read.moving(move.get());
         };
-    boolean isShared = files.stream().allMatch(StoredFile.class::isInstance);
     Submitted done =
         sources
             .ingest()
             .get()
             .submitOnce(
-                submission, files, isShared ? sources.workers().get() : Optional.empty(), whenRead);
+                submission, files, workersFor(files), whenRead);
     reach(move.get().to());
     warn(id, done);
+  }
+
+  private Optional<Runner> workersFor(List<FileSource> files) {
+    return files.stream().allMatch(StoredFile.class::isInstance) ? sources.workers().get() : Optional.empty();
   }
 
   private void warn(String id, Submitted done) {
@@ -359,9 +378,12 @@ final class StoreIntake implements Intake, AutoCloseable {
     }
   }
 
-  private static Map<String, String> marksOf(SourceBatch batch, Map<String, String> checksums) {
+  private Map<String, String> marksOf(String id, SourceBatch batch, Map<String, String> checksums) {
     Map<String, String> all = new HashMap<>(batch.marks());
     all.putAll(batch.whenRead().marksFor(checksums));
+ if (all.containsKey(FolderMarks.LAST)) {
+all.put(Turns.keyOf(nextStep()), id);
+}
     return all;
   }
 
@@ -375,11 +397,15 @@ final class StoreIntake implements Intake, AutoCloseable {
     return checksums;
   }
 
-  private Submission.Kind kindOf(SourceBatch batch) {
-    if (!batch.snapshot()) {
+  private Submission.Kind kindOfChanges() {
       return isSet(Sources.SKIP_REVISITS)
           ? Submission.Kind.CHANGES_SKIPPING_REVISITS
           : Submission.Kind.CHANGES;
+  }
+
+  private Submission.Kind kindOf(SourceBatch batch) {
+    if (!batch.snapshot()) {
+      return kindOfChanges();
     }
     for (Registry.Entry entry : store.consumers().registry().connectors().values()) {
       ConnectorSpec other = entry.spec();
@@ -398,6 +424,8 @@ final class StoreIntake implements Intake, AutoCloseable {
   }
 
   private void replay() {
+    disorder = new Turns(store, spec.name(), input).unordered().map(
+    "It cannot put its records in their first order with those of the source '%s', which matters if the two share keys"::formatted);
     SourcePoint from = readingMarks(() -> Skip.past(at.paused(), marks));
     if (from.step() == 0 || isOwn(from)) {
       rewindTo(from, segments());
@@ -469,6 +497,7 @@ final class StoreIntake implements Intake, AutoCloseable {
     at = position;
     start = position.point();
     rewinds = false;
+    disorder = Optional.empty();
     choice = choice();
     hasMoved = true;
   }
@@ -494,7 +523,11 @@ final class StoreIntake implements Intake, AutoCloseable {
   private String newId() {
     return rewinds || choice == Resume.SKIP
         ? idOfOrder()
-        : SourceMove.idPrefixOf(spec.name()) + Folders.uniqueName(nextStep());
+        : freshId();
+  }
+
+  private String freshId() {
+ return SourceMove.idPrefixOf(spec.name()) + Folders.uniqueName(nextStep());
   }
 
   private SourcePoint point() {

@@ -43,6 +43,8 @@ import java.util.stream.IntStream;
  * @param consumer the name under which the upstream store keeps the changes
  */
 record TableSource(Store own, Service upstream, String table, String consumer) implements Source {
+  static final String PREFIX = "deltaforge:";
+
   private static final String TABLE = "table";
   private static final String VERSION = "version";
   private static final String VERSION_ID = "version_id";
@@ -61,7 +63,7 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
 
     @Override
     public String prefix() {
-      return "deltaforge:";
+      return PREFIX;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.deltaforge.connect.source;
 
+import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.protocol.Resume;
@@ -68,6 +69,9 @@ public interface Intake {
    * Returns whether the input lacks records before the position, since an operator skipped them.
    */
   boolean hasSkipped();
+
+  /** Reads files, and throws if one of them cannot be part of a batch. It accepts nothing. */
+  void check(List<FileSource> files);
 
   /** Returns once the batch and its position are durable. Let any failure of this pass. */
   void accept(SourceBatch batch) throws IOException;

@@ -155,6 +155,7 @@ record FileSubmission(
   /** Keeps with the batch what a repeat is compared with, once files have left the inbox. */
   private Batch noted(Batch read, InboxClaim inbox) {
     String content = ContentNotes.with(read.content(), ContentNotes.PATHS, keyOfPaths(inbox));
+    content = ContentNotes.with(content, ContentNotes.SAMPLE, Wildcards.sampleOf(inbox.paths()));
     return new Batch(
         read.id(),
         read.input(),
@@ -171,10 +172,9 @@ record FileSubmission(
       return batch.locations().stream().allMatch(inbox::has) && inbox.isHeldBy(first);
     }
     Optional<String> left = inbox.keyOfLeft();
-    // A shell passes a wildcard on as it is, once the first try has taken all that it stood for.
     if (left.isEmpty()
         && batch.locations().stream().allMatch(inbox::has)
-        && inbox.paths().stream().anyMatch(it -> it.matches(".*[*?\\[].*"))) {
+        && ContentNotes.in(first.content(), ContentNotes.SAMPLE).filter(it -> Wildcards.standFor(inbox.paths(), it, store.storage())).isPresent()) {
       return true;
     }
     return paths.get().equals(keyOfPaths(inbox))

@@ -179,6 +179,15 @@ public final class Ingest implements AutoCloseable {
           return ingestion.submitted(
               ingestion.accept(whenRead.apply(batch, parsed), ingestion.upload()::accept), staged);
         };
+    return runOnce(submission, work);
+  }
+
+  /** Reads a source's files as {@link #submitOnce} would, and keeps nothing of them. */
+  public void check(Submission submission, List<FileSource> files, Optional<Runner> runner) {
+    var unused = runOnce(submission, it -> parse(it.shares().get(0), files, runner));
+  }
+
+  private <T> T runOnce(Submission submission, Function<JointIngestion, T> work) {
     try (BatchKeys keys = new BatchKeys(submission)) {
       return ingestions.run(List.of(submission), Attempt.ONLY, List.of(keys), work);
     } finally {

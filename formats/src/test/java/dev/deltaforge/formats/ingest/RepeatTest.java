@@ -124,6 +124,25 @@ class RepeatTest {
     assertStands("store/inbox/other", "b");
   }
 
+  @Test
+  void aWildcardProvesARepeatOnlyIfItStandsForWhatWasTaken() throws IOException {
+    site.file("store/inbox/monday-0", Site.page(1, "a"));
+    site.file("store/inbox/monday-1", Site.page(2, "b"));
+    site.file("store/inbox/more/a", Site.page(3, "c"));
+    site.submit(MONDAY, "store/inbox/monday-0", "store/inbox/monday-1", "store/inbox/more/a");
+    site.publish();
+
+    assertThat(site.submit(MONDAY, "store/inbox/mon*-[01]", "store/inbox/more/a").duplicate())
+        .isTrue();
+    assertStands("store/inbox/tuesday-*");
+    assertStands("store/inbox/monday-*");
+    assertStands("store/inbox/monday-*", "store/inbox/*/a", "store/inbox/never");
+    site.file("store/inbox/more/.hidden", Site.page(4, "d"));
+    assertThat(site.submit(MONDAY, "store/inbox/monday-?", "store/inbox/*/*").duplicate()).isTrue();
+    site.file("store/inbox/more/b", Site.page(4, "d"));
+    assertStands("store/inbox/monday-?", "store/inbox/*/*");
+  }
+
   private void assertStands(String... names) {
     assertThatThrownBy(() -> site.submit(MONDAY, names)).hasMessageContaining("That batch stands");
   }
