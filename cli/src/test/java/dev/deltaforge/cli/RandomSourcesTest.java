@@ -22,9 +22,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A plain model of a folder meets random corrections, reused names, rollbacks, skips, reloads,
- * deployments, rival leaders and the files of a second folder, and a second store follows the first one's table. The model says
- * where a source must stop, and every other sync must succeed. Replay one case with {@code
- * -Dseed=N}. {@code RandomTopicIT} does the same for Kafka.
+ * deployments, rival leaders and the files of a second folder, and a second store follows the first
+ * one's table. The model says where a source must stop, and every other sync must succeed. Replay
+ * one case with {@code -Dseed=N}. {@code RandomTopicIT} does the same for Kafka.
  */
 class RandomSourcesTest extends SourceCase {
   private static final int STEPS = 25;

@@ -102,7 +102,13 @@ abstract class SourceCase {
 
   /** Has the source {@code other} fill the same input, from the folder of that name. */
   void addOther() throws IOException {
-    json("source", "add", store, "other", "--from", Files.createDirectories(folder.resolve("other")));
+    json(
+        "source",
+        "add",
+        store,
+        "other",
+        "--from",
+        Files.createDirectories(folder.resolve("other")));
   }
 
   Cli.Result syncOther(String... options) {

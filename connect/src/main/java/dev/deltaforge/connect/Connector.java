@@ -1,7 +1,7 @@
 package dev.deltaforge.connect;
 
-import java.util.List;
 import dev.deltaforge.protocol.ConnectorSpec;
+import java.util.List;
 
 /**
  * Moves rows between the store and one other system. Any number of processes may run the same

@@ -1,8 +1,5 @@
 package dev.deltaforge.connect;
 
-import java.util.List;
-import java.util.stream.Stream;
-import dev.deltaforge.store.model.SourcePosition;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
@@ -11,11 +8,14 @@ import dev.deltaforge.protocol.ConsumerLimit;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Watch;
+import dev.deltaforge.store.model.SourcePosition;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,8 +103,8 @@ public final class Connectors implements AutoCloseable {
         ConnectorStatus partner = registry.status(spec.kind(), name);
         try {
           if (!partner.paused()) {
-runningOf(partner.spec()).catchUp(SyncOrder.NONE);
-}
+            runningOf(partner.spec()).catchUp(SyncOrder.NONE);
+          }
         } catch (DeltaForgeException e) {
           throw e.reworded(
               "The source '%s', with which '%s' takes turns, has stopped. %s"
@@ -112,7 +112,7 @@ runningOf(partner.spec()).catchUp(SyncOrder.NONE);
         }
       }
       runningOf(spec).catchUp(SyncOrder.NONE);
-hasMoved = !positionsOf(spec, partners).equals(before);
+      hasMoved = !positionsOf(spec, partners).equals(before);
     }
   }
 

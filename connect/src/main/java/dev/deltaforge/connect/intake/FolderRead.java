@@ -44,8 +44,8 @@ final class FolderRead {
     if (intake.rewind().isPresent()) {
       new FolderRewind(intake, folder, marks, repeats, identity).prepare(turns);
       if (intake.reloads() && marks.owed() > 0) {
- checkReload();
-}
+        checkReload();
+      }
     }
     Optional<String> saved =
         intake.mark(FolderMarks.FOLDER).filter(it -> intake.rewind().isEmpty());
@@ -234,7 +234,8 @@ final class FolderRead {
   private DeltaForgeException notYet(Entry entry, Readiness state) {
     return new DeltaForgeException(
         ErrorCode.UNAVAILABLE,
-        "%s %s, so nothing has changed. Try again.".formatted(folder.nameOf(entry.path()), state.reason));
+        "%s %s, so nothing has changed. Try again."
+            .formatted(folder.nameOf(entry.path()), state.reason));
   }
 
   private boolean isVouchedFor(Entry entry) {

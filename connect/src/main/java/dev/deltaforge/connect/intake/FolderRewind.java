@@ -93,8 +93,10 @@ final class FolderRewind {
     }
     List<String> faults = new ArrayList<>();
     if (!intake.reloads() && !marks.isReloaded(first)) {
-      turns.past(turns.turnOf(first, intake::markHistory))
-          .ifPresent(it -> faults.add("The source '%s' has already taken newer files".formatted(it)));
+      turns
+          .past(turns.turnOf(first, intake::markHistory))
+          .ifPresent(
+              it -> faults.add("The source '%s' has already taken newer files".formatted(it)));
     }
     if (missing > 0) {
       faults.add(

@@ -7,8 +7,8 @@ import dev.deltaforge.connect.source.SourceProvider;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.LocalPaths;
-import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,7 +18,8 @@ import java.util.Set;
  * Takes each finished file under a folder once, the oldest first. Files arrive in any order, so the
  * position is the set of those taken: a mark for each path, which also shows a later change.
  */
-record FolderSource(Store store, String name, WatchedFolder folder, Repeats repeats) implements Source {
+record FolderSource(Store store, String name, WatchedFolder folder, Repeats repeats)
+    implements Source {
   static final String PREFIX = "";
 
   /** Serves paths, and the URLs of storages. */
@@ -60,7 +61,9 @@ record FolderSource(Store store, String name, WatchedFolder folder, Repeats repe
 
     @Override
     public Source open(ConnectorConfig config) {
-      return new FolderSource(store, config.spec().name(),
+      return new FolderSource(
+          store,
+          config.spec().name(),
           new WatchedFolder(
               store.storage().beside(config.spec().url()),
               Boolean.parseBoolean(config.spec().options().get(WatchedFolder.RENAMED))),

@@ -1,6 +1,5 @@
 package dev.deltaforge.connect.intake;
 
-import java.util.List;
 import dev.deltaforge.connect.Connector;
 import dev.deltaforge.connect.ConnectorConfig;
 import dev.deltaforge.connect.SyncOrder;
@@ -9,6 +8,7 @@ import dev.deltaforge.connect.source.SourceProvider;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.model.SourcePosition;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -79,7 +79,10 @@ final class SourceConnector implements Connector {
   @Override
   public List<String> partners() {
     String name = config.spec().name();
-    return sources.store().sources().peek(name)
+    return sources
+        .store()
+        .sources()
+        .peek(name)
         .map(it -> sources.job().get().input(Optional.of(it.input())))
         .map(it -> new Turns(sources.store(), name, it).underWay())
         .orElse(List.of());

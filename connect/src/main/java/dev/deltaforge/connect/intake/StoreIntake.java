@@ -1,12 +1,12 @@
 package dev.deltaforge.connect.intake;
 
-import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.connect.ConnectorRegistry;
 import dev.deltaforge.connect.SyncOrder;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.SourceBatch;
+import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -338,17 +338,15 @@ final class StoreIntake implements Intake, AutoCloseable {
           return read.moving(move.get());
         };
     Submitted done =
-        sources
-            .ingest()
-            .get()
-            .submitOnce(
-                submission, files, workersFor(files), whenRead);
+        sources.ingest().get().submitOnce(submission, files, workersFor(files), whenRead);
     reach(move.get().to());
     warn(id, done);
   }
 
   private Optional<Runner> workersFor(List<FileSource> files) {
-    return files.stream().allMatch(StoredFile.class::isInstance) ? sources.workers().get() : Optional.empty();
+    return files.stream().allMatch(StoredFile.class::isInstance)
+        ? sources.workers().get()
+        : Optional.empty();
   }
 
   private void warn(String id, Submitted done) {
@@ -381,9 +379,9 @@ final class StoreIntake implements Intake, AutoCloseable {
   private Map<String, String> marksOf(String id, SourceBatch batch, Map<String, String> checksums) {
     Map<String, String> all = new HashMap<>(batch.marks());
     all.putAll(batch.whenRead().marksFor(checksums));
- if (all.containsKey(FolderMarks.LAST)) {
-all.put(Turns.keyOf(nextStep()), id);
-}
+    if (all.containsKey(FolderMarks.LAST)) {
+      all.put(Turns.keyOf(nextStep()), id);
+    }
     return all;
   }
 
@@ -398,9 +396,9 @@ all.put(Turns.keyOf(nextStep()), id);
   }
 
   private Submission.Kind kindOfChanges() {
-      return isSet(Sources.SKIP_REVISITS)
-          ? Submission.Kind.CHANGES_SKIPPING_REVISITS
-          : Submission.Kind.CHANGES;
+    return isSet(Sources.SKIP_REVISITS)
+        ? Submission.Kind.CHANGES_SKIPPING_REVISITS
+        : Submission.Kind.CHANGES;
   }
 
   private Submission.Kind kindOf(SourceBatch batch) {
@@ -424,8 +422,12 @@ all.put(Turns.keyOf(nextStep()), id);
   }
 
   private void replay() {
-    disorder = new Turns(store, spec.name(), input).unordered().map(
-    "It cannot put its records in their first order with those of the source '%s', which matters if the two share keys"::formatted);
+    disorder =
+        new Turns(store, spec.name(), input)
+            .unordered()
+            .map(
+                "It cannot put its records in their first order with those of the source '%s', which matters if the two share keys"
+                    ::formatted);
     SourcePoint from = readingMarks(() -> Skip.past(at.paused(), marks));
     if (from.step() == 0 || isOwn(from)) {
       rewindTo(from, segments());
@@ -521,13 +523,11 @@ all.put(Turns.keyOf(nextStep()), id);
   }
 
   private String newId() {
-    return rewinds || choice == Resume.SKIP
-        ? idOfOrder()
-        : freshId();
+    return rewinds || choice == Resume.SKIP ? idOfOrder() : freshId();
   }
 
   private String freshId() {
- return SourceMove.idPrefixOf(spec.name()) + Folders.uniqueName(nextStep());
+    return SourceMove.idPrefixOf(spec.name()) + Folders.uniqueName(nextStep());
   }
 
   private SourcePoint point() {

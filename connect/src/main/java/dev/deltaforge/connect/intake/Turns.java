@@ -1,8 +1,8 @@
 package dev.deltaforge.connect.intake;
 
-import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.connect.intake.FileMark.Place;
+import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.store.Store;
@@ -108,7 +108,11 @@ final class Turns {
               ? List.of()
               : store.sources().sharing(name, input.name()).stream()
                   .flatMap(it -> progressOf(it).stream())
-                  .map(it -> isRemoved(it.name) ? new Progress(it.name, false, true, it.last, NEW) : it)
+                  .map(
+                      it ->
+                          isRemoved(it.name)
+                              ? new Progress(it.name, false, true, it.last, NEW)
+                              : it)
                   .toList();
     }
     return others.stream().filter(holds).map(Progress::name).toList();
@@ -148,9 +152,7 @@ final class Turns {
       return new Progress(source, hasLaterSteps, false, UNKNOWN, NEW);
     }
     try (var marks = new SourceMarks(store.storage(), at.marks(), step)) {
-      long last =
-lastIn(marks, step).map(it -> turnOf(it, marks::history))
-              .orElse(UNKNOWN);
+      long last = lastIn(marks, step).map(it -> turnOf(it, marks::history)).orElse(UNKNOWN);
       // Format 6 marked neither the folder nor the batches.
       if (marks.history(FolderMarks.FOLDER).stream().noneMatch(it -> it.step() <= step + 1)) {
         return new Progress(source, hasLaterSteps, false, last, NEW);

@@ -58,7 +58,8 @@ record WatchedFolder(Storage storage, boolean isRenamed) {
 
   /** Whether a file can be taken. */
   enum Readiness {
-    OUT_OF_TURN("comes after files of the source '%s', and waits until that has replayed or skipped them"),
+    OUT_OF_TURN(
+        "comes after files of the source '%s', and waits until that has replayed or skipped them"),
     FINISHED("is finished"),
     OPEN("is open for writing"),
     CHANGING("changed while the folder was listed"),

@@ -1,8 +1,8 @@
 package dev.deltaforge.connect.source;
 
-import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.store.metadata.SourceMarks.Mark;
 import java.io.IOException;

@@ -174,7 +174,9 @@ record FileSubmission(
     Optional<String> left = inbox.keyOfLeft();
     if (left.isEmpty()
         && batch.locations().stream().allMatch(inbox::has)
-        && ContentNotes.in(first.content(), ContentNotes.SAMPLE).filter(it -> Wildcards.standFor(inbox.paths(), it, store.storage())).isPresent()) {
+        && ContentNotes.in(first.content(), ContentNotes.SAMPLE)
+            .filter(it -> Wildcards.standFor(inbox.paths(), it, store.storage()))
+            .isPresent()) {
       return true;
     }
     return paths.get().equals(keyOfPaths(inbox))

@@ -54,7 +54,8 @@ final class Wildcards {
         .flatMap(
             folder ->
                 storage.list(folder).stream()
-                    .filter(it -> matches(last, it) && (last.startsWith(".") || !it.startsWith(".")))
+                    .filter(
+                        it -> matches(last, it) && (last.startsWith(".") || !it.startsWith(".")))
                     .map(it -> folder + "/" + it))
         .toList();
   }
