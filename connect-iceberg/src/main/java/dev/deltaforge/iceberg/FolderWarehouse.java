@@ -1,5 +1,6 @@
 package dev.deltaforge.iceberg;
 
+import java.util.function.BiPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.errors.DeltaForgeException;
@@ -26,6 +27,7 @@ import org.apache.iceberg.exceptions.CommitFailedException;
 final class FolderWarehouse implements Warehouse {
   private static final Pattern METADATA = Pattern.compile("(?:.*/)?v(\\d+)\\.metadata\\.json");
   private static final Pattern STAGED_HINT = Pattern.compile("\\.hint-(\\d+)-.*");
+  private static final Pattern STAGED = Pattern.compile("\\.commit-(\\d+)-.*");
   private static final String HINT = "/metadata/version-hint.text";
 
   /** How many earlier metadata files stay, for readers that have just chosen one. */
@@ -70,7 +72,7 @@ final class FolderWarehouse implements Warehouse {
         table,
         1,
         TableMetadata.newTableMetadata(
-            schema, PartitionSpec.unpartitioned(), location + "/" + table, properties));
+            schema, PartitionSpec.unpartitioned(), location + "/" + table, properties), storage::putIfAbsent);
   }
 
   /**
@@ -82,7 +84,7 @@ final class FolderWarehouse implements Warehouse {
   public TableMetadata commit(String table, TableMetadata base, TableMetadata next) {
     long number = numberIn(base.metadataFileLocation(), METADATA) + 1;
     if (isInPlace(table, base)) {
-      TableMetadata written = write(table, number, next);
+      TableMetadata written = write(table, number, next, (path, json) -> putAfter(table, base, path, json));
       // Later commits delete the base in time. A file that is not the newest does no harm.
       if (isInPlace(table, base) || newest(metadataFiles(table)) > number) {
         return written;
@@ -117,16 +119,58 @@ final class FolderWarehouse implements Warehouse {
     storage.close();
   }
 
-  private TableMetadata write(String table, long number, TableMetadata metadata) {
+  /**
+   * Where files can be renamed, the file is staged before its base is checked. It then goes with a
+   * folder that is dropped or replaced, and else the next writer deletes it.
+   */
+  private boolean putAfter(String table, TableMetadata base, String path, byte[] json) {
+    if (storage.folders().isEmpty()) {
+      return storage.putIfAbsent(path, json);
+    }
+    long number = numberIn(path, METADATA);
+    String onSameBase =
+        ".commit-%s-%s-".formatted(number, UUID.nameUUIDFromBytes(Decision.basisOf(base).getBytes(UTF_8)));
+    String folder = table + "/metadata/";
+    String staged = folder + onSameBase + UUID.randomUUID();
+    boolean isStaged = storage.putIfAbsent(staged, json);
+    List<String> names = metadataFiles(table);
+    // Listed again, since a listing may show a later file and miss an earlier one.
+    if (isStaged && newest(metadataFiles(table)) < number && isInPlace(table, base)) {
+      storage.delete(
+          names.stream()
+              .filter(name -> numberIn(name, STAGED) >= number && !name.startsWith(onSameBase))
+              .map(name -> folder + name)
+              .toList());
+      if (moveIntoPlace(staged, path)) {
+        return true;
+      }
+    }
+    storage.delete(List.of(staged));
+    return false;
+  }
+
+  private boolean moveIntoPlace(String staged, String path) {
+    try {
+      return storage.folders().orElseThrow().moveIfFree(staged, path);
+    } catch (DeltaForgeException e) {
+      if (storage.size(staged).isPresent()) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private TableMetadata write(String table, long number, TableMetadata metadata, BiPredicate<String, byte[]> put) {
     String path = pathOf(table, number);
     String json = TableMetadataParser.toJson(metadata);
     // A process that has slept may find its number free again, and then later ones beside it.
-    if (!storage.putIfAbsent(path, json.getBytes(UTF_8))
+    if (!put.test(path, json.getBytes(UTF_8))
         || newest(metadataFiles(table)) != number) {
       throw changed(table);
     }
     if (number % KEPT_FILES == 0) {
       deleteBefore(table, METADATA, number - KEPT_FILES);
+      deleteBefore(table, STAGED, number - KEPT_FILES);
     }
     return TableMetadataParser.fromJson(location + "/" + path, json);
   }

@@ -47,7 +47,7 @@ final class Schemas {
 
   /**
    * Returns the table's schema for a shape. A field keeps the id that it has had under the same
-   * name and type, since some readers bind a filter on an older snapshot to the newest schema.
+   * name and type, or a type that Iceberg widens to it, since some readers bind a filter on an older snapshot to the newest schema.
    */
   static Schema next(Shape.Struct shape, TableMetadata table) {
     if (fits(shape, table)) {
@@ -93,10 +93,15 @@ final class Schemas {
     if (value instanceof Shape.Struct struct && struct.fields().isEmpty()) {
       return field(name, new Shape.Maybe(Shape.Scalar.BOOLEAN), parents, ids);
     }
-    List<Types.NestedField> earlier =
+    List<Types.NestedField> all =
         parents.stream()
             .flatMap(parent -> parent.asNestedType().fields().stream())
-            .filter(it -> it.name().equals(name) && isOfKind(it.type(), value))
+            .toList();
+    // An id that has been widened never becomes narrow again.
+    List<Types.NestedField> earlier =
+        all.stream()
+            .filter(it -> it.name().equals(name))
+            .filter(it -> all.stream().allMatch(use -> use.fieldId() != it.fieldId() || isOfKind(use.type(), value)))
             .toList();
     int id = ids.take(earlier);
     Type type =
@@ -111,7 +116,9 @@ final class Schemas {
 
   private static boolean isOfKind(Type type, Shape shape) {
     Type wanted = typeOf(shape, List.of(), new Ids(0));
-    return type.isNestedType() ? type.typeId() == wanted.typeId() : type.equals(wanted);
+    return wanted.isNestedType()
+        ? type.typeId() == wanted.typeId()
+        : TypeUtil.isPromotionAllowed(type, wanted.asPrimitiveType());
   }
 
   private static Type typeOf(Shape shape, List<Type> earlier, Ids ids) {

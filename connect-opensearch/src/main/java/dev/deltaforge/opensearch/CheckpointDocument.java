@@ -55,12 +55,14 @@ record CheckpointDocument(SearchCluster cluster, String index) {
   }
 
   private void createIndex() throws IOException {
+    Map<String, String> settings = new HashMap<>(Identities.DURABLE);
+    settings.putAll(Map.of("number_of_shards", "1", "auto_expand_replicas", "0-2"));
     SearchCluster.Answer answer =
         cluster.send(
             "PUT",
             "/" + index,
             Map.of(
-                "settings", Map.of("number_of_shards", 1, "auto_expand_replicas", "0-2"),
+                "settings", settings,
                 "mappings", Map.of("dynamic", false)));
     if (!answer.body().contains("resource_already_exists_exception")) {
       cluster.bodyOf(answer);

@@ -31,7 +31,7 @@ import java.util.stream.Collectors;
  * unfinished loads, so those cannot be swapped in later.
  *
  * <p>A snapshot takes each shard at its own moment. So the checkpoint's document has the identity
- * of each index, which a restore changes, and a restored table is loaded again.
+ * of each index, and a table with {@linkplain Identities another identity} is loaded again.
  */
 final class OpenSearchSink implements Sink {
   private static final String WRITERS = ".write";
@@ -42,11 +42,14 @@ final class OpenSearchSink implements Sink {
   private final Pattern ownName;
   private final CheckpointDocument checkpoint;
   private Saved saved = new Saved(null, Map.of());
-  private List<Index> listed;
+  private Identities planned;
+
+  /** The identity of each of the step's indexes, from before any of the step's rows was sent. */
+  private final Map<String, String> identities = new HashMap<>();
 
   /** One of this sink's indexes, and whether it is the one behind its table's alias. */
   private record Index(
-      String name, String alias, long generation, boolean isLive, String identity) {}
+      String name, String alias, long generation, boolean isLive) {}
 
   OpenSearchSink(SearchCluster cluster, String owner, String prefix) {
     this.cluster = cluster;
@@ -76,10 +79,11 @@ final class OpenSearchSink implements Sink {
 
   @Override
   public boolean has(SinkTable table) throws IOException {
-    return listedForPlanning().stream()
-        .filter(index -> index.isLive() && index.name().equals(indexOf(table)))
-        .anyMatch(
-            it -> saved.indexes() == null || it.identity().equals(saved.indexes().get(it.name())));
+    String name = indexOf(table);
+    return ownIndexes(planned().indexes()).stream().anyMatch(it -> it.isLive() && it.name().equals(name))
+        && planned().isDurable(name)
+        && planned().isDurable(checkpoint.index())
+        && (saved.indexes() == null || identityOf(table, planned()).equals(saved.indexes().get(name)));
   }
 
   @Override
@@ -94,12 +98,19 @@ final class OpenSearchSink implements Sink {
       refuseIfForeign(aliasOf(table));
     }
     var begun = new Saved(step.begun(), indexesDuring(step));
+    if (!planned().isDurable(checkpoint.index())) {
+      cluster.ask("PUT", "/" + checkpoint.index() + "/_settings", Identities.DURABLE);
+    }
     checkpoint.replace(step, step.before(), begun);
     dropUnfinishedLoads(step, begun);
     for (SinkTable table : loaded) {
       cluster.ask(
-          "PUT", "/" + indexOf(table), Map.of("aliases", Map.of(writersAliasOf(table), Map.of())));
+          "PUT", "/" + indexOf(table), Map.of("aliases", Map.of(writersAliasOf(table), Map.of()), "settings", Identities.DURABLE));
       Mappings.complete(cluster, indexOf(table), table);
+    }
+    Identities made = loaded.isEmpty() ? planned() : Identities.read(cluster, pattern());
+    for (SinkTable table : step.tables()) {
+      identities.put(indexOf(table), identityOf(table, step.loads(table) ? made : planned()));
     }
   }
 
@@ -111,7 +122,7 @@ final class OpenSearchSink implements Sink {
   @Override
   public void commit(Step step, List<Receipt> receipts) throws IOException {
     // Listed before the check, so none is a later step's.
-    List<Index> indexes = ownIndexes();
+    Identities now = Identities.read(cluster, pattern());
     // An index that was made after a later step began must never be swapped in.
     Saved begun =
         checkpoint.read().filter(it -> it.text().equals(step.begun())).orElseThrow(step::overtaken);
@@ -122,6 +133,14 @@ final class OpenSearchSink implements Sink {
           step.tables().stream().map(this::indexOf).collect(joining(",", "/", "/_refresh")),
           null);
     }
+    for (SinkTable table : step.tables()) {
+      if (!now.isDurable(indexOf(table)) || !identityOf(table, now).equals(identities.get(indexOf(table)))) {
+        throw new DeltaForgeException(
+            ErrorCode.UNAVAILABLE,
+            "The index '%s' may have lost rows while the sink wrote to it. The next try loads it again."
+                .formatted(indexOf(table)));
+      }
+    }
     List<Object> actions = new ArrayList<>();
     List<SinkTable> loaded = step.tables().stream().filter(step::loads).toList();
     for (SinkTable table : loaded) {
@@ -129,13 +148,9 @@ final class OpenSearchSink implements Sink {
       actions.add(show(indexOf(table), aliasOf(table)));
     }
     Set<String> wanted = step.tables().stream().map(this::indexOf).collect(Collectors.toSet());
-    Map<String, String> identities = new HashMap<>(begun.indexes());
-    identities.keySet().retainAll(wanted);
-    for (Index index : indexes) {
+    for (Index index : ownIndexes(now.indexes())) {
       if (!wanted.contains(index.name()) && belongs(index, step, begun)) {
         actions.add(remove(index));
-      } else if (index.generation() == step.number()) {
-        identities.replace(index.name(), index.identity());
       }
     }
     applyAtOnce(actions);
@@ -155,13 +170,10 @@ final class OpenSearchSink implements Sink {
     Map<String, String> indexes = new HashMap<>();
     if (saved.indexes() != null) {
       saved.indexes().keySet().forEach(name -> indexes.put(name, ""));
-      indexes.keySet().retainAll(listedForPlanning().stream().map(Index::name).toList());
+      indexes.keySet().retainAll(ownIndexes(planned().indexes()).stream().map(Index::name).toList());
     }
     for (SinkTable table : step.tables()) {
-      indexes.put(indexOf(table), "");
-      listedForPlanning().stream()
-          .filter(index -> !step.loads(table) && index.name().equals(indexOf(table)))
-          .forEach(index -> indexes.put(index.name(), index.identity()));
+      indexes.put(indexOf(table), step.loads(table) ? "" : identityOf(table, planned()));
     }
     return indexes;
   }
@@ -175,7 +187,7 @@ final class OpenSearchSink implements Sink {
   /** Names the live indexes too, so that the request fails if a load has just replaced one. */
   private void dropUnfinishedLoads(Step step, Saved begun) throws IOException {
     List<Index> earlier =
-        ownIndexes().stream()
+        ownIndexes(Identities.list(cluster, pattern())).stream()
             .filter(index -> index.generation() < step.number() && belongs(index, step, begun))
             .toList();
     if (!earlier.stream().allMatch(Index::isLive)) {
@@ -210,7 +222,7 @@ final class OpenSearchSink implements Sink {
         cluster
             .ask("GET", "/" + alias + "/_alias?ignore_unavailable=true&expand_wildcards=all", null)
             .properties()) {
-      if (ifOwn(index, "").isEmpty()) {
+      if (ifOwn(index).isEmpty()) {
         throw new DeltaForgeException(
             ErrorCode.BAD_USAGE,
             "In OpenSearch, '%s' names the index '%s', which this sink did not make. It was left as it is. Delete it, or add the sink with --option prefix=TEXT."
@@ -219,30 +231,28 @@ final class OpenSearchSink implements Sink {
     }
   }
 
-  private List<Index> listedForPlanning() throws IOException {
-    if (listed == null) {
-      listed = ownIndexes();
+  private Identities planned() throws IOException {
+    if (planned == null) {
+      planned = Identities.read(cluster, pattern());
     }
-    return listed;
+    return planned;
   }
 
-  private List<Index> ownIndexes() throws IOException {
-    JsonNode all = cluster.ask("GET", "/%s*.%s*?flat_settings=true".formatted(prefix, owner), null);
-    // The checkpoint's index may have been restored alone.
-    String ofCheckpoint = identityOf(all.path(checkpoint.index()));
-    return all.propertyStream()
-        .flatMap(it -> ifOwn(it, identityOf(it.getValue()) + " " + ofCheckpoint).stream())
-        .toList();
+  private String pattern() {
+    return "%s*.%s*".formatted(prefix, owner);
   }
 
-  /** A restore into a closed index keeps its UUID, but starts another history. */
-  private static String identityOf(JsonNode index) {
-    JsonNode settings = index.path("settings");
-    return settings.path("index.uuid").asText() + settings.path("index.history.uuid").asText();
+  private List<Index> ownIndexes(JsonNode all) {
+    return all.propertyStream().flatMap(it -> ifOwn(it).stream()).toList();
+  }
+
+  /** The checkpoint's index may have been restored alone. */
+  private String identityOf(SinkTable table, Identities found) {
+    return found.of(indexOf(table)) + " " + found.of(checkpoint.index());
   }
 
   /** A user's copy, such as "restored_" and our name, lacks the writers' alias of its own name. */
-  private Optional<Index> ifOwn(Map.Entry<String, JsonNode> index, String identity) {
+  private Optional<Index> ifOwn(Map.Entry<String, JsonNode> index) {
     Matcher name = ownName.matcher(index.getKey());
     JsonNode aliases = index.getValue().path("aliases");
     return name.matches() && aliases.has(name.group() + WRITERS)
@@ -251,8 +261,7 @@ final class OpenSearchSink implements Sink {
                 name.group(),
                 name.group(1),
                 Long.parseLong(name.group(2)),
-                aliases.has(name.group(1)),
-                identity))
+                aliases.has(name.group(1))))
         : Optional.empty();
   }
 

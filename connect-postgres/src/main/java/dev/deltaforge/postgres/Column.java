@@ -10,6 +10,7 @@ import java.util.UUID;
  * A field as PostgreSQL keeps it.
  *
  * @param name quoted
+ * @param type as PostgreSQL prints it
  */
 record Column(String name, String type, boolean isOptional) {
   static final String JSON = "jsonb";
@@ -28,6 +29,15 @@ record Column(String name, String type, boolean isOptional) {
                     typeOf(SinkTable.typeOf(it.shape())),
                     SinkTable.isOptional(it.shape())))
         .toList();
+  }
+
+  String declaration() {
+    return name + " " + type;
+  }
+
+  /** Bytes compare much faster than words of a language do. */
+  String keyDeclaration() {
+    return declaration() + (type.equals(TEXT) ? " COLLATE \"C\"" : "");
   }
 
   boolean fitsPrimaryKey() {
@@ -64,7 +74,7 @@ record Column(String name, String type, boolean isOptional) {
       case DECIMAL -> "numeric";
       case STRING -> TEXT;
       case DATE -> "date";
-      case INSTANT -> "timestamptz";
+      case INSTANT -> "timestamp with time zone";
       case UUID -> "uuid";
       case BYTES -> "bytea";
     };

@@ -105,7 +105,7 @@ final class PostgresSink implements Sink {
     for (SinkTable table : step.changedTables()) {
       String staging = stagingOf(step, table);
       database.run(
-          staged(step, table).createStaging(/* isMerged= */ fits(table, ownTables()))
+          staged(step, table).createStaging(/* isMerged= */ ownTables().containsKey(nameOf(table)))
               + "; "
               + mark(staging, STAGING + step.number()));
     }
@@ -131,6 +131,7 @@ final class PostgresSink implements Sink {
           endSessionsBefore(step.number() + 1);
           holdKeptTables(step);
           List<SinkTable> swapped = new ArrayList<>();
+          List<SinkTable> reshaped = new ArrayList<>();
           for (SinkTable table : step.changedTables()) {
             StagedTable staged = staged(step, table);
             staged.keepOnly(
@@ -139,11 +140,14 @@ final class PostgresSink implements Sink {
             if (fits(table, ownTables())) {
               staged.merge(step.loads(table));
               drop(stagingOf(step, table));
+            } else if (ownTables().containsKey(nameOf(table))) {
+              reshaped.add(table);
             } else {
               staged.complete();
               swapped.add(table);
             }
           }
+          reshape(step, reshaped);
           swap(step, swapped);
           stamp(step);
         });
@@ -152,6 +156,15 @@ final class PostgresSink implements Sink {
   @Override
   public void close() throws SQLException {
     database.close();
+  }
+
+  /** Locks all first, so that a deadlock with a reader comes before the work. */
+  private void reshape(Step step, List<SinkTable> tables) {
+    tables.forEach(table -> database.run("LOCK TABLE " + database.table(nameOf(table))));
+    for (SinkTable table : tables) {
+      staged(step, table).reshape();
+      drop(stagingOf(step, table));
+    }
   }
 
   /** Comes last in its transaction, since readers wait from here on. */
@@ -327,7 +340,7 @@ final class PostgresSink implements Sink {
 
   private StagedTable staged(Step step, SinkTable table) {
     return new StagedTable(
-        database, table, database.table(stagingOf(step, table)), database.table(nameOf(table)));
+        database, table, database.table(stagingOf(step, table)), database.table(nameOf(table)), checkpointTable);
   }
 
   private String nameOf(SinkTable table) {

@@ -1,5 +1,6 @@
 package dev.deltaforge.postgres;
 
+import java.util.UUID;
 import static java.util.stream.Collectors.joining;
 
 import dev.deltaforge.connect.sink.Sink;
@@ -29,9 +30,11 @@ final class StagedTable {
   private final List<Column> key;
   private final String staging;
   private final String live;
+  private final String mark;
 
-  /** Both names are quoted. */
-  StagedTable(Database database, SinkTable table, String staging, String live) {
+  /** Both tables' names are quoted. Those of the sink's indexes begin with {@code mark}. */
+  StagedTable(Database database, SinkTable table, String staging, String live, String mark) {
+    this.mark = mark;
     this.database = database;
     this.staging = staging;
     this.live = live;
@@ -42,15 +45,9 @@ final class StagedTable {
 
   /** Returns the statement. Rows that are only merged need not survive a crash. */
   String createStaging(boolean isMerged) {
-    // Bytes compare much faster than words of a language do.
+    // A merge must compare under the live column's collation, or it could not use the index.
     String fields =
-        list(
-            columns,
-            it ->
-                it.name()
-                    + " "
-                    + it.type()
-                    + (key.contains(it) && it.type().equals(Column.TEXT) ? " COLLATE \"C\"" : ""));
+        list(columns, it -> key.contains(it) && !isMerged ? it.keyDeclaration() : it.declaration());
     return "CREATE %s TABLE %s (%s, %s bigint, %s boolean, %s boolean)"
         .formatted(isMerged ? "UNLOGGED" : "", staging, fields, WRITER, DELETED, NEW);
   }
@@ -104,26 +101,66 @@ final class StagedTable {
     }
   }
 
-  /** Makes the staging table fit to take the live one's place. */
+  /** Makes the staging table fit to be the live one. */
   void complete() {
-    String required =
-        columns.stream()
-            .filter(it -> !it.isOptional())
-            .map(it -> ", ALTER " + it.name() + " SET NOT NULL")
-            .collect(joining());
     database.run(
-        "ALTER TABLE %s SET LOGGED, DROP %s, DROP %s, DROP %s%s"
-            .formatted(staging, WRITER, DELETED, NEW, required));
+        "ALTER TABLE %s SET LOGGED, DROP %s, DROP %s, DROP %s".formatted(staging, WRITER, DELETED, NEW));
+    requireValues(staging);
+    index(staging);
+    database.run("ANALYZE " + staging);
+  }
+
+  /** Gives a live table of another layout the staged one, and its rows. */
+  void reshape() {
+    // A table cannot be altered while it has deferred checks.
+    database.run("SET CONSTRAINTS ALL IMMEDIATE");
+    var table = new LiveColumns(database, live, columns, key);
+    if (table.hasKey()) {
+      table.alter();
+      merge(/* isWhole= */ true);
+    } else {
+      table.forgetKey(mark);
+      table.alter();
+      database.run(
+          "INSERT INTO %1$s (%2$s) SELECT %2$s FROM %3$s".formatted(live, list(columns, Column::name), staging));
+      index(live);
+    }
+    requireValues(live);
+    database.run("ANALYZE " + live);
+  }
+
+  private void requireValues(String table) {
+    List<Column> required = columns.stream().filter(it -> !it.isOptional()).toList();
+    if (!required.isEmpty()) {
+      database.run("ALTER TABLE " + table + list(required, it -> " ALTER " + it.name() + " SET NOT NULL"));
+    }
+  }
+
+  private void index(String table) {
     boolean isIndexed =
         key.isEmpty()
             || (key.stream().allMatch(Column::fitsPrimaryKey)
+                && primaryKeyOf(table).isEmpty()
                 && database.runUnlessTooLong(
-                    "ALTER TABLE %s ADD PRIMARY KEY (%s)"
-                        .formatted(staging, list(key, Column::name))));
+                    "ALTER TABLE %s ADD CONSTRAINT %s PRIMARY KEY (%s)"
+                        .formatted(table, newIndexName(), list(key, Column::name))));
     if (!isIndexed) {
-      indexHashes(staging);
+      indexHashes(table);
     }
-    database.run("ANALYZE " + staging);
+  }
+
+  private String newIndexName() {
+    return mark + "_" + UUID.randomUUID().toString().replace("-", "");
+  }
+
+  /** Returns the constraint's name with each of its columns. */
+  private List<List<String>> primaryKeyOf(String table) {
+    return database.run(
+        """
+        SELECT conname, attname FROM pg_constraint
+        JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+        WHERE conrelid = to_regclass(?) AND contype = 'p'""",
+        table);
   }
 
   /**
@@ -134,13 +171,7 @@ final class StagedTable {
   void merge(boolean isWhole) {
     planFor(isWhole);
     // A user may have added a primary key on other columns, or on ones that are loosely equal.
-    List<List<String>> primaryKey =
-        database.run(
-            """
-            SELECT conname, attname FROM pg_constraint
-            JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
-            WHERE conrelid = to_regclass(?) AND contype = 'p'""",
-            live);
+    List<List<String>> primaryKey = primaryKeyOf(live);
     boolean seemsPlain =
         !primaryKey.isEmpty() && !key.isEmpty() && key.stream().allMatch(Column::fitsPrimaryKey);
     boolean isUnique =
@@ -204,10 +235,10 @@ final class StagedTable {
   }
 
   private void indexHashes(String table) {
-    database.run("CREATE INDEX ON %s (%s)".formatted(table, list(key, it -> it.indexed(""))));
+    database.run("CREATE INDEX %s ON %s (%s)".formatted(newIndexName(), table, list(key, it -> it.indexed(""))));
     if (key.get(0).type().equals(Column.TEXT)) {
       // For readers. A radix tree takes text of any length.
-      database.run("CREATE INDEX ON %s USING spgist (%s)".formatted(table, key.get(0).name()));
+      database.run("CREATE INDEX %s ON %s USING spgist (%s)".formatted(newIndexName(), table, key.get(0).name()));
     }
   }
 

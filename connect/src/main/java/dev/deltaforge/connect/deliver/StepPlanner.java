@@ -118,17 +118,19 @@ final class StepPlanner {
     }
     String home = new Homes(store).own();
     String nonce = UUID.randomUUID().toString();
+    // A reload that is interrupted must start over, whoever takes the next step.
+    Map<String, Checkpoint.Copy> trusted = reload ? Map.of() : before.tables();
     var step =
         new Step(
             number,
             destination.number(),
             destination.id(),
-            keepsHeldVersion(),
+            keepsHeldVersion() || hasExpiredHeldVersion(),
             tables,
             feeds.stream().map(feed -> feed.table().name()).collect(Collectors.toSet()),
             saved,
             new Checkpoint(
-                    number, nonce, before.held(), List.copyOf(unfinished), before.tables(), home)
+                    number, nonce, before.held(), List.copyOf(unfinished), trusted, home)
                 .text(),
             new Checkpoint(number, "", goal, List.of(), copies, home).text());
     return Optional.of(new Plan(step, feeds, sink.writesFiles()));
@@ -147,6 +149,12 @@ final class StepPlanner {
 
   private boolean keepsHeldVersion() {
     return store.kept().has(before.held().version(), before.held().id());
+  }
+
+  /** A restored or copied store has another home, so this very store published that version. */
+  private boolean hasExpiredHeldVersion() {
+    return new Homes(store).own().equals(before.home())
+        && before.held().version() < store.kept().oldest();
   }
 
   private SinkTable plan(Table table, List<Version> bases) throws Exception {

@@ -1,5 +1,7 @@
 package dev.deltaforge.connectors;
 
+import dev.deltaforge.protocol.ConnectorSpec;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,6 +51,46 @@ class IcebergSinkIT extends SinkContract<IcebergCatalog> {
   @Override
   JsonNode asKept(JsonNode row) {
     return TargetServer.parse(row.toString().replace("\"price\":1.50", "\"price\":1.5"));
+  }
+
+  @Test
+  void aWidenedFieldKeepsItsIdAndANarrowedOneDoesNot() throws Exception {
+    record Small(String id, int size) {}
+    add();
+    List<Integer> ids = new ArrayList<>();
+    for (boolean isWide : List.of(false, true, false)) {
+      library.deploy(
+          "wide" + isWide,
+          (pipeline, books) -> {
+            if (isWide) {
+              pipeline.output("books", books.map(Sized.class, SinkContract::sized), "id");
+            } else {
+              pipeline.output("books", books.map(Small.class, it -> new Small(it.id(), 1)), "id");
+            }
+          });
+      library.publish("a" + ids.size(), "red");
+      syncAndCompare();
+      ids.add(server.table(name + "books").schema().findField("size").fieldId());
+    }
+
+    assertThat(ids.get(1)).isEqualTo(ids.get(0)).isNotEqualTo(ids.get(2));
+    assertThat(server.rows(name + "books", "v1")).hasSize(1);
+  }
+
+  @Test
+  void tagsStayThoughTheirVersionsExpireWhileTheSinkIsChanged() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    library.service.removeConnector(ConnectorSpec.Kind.SINK, name);
+    library.publish("a", "grey");
+    library.store.clean(1);
+    add();
+
+    syncAndCompare();
+
+    assertThat(library.store.kept().oldest()).isEqualTo(2);
+    assertThat(tags("books")).containsExactly(1L, 2L);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.deltaforge.connectors;
 
+import java.nio.file.Files;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
@@ -19,6 +20,9 @@ import org.opensearch.transport.Netty4Plugin;
 final class OpenSearchServer extends TargetServer {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  /** The index whose first shard is lost, until the shard is allocated again. */
+  private String emptied;
 
   OpenSearchServer(Path folder) throws Exception {
     super(folder);
@@ -86,7 +90,26 @@ final class OpenSearchServer extends TargetServer {
 
   @Override
   void probe() throws Exception {
+    if (emptied != null) {
+      ask(
+          "POST",
+          "/_cluster/reroute",
+          """
+          {"commands": [{"allocate_empty_primary":
+            {"index": "%s", "shard": 0, "node": "test", "accept_data_loss": true}}]}"""
+              .formatted(emptied));
+      emptied = null;
+    }
     ask("GET", "/_cluster/health?wait_for_status=yellow&wait_for_no_initializing_shards=true", "");
+  }
+
+  /** Loses the files of an index's first shard, and ends the red state as an operator would. */
+  void restartWithEmptyShard(String index) throws Exception {
+    String uuid = ask("GET", "/" + index + "/_settings", "").findValue("uuid").asText();
+    kill();
+    Files.move(folder.resolve("data/nodes/0/indices/" + uuid + "/0"), folder.resolve(uuid));
+    emptied = index;
+    start();
   }
 
   JsonNode ask(String method, String path, String body) throws Exception {

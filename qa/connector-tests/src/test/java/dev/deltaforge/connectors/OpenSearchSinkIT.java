@@ -1,5 +1,6 @@
 package dev.deltaforge.connectors;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,12 +23,48 @@ class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
 
   @Override
   int messagesUntilRowsAreSent() {
-    return 5;
+    return 6;
   }
 
   @Override
   void whileAStepIsUnfinished() throws Exception {
     assertThat(server.rows(name + "books")).isNotEmpty();
+  }
+
+  @Test
+  void rowsOutlastACrashThoughATemplateAsksForAnAsyncTranslog() throws Exception {
+    server.ask(
+        "PUT",
+        "/_template/async",
+        """
+        {"index_patterns": ["%sbooks.*"],
+         "settings": {"translog.durability": "async", "translog.sync_interval": "1h"}}"""
+            .formatted(name));
+    add();
+    library.publish("a", "red");
+    sync(false);
+    server.kill();
+    server.start();
+    syncAndCompare();
+
+    server.ask("PUT", "/" + name + "*/_settings", "{\"translog.durability\": \"async\"}");
+    library.publish("a", "grey");
+    sync(false);
+    assertThat(server.ask("GET", "/" + name + "*/_settings", "").findValuesAsText("durability"))
+        .containsOnly("request");
+  }
+
+  @Test
+  void aShardThatComesBackEmptyIsLoadedAgainButARestartLoadsNothing() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    List<String> words = server.tables(name + "words");
+
+    server.restartWithEmptyShard(server.tables(name + "books").get(0));
+
+    syncAndCompare();
+    assertThat(server.tables(name + "words")).isEqualTo(words);
   }
 
   @Test

@@ -114,10 +114,19 @@ final class PostgresServer extends TargetServer {
     super.close();
   }
 
+  Connection connect() throws SQLException {
+    return DriverManager.getConnection(url(port), "test", PASSWORD);
+  }
+
   /** Returns the first column. */
   List<String> sql(String text) throws SQLException {
-    try (Connection connection = DriverManager.getConnection(url(port), "test", PASSWORD);
-        Statement statement = connection.createStatement()) {
+    try (Connection connection = connect()) {
+      return sql(connection, text);
+    }
+  }
+
+  static List<String> sql(Connection connection, String text) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
       List<String> values = new ArrayList<>();
       if (statement.execute(text)) {
         for (ResultSet rows = statement.getResultSet(); rows.next(); ) {

@@ -1,5 +1,13 @@
 package dev.deltaforge.connectors;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.Optional;
+import java.util.List;
+import java.sql.Connection;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,12 +29,122 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     return 30;
   }
 
+  /** A new column comes last. */
+  @Override
+  List<String> comparable(List<JsonNode> rows) {
+    return rows.stream()
+        .map(row -> row.propertyStream().map(Object::toString).sorted().toList().toString())
+        .sorted()
+        .toList();
+  }
+
   /** Each book has one word, so both tables are of one version only if they have the same words. */
   @Override
   void whileAStepIsUnfinished() throws SQLException {
     String unmatched =
         "SELECT 1 FROM %1$sbooks FULL JOIN %1$swords ON text = word WHERE text IS NULL OR word IS NULL";
     assertThat(server.sql(unmatched.formatted(name))).isEmpty();
+  }
+
+  @Test
+  void anInterruptedReloadStartsOver() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    server.sql(
+        "UPDATE %1$sbooks SET text = 'edited'; ALTER TABLE %1$sbooks ADD CONSTRAINT fault CHECK (text <> 'red')"
+            .formatted(name));
+    assertThatThrownBy(() -> sync(/* reload= */ true)).hasMessageContaining("fault");
+    server.sql("ALTER TABLE %sbooks DROP CONSTRAINT fault".formatted(name));
+
+    syncAndCompare();
+  }
+
+  @Test
+  void aNewFieldOrKeyKeepsTheAccessRules() throws Exception {
+    add();
+    library.publish("shown", "red", "hidden", "grey");
+    sync(false);
+    server.sql(
+        """
+        CREATE ROLE %1$s; GRANT SELECT ON %1$sbooks TO %1$s; CREATE INDEX %1$smine ON %1$sbooks (text);
+        ALTER TABLE %1$sbooks ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON %1$sbooks USING (id = 'shown');
+        CREATE PUBLICATION %1$s FOR TABLE %1$sbooks"""
+            .formatted(name));
+
+    for (String key : List.of("id", "id,size", "id")) {
+      deploySized(key.split(",", -1));
+      syncAndCompare();
+
+      server.sql(
+          "GRANT CREATE ON SCHEMA public TO %1$s; SET ROLE %1$s; DROP TABLE IF EXISTS seen; CREATE TABLE seen AS TABLE %1$sbooks"
+              .formatted(name));
+      assertThat(server.sql("SELECT id FROM seen")).containsExactly("shown");
+      assertThat(server.sql("SELECT indexdef FROM pg_indexes WHERE tablename = '%sbooks'".formatted(name)))
+          .hasSize(2)
+          .anyMatch(it -> it.contains("mine"))
+          .anyMatch(it -> it.contains("UNIQUE") && it.replace(" ", "").endsWith("(" + key + ")"));
+    }
+  }
+
+  @Test
+  void aReaderOfOneSnapshotKeepsItsRowsWhenTheTableGainsAField() throws Exception {
+    assertThat(textsInASnapshotFromBefore(() -> deploySized("id"))).containsExactly("1");
+  }
+
+  @Test
+  @ExpectedToFail(value = "the column is null in an older snapshot", withExceptions = AssertionError.class)
+  void aReaderOfOneSnapshotKeepsItsValuesWhenAFieldChangesItsType() throws Exception {
+    assertThat(textsInASnapshotFromBefore(() -> deployNumbered("id"))).containsExactly("1");
+  }
+
+  @Test
+  void aRuleOnAFieldThatChangesItsTypeStopsTheSinkUntilItIsDropped() throws Exception {
+    add();
+    library.publish("a", "1");
+    sync(false);
+    server.sql("CREATE POLICY mine ON %sbooks AS RESTRICTIVE USING (text = '')".formatted(name));
+    deployNumbered("id", "text");
+
+    assertThatThrownBy(() -> sync(false)).hasMessageContaining("policy mine");
+
+    server.sql("DROP POLICY mine ON %sbooks".formatted(name));
+    syncAndCompare();
+    deploySized("id");
+    syncAndCompare();
+    deployNumbered("id");
+    syncAndCompare();
+  }
+
+  private List<String> textsInASnapshotFromBefore(ThrowingCallable deployment) throws Exception {
+    add();
+    library.publish("a", "1");
+    sync(false);
+    try (Connection reader = server.connect()) {
+      PostgresServer.sql(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      assertThatCode(deployment).doesNotThrowAnyException();
+      syncAndCompare();
+      return PostgresServer.sql(reader, "SELECT text FROM " + name + "books");
+    }
+  }
+
+  private void deploySized(String... key) throws IOException {
+    library.deploy(
+        "sized" + String.join("", key),
+        (pipeline, books) -> pipeline.output("books", books.map(Sized.class, SinkContract::sized), key));
+    library.publish("new", "1" + library.store.head().number());
+  }
+
+  private void deployNumbered(String... key) throws IOException {
+    record Numbered(String id, Optional<Long> text) {}
+    library.deploy(
+        "numbered" + key.length,
+        (pipeline, books) ->
+            pipeline.output(
+                "books",
+                books.map(Numbered.class, it -> new Numbered(it.id(), Optional.of(Long.valueOf(it.text())))),
+                key));
+    library.publish("new", "2" + library.store.head().number());
   }
 
   @Test

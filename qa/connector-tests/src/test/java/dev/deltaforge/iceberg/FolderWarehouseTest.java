@@ -1,5 +1,9 @@
 package dev.deltaforge.iceberg;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.deltaforge.store.io.FolderStorage;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,12 +58,23 @@ class FolderWarehouseTest {
     assertThatWakingKeeps(restoreAndGoOn());
   }
 
-  /** A reader looks after each step of the woken writer, which could die after any of them. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "v4.metadata.json"})
+  void readersNeverSeeItsSnapshotIfItFrozeBetweenItsCheckAndItsWrite(String file)
+      throws ReflectiveOperationException {
+    freezeBeforeWriting(file, FolderStorage.class);
+  }
+
   @Test
   @ExpectedToFail(
       value = "the stale file is the newest until its writer deletes it",
       withExceptions = AssertionError.class)
-  void readersNeverSeeItsSnapshotIfItFrozeBetweenItsCheckAndItsWrite()
+  void readersOfABucketNeverSeeItsSnapshotEither() throws ReflectiveOperationException {
+    freezeBeforeWriting("v4.metadata.json", Storage.class);
+  }
+
+  /** A reader looks after each step of the woken writer, which could die after any of them. */
+  private void freezeBeforeWriting(String ending, Class<? extends Storage> kind)
       throws ReflectiveOperationException {
     List<Long> seen = new ArrayList<>();
     try (FolderWarehouse writer = openWarehouse()) {
@@ -68,7 +83,12 @@ class FolderWarehouseTest {
       Object storage = field.get(writer);
       InvocationHandler freezing =
           (proxy, method, arguments) -> {
-            if (seen.isEmpty() && method.getName().equals("putIfAbsent")) {
+            if (method.getName().equals("folders")) {
+              return Optional.of(proxy).filter(FolderStorage.class::isInstance);
+            }
+            if (seen.isEmpty()
+                && method.getName().matches("put.*|move.*")
+                && Stream.of(arguments).anyMatch(it -> it.toString().endsWith(ending))) {
               seen.add(restoreAndGoOn().currentSnapshot().snapshotId());
             }
             Object result = method.invoke(storage, arguments);
@@ -80,7 +100,7 @@ class FolderWarehouseTest {
       field.set(
           writer,
           Proxy.newProxyInstance(
-              Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, freezing));
+              Storage.class.getClassLoader(), new Class<?>[] {kind}, freezing));
 
       assertThatThrownBy(() -> commitOn(frozen, writer)).isInstanceOf(CommitFailedException.class);
     }
