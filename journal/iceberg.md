@@ -36,8 +36,8 @@ If its step's number had been used again, the sink built on those rows for good.
 - A commit stands only while its base's file still holds that base. The writer checks before and after it writes, and takes its file back if the second check fails.
 - The checkpoint names the version's id beside the step, and a table with another id is loaded again.
 
-A writer that freezes just between its check and its write still shows its file for a moment, or until the next version if it then dies. That snapshot has the right rows for its tag, or lacks its files.
-To stage the file and rename it would close that gap in a folder, but not in a bucket. It is [a known issue](../README.md#known-issues), which `FolderWarehouseTest` shows.
+In a bucket, a writer that freezes just between its check and its write still shows its file for a moment, or until the next version if it then dies. That snapshot has the right rows for its tag, or lacks its files.
+[A staged file](bugs/a-frozen-iceberg-writer-shows-an-older-snapshot.md) closes that gap in a folder. The rest is [a known issue](../README.md#known-issues), which `FolderWarehouseTest` shows.
 
 Iceberg refuses to expire the snapshots of a table with `gc.enabled=false`, which stopped the sink. Such a table now keeps all its snapshots and files.
 

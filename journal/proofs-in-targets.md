@@ -8,7 +8,7 @@ A checkpoint spoke for tables that could be restored without it, or that another
 
 **PostgreSQL.** Each commit writes one stamp on the checkpoint's table and on every table of the job: the comment of a constraint `deltaforge_version`. The stamp names the checkpoint's table, the step and the version. A table with another stamp is loaded again, and one of another checkpoint is foreign.
 
-**OpenSearch.** The checkpoint's document has a field `indexes`, with the UUID and history UUID of each index and of the checkpoint's own. Any restore changes one of them.
+**OpenSearch.** The checkpoint's document has a field `indexes`, with the UUID and shards' history UUIDs of each index and of the checkpoint's own. Any restore changes one of them.
 
 What 0.3.0 wrote has no proof. It is trusted once, and never dropped unless a table of the same name replaces it. So a table that leaves the job in the very first step after the upgrade stays in the target.
 
@@ -21,6 +21,6 @@ These options were reasoned about, and not built. Nothing was measured.
 | A stamp document or `_meta` in each OpenSearch index | A snapshot takes metadata and each shard at different moments. |
 | Count rows at each commit | It scans the table, and misses changed values. |
 
-## Left open
+## Readers of one snapshot
 
-A `REPEATABLE READ` reader sees a replaced table empty. Waiting for older transactions does not cure that: one that starts between the load and the swap would see the new table beside the others' old rows.
+A `REPEATABLE READ` reader saw a replaced table empty, so tables are now [altered in place](bugs/a-postgres-reader-sees-a-replaced-table-empty.md). Waiting for older transactions would not cure that: one that starts between the load and the swap would see the new table beside the others' old rows.
