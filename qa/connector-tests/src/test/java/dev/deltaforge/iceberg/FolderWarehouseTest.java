@@ -1,5 +1,6 @@
 package dev.deltaforge.iceberg;
 
+import org.junit.platform.commons.support.ReflectionSupport;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import dev.deltaforge.store.io.FolderStorage;
@@ -91,7 +92,7 @@ class FolderWarehouseTest {
                 && Stream.of(arguments).anyMatch(it -> it.toString().endsWith(ending))) {
               seen.add(restoreAndGoOn().currentSnapshot().snapshotId());
             }
-            Object result = method.invoke(storage, arguments);
+            Object result = ReflectionSupport.invokeMethod(method, storage, arguments);
             if (!seen.isEmpty()) {
               seen.add(warehouse.load("books").orElseThrow().currentSnapshot().snapshotId());
             }
