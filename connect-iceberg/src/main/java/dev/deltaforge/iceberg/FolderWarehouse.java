@@ -1,6 +1,5 @@
 package dev.deltaforge.iceberg;
 
-import java.util.function.BiPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.errors.DeltaForgeException;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BiPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.PartitionSpec;
@@ -72,7 +72,8 @@ final class FolderWarehouse implements Warehouse {
         table,
         1,
         TableMetadata.newTableMetadata(
-            schema, PartitionSpec.unpartitioned(), location + "/" + table, properties), storage::putIfAbsent);
+            schema, PartitionSpec.unpartitioned(), location + "/" + table, properties),
+        storage::putIfAbsent);
   }
 
   /**
@@ -84,7 +85,8 @@ final class FolderWarehouse implements Warehouse {
   public TableMetadata commit(String table, TableMetadata base, TableMetadata next) {
     long number = numberIn(base.metadataFileLocation(), METADATA) + 1;
     if (isInPlace(table, base)) {
-      TableMetadata written = write(table, number, next, (path, json) -> putAfter(table, base, path, json));
+      TableMetadata written =
+          write(table, number, next, (path, json) -> putAfter(table, base, path, json));
       // Later commits delete the base in time. A file that is not the newest does no harm.
       if (isInPlace(table, base) || newest(metadataFiles(table)) > number) {
         return written;
@@ -129,7 +131,8 @@ final class FolderWarehouse implements Warehouse {
     }
     long number = numberIn(path, METADATA);
     String onSameBase =
-        ".commit-%s-%s-".formatted(number, UUID.nameUUIDFromBytes(Decision.basisOf(base).getBytes(UTF_8)));
+        ".commit-%s-%s-"
+            .formatted(number, UUID.nameUUIDFromBytes(Decision.basisOf(base).getBytes(UTF_8)));
     String folder = table + "/metadata/";
     String staged = folder + onSameBase + UUID.randomUUID();
     boolean isStaged = storage.putIfAbsent(staged, json);
@@ -160,12 +163,12 @@ final class FolderWarehouse implements Warehouse {
     }
   }
 
-  private TableMetadata write(String table, long number, TableMetadata metadata, BiPredicate<String, byte[]> put) {
+  private TableMetadata write(
+      String table, long number, TableMetadata metadata, BiPredicate<String, byte[]> put) {
     String path = pathOf(table, number);
     String json = TableMetadataParser.toJson(metadata);
     // A process that has slept may find its number free again, and then later ones beside it.
-    if (!put.test(path, json.getBytes(UTF_8))
-        || newest(metadataFiles(table)) != number) {
+    if (!put.test(path, json.getBytes(UTF_8)) || newest(metadataFiles(table)) != number) {
       throw changed(table);
     }
     if (number % KEPT_FILES == 0) {

@@ -47,7 +47,8 @@ final class Schemas {
 
   /**
    * Returns the table's schema for a shape. A field keeps the id that it has had under the same
-   * name and type, or a type that Iceberg widens to it, since some readers bind a filter on an older snapshot to the newest schema.
+   * name and type, or a type that Iceberg widens to it, since some readers bind a filter on an
+   * older snapshot to the newest schema.
    */
   static Schema next(Shape.Struct shape, TableMetadata table) {
     if (fits(shape, table)) {
@@ -94,14 +95,16 @@ final class Schemas {
       return field(name, new Shape.Maybe(Shape.Scalar.BOOLEAN), parents, ids);
     }
     List<Types.NestedField> all =
-        parents.stream()
-            .flatMap(parent -> parent.asNestedType().fields().stream())
-            .toList();
+        parents.stream().flatMap(parent -> parent.asNestedType().fields().stream()).toList();
     // An id that has been widened never becomes narrow again.
     List<Types.NestedField> earlier =
         all.stream()
             .filter(it -> it.name().equals(name))
-            .filter(it -> all.stream().allMatch(use -> use.fieldId() != it.fieldId() || isOfKind(use.type(), value)))
+            .filter(
+                it ->
+                    all.stream()
+                        .allMatch(
+                            use -> use.fieldId() != it.fieldId() || isOfKind(use.type(), value)))
             .toList();
     int id = ids.take(earlier);
     Type type =

@@ -59,11 +59,7 @@ record CheckpointDocument(SearchCluster cluster, String index) {
     settings.putAll(Map.of("number_of_shards", "1", "auto_expand_replicas", "0-2"));
     SearchCluster.Answer answer =
         cluster.send(
-            "PUT",
-            "/" + index,
-            Map.of(
-                "settings", settings,
-                "mappings", Map.of("dynamic", false)));
+            "PUT", "/" + index, Map.of("settings", settings, "mappings", Map.of("dynamic", false)));
     if (!answer.body().contains("resource_already_exists_exception")) {
       cluster.bodyOf(answer);
     }

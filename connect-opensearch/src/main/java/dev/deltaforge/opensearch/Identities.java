@@ -27,7 +27,8 @@ record Identities(JsonNode indexes, JsonNode statistics) {
         list(cluster, pattern),
         cluster.ask(
             "GET",
-            "/%s/_stats/docs?level=shards&filter_path=**.primary,**.history_uuid".formatted(pattern),
+            "/%s/_stats/docs?level=shards&filter_path=**.primary,**.history_uuid"
+                .formatted(pattern),
             null));
   }
 

@@ -48,8 +48,7 @@ final class OpenSearchSink implements Sink {
   private final Map<String, String> identities = new HashMap<>();
 
   /** One of this sink's indexes, and whether it is the one behind its table's alias. */
-  private record Index(
-      String name, String alias, long generation, boolean isLive) {}
+  private record Index(String name, String alias, long generation, boolean isLive) {}
 
   OpenSearchSink(SearchCluster cluster, String owner, String prefix) {
     this.cluster = cluster;
@@ -80,10 +79,12 @@ final class OpenSearchSink implements Sink {
   @Override
   public boolean has(SinkTable table) throws IOException {
     String name = indexOf(table);
-    return ownIndexes(planned().indexes()).stream().anyMatch(it -> it.isLive() && it.name().equals(name))
+    return ownIndexes(planned().indexes()).stream()
+            .anyMatch(it -> it.isLive() && it.name().equals(name))
         && planned().isDurable(name)
         && planned().isDurable(checkpoint.index())
-        && (saved.indexes() == null || identityOf(table, planned()).equals(saved.indexes().get(name)));
+        && (saved.indexes() == null
+            || identityOf(table, planned()).equals(saved.indexes().get(name)));
   }
 
   @Override
@@ -105,7 +106,10 @@ final class OpenSearchSink implements Sink {
     dropUnfinishedLoads(step, begun);
     for (SinkTable table : loaded) {
       cluster.ask(
-          "PUT", "/" + indexOf(table), Map.of("aliases", Map.of(writersAliasOf(table), Map.of()), "settings", Identities.DURABLE));
+          "PUT",
+          "/" + indexOf(table),
+          Map.of(
+              "aliases", Map.of(writersAliasOf(table), Map.of()), "settings", Identities.DURABLE));
       Mappings.complete(cluster, indexOf(table), table);
     }
     Identities made = loaded.isEmpty() ? planned() : Identities.read(cluster, pattern());
@@ -134,7 +138,8 @@ final class OpenSearchSink implements Sink {
           null);
     }
     for (SinkTable table : step.tables()) {
-      if (!now.isDurable(indexOf(table)) || !identityOf(table, now).equals(identities.get(indexOf(table)))) {
+      if (!now.isDurable(indexOf(table))
+          || !identityOf(table, now).equals(identities.get(indexOf(table)))) {
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE,
             "The index '%s' may have lost rows while the sink wrote to it. The next try loads it again."
@@ -170,7 +175,9 @@ final class OpenSearchSink implements Sink {
     Map<String, String> indexes = new HashMap<>();
     if (saved.indexes() != null) {
       saved.indexes().keySet().forEach(name -> indexes.put(name, ""));
-      indexes.keySet().retainAll(ownIndexes(planned().indexes()).stream().map(Index::name).toList());
+      indexes
+          .keySet()
+          .retainAll(ownIndexes(planned().indexes()).stream().map(Index::name).toList());
     }
     for (SinkTable table : step.tables()) {
       indexes.put(indexOf(table), step.loads(table) ? "" : identityOf(table, planned()));

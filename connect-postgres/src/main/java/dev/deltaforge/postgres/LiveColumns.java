@@ -57,8 +57,8 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
   }
 
   /**
-   * Leaves the wanted columns, of which new ones are null. A column that fills itself is a user's, and stays too.
-   * PostgreSQL refuses to drop one that a view or a policy uses.
+   * Leaves the wanted columns, of which new ones are null. A column that fills itself is a user's,
+   * and stays too. PostgreSQL refuses to drop one that a view or a policy uses.
    */
   void alter() {
     List<String> changes = new ArrayList<>();
@@ -82,7 +82,9 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
     }
     columns.stream()
         .filter(it -> !kept.contains(it.name()))
-        .forEach(it -> changes.add("ADD " + (key.contains(it) ? it.keyDeclaration() : it.declaration())));
+        .forEach(
+            it ->
+                changes.add("ADD " + (key.contains(it) ? it.keyDeclaration() : it.declaration())));
     if (!changes.isEmpty()) {
       database.run("ALTER TABLE " + live + " " + String.join(", ", changes));
     }

@@ -340,7 +340,11 @@ final class PostgresSink implements Sink {
 
   private StagedTable staged(Step step, SinkTable table) {
     return new StagedTable(
-        database, table, database.table(stagingOf(step, table)), database.table(nameOf(table)), checkpointTable);
+        database,
+        table,
+        database.table(stagingOf(step, table)),
+        database.table(nameOf(table)),
+        checkpointTable);
   }
 
   private String nameOf(SinkTable table) {

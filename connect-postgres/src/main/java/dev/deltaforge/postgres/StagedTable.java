@@ -1,6 +1,5 @@
 package dev.deltaforge.postgres;
 
-import java.util.UUID;
 import static java.util.stream.Collectors.joining;
 
 import dev.deltaforge.connect.sink.Sink;
@@ -9,6 +8,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -104,7 +104,8 @@ final class StagedTable {
   /** Makes the staging table fit to be the live one. */
   void complete() {
     database.run(
-        "ALTER TABLE %s SET LOGGED, DROP %s, DROP %s, DROP %s".formatted(staging, WRITER, DELETED, NEW));
+        "ALTER TABLE %s SET LOGGED, DROP %s, DROP %s, DROP %s"
+            .formatted(staging, WRITER, DELETED, NEW));
     requireValues(staging);
     index(staging);
     database.run("ANALYZE " + staging);
@@ -122,7 +123,8 @@ final class StagedTable {
       table.forgetKey(mark);
       table.alter();
       database.run(
-          "INSERT INTO %1$s (%2$s) SELECT %2$s FROM %3$s".formatted(live, list(columns, Column::name), staging));
+          "INSERT INTO %1$s (%2$s) SELECT %2$s FROM %3$s"
+              .formatted(live, list(columns, Column::name), staging));
       index(live);
     }
     requireValues(live);
@@ -132,7 +134,8 @@ final class StagedTable {
   private void requireValues(String table) {
     List<Column> required = columns.stream().filter(it -> !it.isOptional()).toList();
     if (!required.isEmpty()) {
-      database.run("ALTER TABLE " + table + list(required, it -> " ALTER " + it.name() + " SET NOT NULL"));
+      database.run(
+          "ALTER TABLE " + table + list(required, it -> " ALTER " + it.name() + " SET NOT NULL"));
     }
   }
 
@@ -235,10 +238,14 @@ final class StagedTable {
   }
 
   private void indexHashes(String table) {
-    database.run("CREATE INDEX %s ON %s (%s)".formatted(newIndexName(), table, list(key, it -> it.indexed(""))));
+    database.run(
+        "CREATE INDEX %s ON %s (%s)"
+            .formatted(newIndexName(), table, list(key, it -> it.indexed(""))));
     if (key.get(0).type().equals(Column.TEXT)) {
       // For readers. A radix tree takes text of any length.
-      database.run("CREATE INDEX %s ON %s USING spgist (%s)".formatted(newIndexName(), table, key.get(0).name()));
+      database.run(
+          "CREATE INDEX %s ON %s USING spgist (%s)"
+              .formatted(newIndexName(), table, key.get(0).name()));
     }
   }
 

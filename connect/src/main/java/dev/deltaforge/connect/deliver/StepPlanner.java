@@ -129,8 +129,7 @@ final class StepPlanner {
             tables,
             feeds.stream().map(feed -> feed.table().name()).collect(Collectors.toSet()),
             saved,
-            new Checkpoint(
-                    number, nonce, before.held(), List.copyOf(unfinished), trusted, home)
+            new Checkpoint(number, nonce, before.held(), List.copyOf(unfinished), trusted, home)
                 .text(),
             new Checkpoint(number, "", goal, List.of(), copies, home).text());
     return Optional.of(new Plan(step, feeds, sink.writesFiles()));

@@ -1,22 +1,22 @@
 package dev.deltaforge.connectors;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.Optional;
-import java.util.List;
-import java.sql.Connection;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PostgresSinkIT extends SinkContract<PostgresServer> {
   @Override
@@ -80,7 +80,9 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
           "GRANT CREATE ON SCHEMA public TO %1$s; SET ROLE %1$s; DROP TABLE IF EXISTS seen; CREATE TABLE seen AS TABLE %1$sbooks"
               .formatted(name));
       assertThat(server.sql("SELECT id FROM seen")).containsExactly("shown");
-      assertThat(server.sql("SELECT indexdef FROM pg_indexes WHERE tablename = '%sbooks'".formatted(name)))
+      assertThat(
+              server.sql(
+                  "SELECT indexdef FROM pg_indexes WHERE tablename = '%sbooks'".formatted(name)))
           .hasSize(2)
           .anyMatch(it -> it.contains("mine"))
           .anyMatch(it -> it.contains("UNIQUE") && it.replace(" ", "").endsWith("(" + key + ")"));
@@ -93,7 +95,9 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @Test
-  @ExpectedToFail(value = "the column is null in an older snapshot", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "the column is null in an older snapshot",
+      withExceptions = AssertionError.class)
   void aReaderOfOneSnapshotKeepsItsValuesWhenAFieldChangesItsType() throws Exception {
     assertThat(textsInASnapshotFromBefore(() -> deployNumbered("id"))).containsExactly("1");
   }
@@ -131,7 +135,8 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   private void deploySized(String... key) throws IOException {
     library.deploy(
         "sized" + String.join("", key),
-        (pipeline, books) -> pipeline.output("books", books.map(Sized.class, SinkContract::sized), key));
+        (pipeline, books) ->
+            pipeline.output("books", books.map(Sized.class, SinkContract::sized), key));
     library.publish("new", "1" + library.store.head().number());
   }
 
@@ -142,7 +147,9 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
         (pipeline, books) ->
             pipeline.output(
                 "books",
-                books.map(Numbered.class, it -> new Numbered(it.id(), Optional.of(Long.valueOf(it.text())))),
+                books.map(
+                    Numbered.class,
+                    it -> new Numbered(it.id(), Optional.of(Long.valueOf(it.text())))),
                 key));
     library.publish("new", "2" + library.store.head().number());
   }

@@ -1,13 +1,9 @@
 package dev.deltaforge.iceberg;
 
-import org.junit.platform.commons.support.ReflectionSupport;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.deltaforge.store.io.FolderStorage;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -19,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -28,6 +25,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A writer freezes with the third metadata file in hand, and wakes to write the fourth. */
@@ -100,8 +100,7 @@ class FolderWarehouseTest {
           };
       field.set(
           writer,
-          Proxy.newProxyInstance(
-              Storage.class.getClassLoader(), new Class<?>[] {kind}, freezing));
+          Proxy.newProxyInstance(Storage.class.getClassLoader(), new Class<?>[] {kind}, freezing));
 
       assertThatThrownBy(() -> commitOn(frozen, writer)).isInstanceOf(CommitFailedException.class);
     }
