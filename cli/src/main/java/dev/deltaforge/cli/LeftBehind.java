@@ -2,8 +2,6 @@ package dev.deltaforge.cli;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.lifecycle.deploy.DeploymentCatchUp;
-import dev.deltaforge.lifecycle.restore.Divergence;
 import dev.deltaforge.lifecycle.restore.Restore;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FilePosition;
@@ -81,13 +79,7 @@ public final class LeftBehind {
       try (Store old = Store.open(Storage.at(oldLocation))) {
         // A store that `init` has made is a fresh start.
         if (restored.id().equals(old.id()) || restored.cameFromBackup()) {
-          try {
-            Divergence.between(old, restored)
-                .missing()
-                .forEach(it -> lacking.accept("batch '" + it.id() + "'"));
-          } finally {
-            new DeploymentCatchUp(old, restored).missing().ifPresent(lacking);
-          }
+          Restore.findLacking(old, restored, lacking);
         }
       }
     }

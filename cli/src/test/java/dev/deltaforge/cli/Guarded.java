@@ -31,12 +31,15 @@ record Guarded(Path jar, Path folder) {
               break;
             }
           }
-          return new Note(note.id(), prefix + note.text().strip());
+          return new Note(note.id(), prefix.replace("strict", "1") + note.text().strip());
         }), "id");
         pipeline.expect("labels").shrinksAtMost(0.25);
         pipeline.output("orphans", drafts.groupBy(String.class, Note::id)
             .antiJoin("no note", notes.groupBy(String.class, Note::id)), "id");
         pipeline.expect("orphans").isEmpty();
+        if (prefix.equals("strict:")) {
+          pipeline.expect("drafted").isEmpty();
+        }
         pipeline.output("drafted", drafts""");
     return jar;
   }

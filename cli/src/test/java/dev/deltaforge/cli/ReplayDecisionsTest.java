@@ -5,9 +5,13 @@ import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.model.Batch;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -196,6 +200,97 @@ class ReplayDecisionsTest {
     }
 
     assertThat(json("run", old).get("input_version").asLong()).isEqualTo(2);
+  }
+
+  @Test
+  void aDeploymentThatItsNewCheckHoldsStaysHeld() throws IOException {
+    json("backup", old, backup);
+    job.submit(old, "draft", "drafts", "a", "x").succeeded();
+    json("run", old);
+    job.giveJob("deploy", old, "strict:").succeeded();
+    assertHeld(old);
+    replayWithout("input");
+
+    assertHeld(restored);
+  }
+
+  @Test
+  void aWaitingDeploymentDoesNotPublishAHeldBatch() throws IOException {
+    job.submit(old, "orphan", "drafts", "c", "x").succeeded();
+    assertHeld(old);
+    approve(old);
+    json("backup", old, backup);
+    job.submit(old, "corrected", "drafts", "c", null).succeeded();
+    submit("edit", "b", "y");
+    json("run", old);
+    job.submit(old, "again", "drafts", "c", "x").succeeded();
+    job.giveJob("deploy", old, "2:").succeeded();
+    assertHeld(old);
+    replayWithout("input");
+
+    assertHeld(restored);
+    assertThat(Guarded.rows(restored, "orphans")).isEmpty();
+  }
+
+  @Test
+  void aHeldBatchStaysHeldInAReplayOfAReplay() throws IOException {
+    json("backup", old, backup);
+    submit("growth", "c d e f", "x");
+    json("run", old);
+    submit("loss", "d e f", null);
+    assertHeld(old);
+    replayWithout("input");
+    Path copy = folder.resolve("copy");
+    Path newer = folder.resolve("newer");
+    json("backup", restored, copy, "--partitions=3");
+    json("restore", copy, newer, "--catch-up-from", restored);
+
+    assertHeld(newer);
+    assertThat(Guarded.rows(newer, "labels")).endsWith("f=1:x");
+  }
+
+  @Test
+  void aRepeatedReplayBringsACutover() throws IOException {
+    json("backup", old, backup, "--partitions=3");
+    goLive("2:");
+    job.giveJob("deploy", old, "3:").succeeded();
+    json("restore", backup, restored, "--catch-up-from", old);
+    json("run", old);
+    List<String> lacking = new ArrayList<>();
+    LeftBehind.find(restored.toString(), old.toString(), lacking::add);
+    json("restore", backup, restored, "--catch-up-from", old, "--take-over");
+
+    assertThat(labels()).isEqualTo("a=3:x b=3:x");
+    assertThat(lacking).singleElement().asString().contains("the cutover of deployment 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1:", "2:"})
+  void aQuarantineWhoseRunDiedIsNotRepeatedOnceItsVersionHasExpired(String prefix)
+      throws IOException {
+    json("backup", old, backup);
+    submit("flaky", "c d", "x");
+    leaveTheQuarantineOfADeadRun("c");
+    goLive(prefix);
+    json("quarantine", old, "d", "--input=notes");
+    json("run", old, "--keep=1", "--keep-for=0");
+    replayWithout("input");
+    json("run", restored);
+
+    assertThat(labels()).isEqualTo("a=%1$sx b=%1$sx c=%1$sx".formatted(prefix));
+  }
+
+  private void leaveTheQuarantineOfADeadRun(String key) {
+    Path twin = folder.resolve("twin");
+    json("backup", old, twin);
+    json("quarantine", twin, key, "--input=notes");
+    try (Store other = Store.open(new LocalStorage(twin));
+        Store store = Store.open(new LocalStorage(old));
+        Upload upload = store.upload()) {
+      Batch named = other.batches(store.accepted(), other.accepted()).get(0);
+      String content = Batch.AUTOMATIC_QUARANTINE + "2 " + store.head().job();
+      upload.accept(Batch.of("dead", "notes", content, named.received(), named.operation()));
+    }
   }
 
   private void submit(String id, String keys, String text) throws IOException {

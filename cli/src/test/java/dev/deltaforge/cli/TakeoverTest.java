@@ -5,17 +5,29 @@ import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.lifecycle.restore.Restore;
+import dev.deltaforge.lifecycle.restore.Takeover;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only one of a store and its copies accepts batches, and nothing takes one for the other. */
 class TakeoverTest {
@@ -132,6 +144,106 @@ class TakeoverTest {
     json("source", "sync", copy, "chain");
 
     assertThat(json("status", up).get("consumers").size()).isEqualTo(2);
+  }
+
+  @Test
+  void aCopyThatPublishesDuringTheLastCheckStillGetsTheLastBatch() {
+    submit(shop.old, "pending").succeeded();
+    var checks = new AtomicInteger();
+    takeOverWith(
+        () -> submit(shop.old, "late").succeeded(),
+        listed -> {
+          if (listed.equals("state") && isOldSealed() && checks.getAndIncrement() == 0) {
+            json("run", shop.restored);
+          }
+        });
+
+    assertThat(checks).hasPositiveValue();
+    assertThat(run("batches", shop.restored).out()).contains("late");
+  }
+
+  @Test
+  void aBatchThatIsPublishedBetweenTheCatchUpsKeepsItsFiles() throws IOException {
+    shop = new Shop(folder.resolve("moving"));
+    json("backup", shop.old, shop.backup, "--partitions=3");
+    takeOverWith(
+        () -> {
+          submit(shop.old, "late").succeeded();
+          json("run", shop.old);
+        },
+        listed -> {});
+
+    submit(shop.restored, "own").succeeded();
+    assertThat(run("batches", shop.restored).out()).contains("late");
+  }
+
+  @Test
+  void aSealedStoreKeepsItsBatchesUntilItHasASuccessor() throws IOException {
+    shop = new Shop(folder.resolve("moving"));
+    json("backup", shop.old, shop.backup, "--partitions=3");
+    submit(shop.old, "late").succeeded();
+    try (Store old = Store.open(new LocalStorage(shop.old))) {
+      old.succession().sealFor(shop.restored.toString());
+    }
+    json("run", shop.old);
+    json("clean", shop.old);
+
+    shop.catchUp("--take-over").succeeded();
+    assertThat(run("batches", shop.restored).out()).contains("late");
+  }
+
+  @Test
+  void theBackupsCharterDoesNotLiftTheSeal() throws IOException {
+    shop.catchUp("--take-over").succeeded();
+    Files.write(
+        shop.old.resolve("logs/charter"), Files.readAllBytes(shop.backup.resolve("logs/charter")));
+
+    assertThat(submit(shop.old, "late").err()).contains("sealed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aRepeatedCatchUpDropsTheSourcesThatTheOldStoreHasRemoved(int partitions) throws IOException {
+    shop = new Shop(folder.resolve("moving"));
+    json("backup", shop.old, shop.backup, "--partitions", partitions);
+    json("source", "add", shop.old, "retired", "--from", shop.batches);
+    submit(shop.old, "pending").succeeded();
+    shop.catchUp().succeeded();
+    json("run", shop.restored);
+    json("source", "remove", shop.old, "retired");
+    shop.catchUp("--take-over").succeeded();
+
+    assertThat(run("source", "list", shop.restored).out()).doesNotContain("retired");
+  }
+
+  /** Takes over, and acts once the first catch-up has made the new store, and at each listing. */
+  private void takeOverWith(Runnable meanwhile, Consumer<Object> onList) {
+    var disk = new LocalStorage(shop.old);
+    var hasActed = new AtomicBoolean();
+    InvocationHandler acting =
+        (proxy, method, arguments) -> {
+          if (Files.exists(shop.restored.resolve("logs/charter")) && !hasActed.getAndSet(true)) {
+            meanwhile.run();
+          } else if (method.getName().equals("list")) {
+            onList.accept(arguments[0]);
+          }
+          try {
+            return method.invoke(disk, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    try (Store old = Store.open(Intercepted.storage(acting));
+        Store backup = Store.open(new LocalStorage(shop.backup))) {
+      var options = new Restore.Options(id -> Optional.empty(), Set.of());
+      new Takeover(new Restore(backup, shop.restored.toString()), old, options).run();
+    }
+  }
+
+  private boolean isOldSealed() {
+    try (Store old = Store.open(new LocalStorage(shop.old))) {
+      return old.succession().seal().isPresent();
+    }
   }
 
   private static String tableOf(Path location) {

@@ -83,10 +83,7 @@ public final class Lifecycle implements Phases {
 
   @Override
   public Optional<Long> approvedInput(Store store, Version head, JobCode job) {
-    Optional<Long> replayed =
-        Precedent.after(head, store)
-            .map(Precedent::inputVersion)
-            .filter(it -> it > head.inputVersion());
+    Optional<Long> replayed = Precedent.inputAfter(head, store);
     return replayed.isPresent() || job.graph().checks().isEmpty()
         ? replayed
         : new Holds(store)

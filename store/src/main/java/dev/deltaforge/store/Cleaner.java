@@ -96,6 +96,10 @@ final class Cleaner {
 
   private CleanUp expire(RetentionOptions options, long upTo) {
     RetentionState before = logs.retentionState().get();
+    if (logs.batches().gate().awaitsSuccessor(logs.batches().peek())) {
+      // The takeover may have to replay any batch that is still here.
+      return new CleanUp(before.oldestKept(), 0, 0);
+    }
     Retention retention = options.over(before);
     before.holds().forEach(this::shortenIfAbandoned);
     // Version 0 is the empty one of a new store, and nobody counts it.

@@ -164,6 +164,14 @@ public final class History {
             });
   }
 
+  public ReplayPin pinForReplay() {
+    return new ReplayPin(store, logs);
+  }
+
+  void end(Pin copied) {
+    logs.retentionState().update(copied::endedIn);
+  }
+
   public static boolean isPlaceholder(Receipt receipt) {
     return receipt.upload().endsWith(PLACEHOLDER);
   }

@@ -39,6 +39,7 @@ public final class Succession {
 
   /** Returns once no process can add a batch to this store. */
   public void sealFor(String location) {
+    batches.gate().prepareSeal();
     batches.seal(
         earlier -> {
           if (earlier.map(Seal::successor).isPresent()) {

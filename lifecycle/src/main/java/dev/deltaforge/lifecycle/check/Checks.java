@@ -113,7 +113,10 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
       }
     }
     if (!failed.isEmpty()
-        && precedent.filter(it -> it.isRepeatedBy(inputVersion, tables)).isEmpty()) {
+        && precedent
+            .filter(
+                it -> deployment == null && it.isRepeatedBy(job.identity(), inputVersion, tables))
+            .isEmpty()) {
       throw hold(inputVersion, failed);
     }
     return result.withState(PASSED.savedIn(result.state(), after));

@@ -2,6 +2,8 @@ package dev.deltaforge.lifecycle.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -17,36 +19,51 @@ import java.util.stream.Collectors;
 
 /**
  * A version of the store whose batches a restore has replayed here. The next run ends at the same
- * batch. If it gives the same tables, it passes the checks as that version did, by itself or by an
- * approval. Later batches are judged by the sizes that the tables had there.
+ * batch. If the same job gives the same tables, it passes the checks as that version did, by itself
+ * or by an approval. Later batches are judged by the sizes that the tables had there.
  *
  * <p>It holds until a version reflects those batches, so nothing has to end it. Part of the store's
  * format.
  *
  * @param base the id of this store's newest version at the time of the replay
  * @param inputVersion by this store's numbers
+ * @param job the identity of the original's live job, or null if that version is lost
  * @param tables each table's digest, or none if that version is lost
  * @param sizes by table, up to and with that version
  */
 public record Precedent(
-    String base, long inputVersion, Map<String, String> tables, Map<String, RecentSizes> sizes) {
+    String base,
+    long inputVersion,
+    @JsonInclude(JsonInclude.Include.NON_NULL) String job,
+    Map<String, String> tables,
+    Map<String, RecentSizes> sizes) {
 
   /** Returns the precedent that no version has yet caught up with, if there is one. */
   public static Optional<Precedent> after(Version head, Store store) {
+    return savedIn(store)
+        .filter(it -> it.base.equals(head.id()) || head.inputVersion() < it.inputVersion);
+  }
+
+  /** Returns the input version at which the next version must end, if it has new batches. */
+  public static Optional<Long> inputAfter(Version head, Store store) {
+    return savedIn(store).map(Precedent::inputVersion).filter(it -> it > head.inputVersion());
+  }
+
+  /** Returns the last precedent that a store was given, even if a version has caught up with it. */
+  public static Optional<Precedent> savedIn(Store store) {
     return store
         .history()
         .precedent()
-        .map(json -> SavedJson.read(json.getBytes(UTF_8), Precedent.class))
-        .filter(it -> it.base.equals(head.id()) || head.inputVersion() < it.inputVersion);
+        .map(json -> SavedJson.read(json.getBytes(UTF_8), Precedent.class));
   }
 
   /** Returns a precedent of which nothing is known but where it ends. */
   public static Precedent upTo(long inputVersion, Store store) {
-    return new Precedent(store.head().id(), inputVersion, Map.of(), Map.of());
+    return new Precedent(store.head().id(), inputVersion, null, Map.of(), Map.of());
   }
 
   /** Returns this with what the original knows of its version. */
-  public Precedent describedBy(Version version, Store original) {
+  public Precedent describedBy(Version version, Store original, String liveJob) {
     Map<String, RecentSizes> saved;
     try {
       saved = Checks.passedBy(version, original).sizes();
@@ -57,15 +74,27 @@ public record Precedent(
       saved = sizesInSummaries(version, original);
     }
     return new Precedent(
-        base, inputVersion, digestsOf(version.tables()), plus(saved, version, Instant.now()));
+        base,
+        inputVersion,
+        liveJob,
+        digestsOf(version.tables()),
+        plus(saved, version, Instant.now()));
+  }
+
+  /** Returns this with what another store's precedent knows of the same version. */
+  public Precedent describedAs(Precedent other) {
+    return new Precedent(base, inputVersion, other.job, other.tables, other.sizes);
   }
 
   public void saveIn(Store store) {
     store.history().savePrecedent(new String(SavedJson.write(this), UTF_8));
   }
 
-  boolean isRepeatedBy(long input, List<Table> result) {
-    return input == inputVersion && tables.equals(digestsOf(result));
+  boolean isRepeatedBy(String maker, long input, List<Table> result) {
+    return job != null
+        && JobIdentity.codeOf(job).equals(JobIdentity.codeOf(maker))
+        && input == inputVersion
+        && tables.equals(digestsOf(result));
   }
 
   /** Knows no approval, so a shrinkage that was approved may be held once more. */

@@ -1,6 +1,7 @@
 package dev.deltaforge.lifecycle.deploy;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Failure;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
@@ -19,13 +20,26 @@ public record DeploymentCatchUp(Store old, Store restored) {
 
   /** Describes the old store's last change of job, unless the restored one has it. Loads no job. */
   public Optional<String> missing() {
+    return missingRequest()
+        .or(
+            () ->
+                withMissingOutcome()
+                    .map(
+                        it ->
+                            (it.rollout().phase() == Phase.LIVE
+                                    ? "the cutover of "
+                                    : "the failure of ")
+                                + nameOf(it)));
+  }
+
+  /** Describes what an operator has last asked of the old store alone. */
+  private Optional<String> missingRequest() {
     Optional<Deployment> newest = Deployment.of(old);
     // Every store has a first job, also one that a new cluster has made by itself.
     if (newest.isEmpty() || newest.get().rollout().number() == 1) {
       return Optional.empty();
     }
-    String name =
-        "deployment %d (%s)".formatted(newest.get().rollout().number(), newest.get().className());
+    String name = nameOf(newest.get());
     Optional<Deployment> copy = copyOf(newest.get(), restored);
     if (copy.isEmpty()) {
       return isForgotten(newest.get(), restored) ? Optional.empty() : Optional.of(name);
@@ -36,9 +50,56 @@ public record DeploymentCatchUp(Store old, Store restored) {
         : Optional.empty();
   }
 
-  /** Describes a change of job that only the restored store has had. Loads no job. */
+  /** Describes a deployment or a cancellation that only the restored store has. Loads no job. */
   public Optional<String> own() {
-    return new DeploymentCatchUp(restored, old).missing();
+    return new DeploymentCatchUp(restored, old).missingRequest();
+  }
+
+  /** Ends the deployment that both stores have as their newest, as it has ended in the old one. */
+  public void copyOutcome() {
+    for (var ended = withMissingOutcome(); ended.isPresent(); ended = withMissingOutcome()) {
+      Deployment.Rollout theirs = ended.get().rollout();
+      Optional<byte[]> schemas = restored.schemas();
+      Deployment own = Jobs.deployed(restored);
+      if (!isCopy(own, ended.get()) || phaseIn(restored, own) == Phase.LIVE) {
+        return;
+      }
+      Deployment next =
+          theirs.phase() == Phase.LIVE
+              ? own.withLive(theirs.number(), own.rollout().job())
+              : own.with(own.rollout().failedWith(theirs.failure()).in(Phase.FAILED));
+      own.replaceWith(restored, schemas, next, schemas);
+    }
+  }
+
+  /** Returns the newest deployment of both stores, if it has ended otherwise in the old one. */
+  private Optional<Deployment> withMissingOutcome() {
+    return Deployment.of(old)
+        .map(it -> settledIn(old, it))
+        .filter(it -> it.rollout().phase() != Phase.BUILDING)
+        .filter(
+            it ->
+                Deployment.of(restored)
+                    .filter(
+                        own -> isCopy(own, it) && phaseIn(restored, own) != it.rollout().phase())
+                    .isPresent());
+  }
+
+  private static Phase phaseIn(Store store, Deployment newest) {
+    return settledIn(store, newest).rollout().phase();
+  }
+
+  /** A cutover is recorded only after its version is published, and never in a sealed store. */
+  private static Deployment settledIn(Store store, Deployment newest) {
+    return Optional.ofNullable(newest.rollout().job())
+        .filter(job -> newest.rollout().phase() != Phase.LIVE)
+        .flatMap(job -> Damage.unlessDamaged(() -> store.head().job()).filter(job::equals))
+        .map(job -> newest.withLive(newest.rollout().number(), job))
+        .orElse(newest);
+  }
+
+  private static String nameOf(Deployment deployment) {
+    return "deployment %d (%s)".formatted(deployment.rollout().number(), deployment.className());
   }
 
   /**
@@ -49,7 +110,7 @@ public record DeploymentCatchUp(Store old, Store restored) {
    * The backup brings those answers back, so its successors are kept apart from them.
    */
   public void copy(Store backup) {
-    Deployment newest = Jobs.deployed(old);
+    Deployment newest = settledIn(old, Jobs.deployed(old));
     Optional<byte[]> schemas = old.knownSchemas();
     FolderCopier copier = new FolderCopier(old.storage(), restored.storage(), path -> false);
     newest.andEarlier().stream()
@@ -79,11 +140,13 @@ public record DeploymentCatchUp(Store old, Store restored) {
   private static Optional<Deployment> copyOf(Deployment wanted, Store store) {
     return Deployment.of(store).stream()
         .flatMap(newest -> newest.andEarlier().stream())
-        .filter(
-            it ->
-                it.rollout().number() == wanted.rollout().number()
-                    && it.deployedAtMillis() == wanted.deployedAtMillis())
+        .filter(it -> isCopy(it, wanted))
         .findFirst();
+  }
+
+  private static boolean isCopy(Deployment one, Deployment other) {
+    return one.rollout().number() == other.rollout().number()
+        && one.deployedAtMillis() == other.deployedAtMillis();
   }
 
   /** A store remembers only its latest deployments. */

@@ -236,7 +236,8 @@ public final class AutoQuarantine {
 
   private RunResult reflecting(List<Batch> all, RunResult outcome) {
     named.forEach(AutoQuarantine::log);
-    return outcome.withLaterBatches(all.subList(start.batches().size(), all.size()));
+    return VoidQuarantines.notedIn(outcome, head, start.state(), all, own)
+        .withLaterBatches(all.subList(start.batches().size(), all.size()));
   }
 
   private static void log(FailedRecord record) {

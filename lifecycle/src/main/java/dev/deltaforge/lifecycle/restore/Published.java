@@ -1,19 +1,25 @@
 package dev.deltaforge.lifecycle.restore;
 
 import dev.deltaforge.errors.Damage;
+import dev.deltaforge.lifecycle.check.Precedent;
 import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
+import dev.deltaforge.lifecycle.quarantine.VoidQuarantines;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What the old store had published when a replay began. That is as far as the replay may publish.
  *
  * @param versions those that it keeps and can read, newest first
+ * @param inherited what a store that was itself replayed has yet to repeat of its own original
  */
-record Published(long inputVersion, List<Version> versions) {
+record Published(
+    Store old, long ownInputVersion, List<Version> versions, Optional<Precedent> inherited) {
   /** Without the version log, only clean-up's progress tells what was published. */
   static Published by(Store old) {
     long swept = old.history().surelyPublished();
@@ -21,29 +27,59 @@ record Published(long inputVersion, List<Version> versions) {
         Damage.unlessDamaged(() -> old.kept().history(Integer.MAX_VALUE))
             .or(() -> Damage.unlessDamaged(() -> old.kept().history(1)))
             .orElse(List.of());
+    long own = versions.stream().mapToLong(Version::inputVersion).reduce(swept, Math::max);
     return new Published(
-        versions.stream().mapToLong(Version::inputVersion).reduce(swept, Math::max), versions);
+        old,
+        own,
+        versions,
+        versions.isEmpty()
+            ? Precedent.savedIn(old).filter(it -> it.inputVersion() >= own)
+            : Precedent.after(versions.get(0), old));
+  }
+
+  long inputVersion() {
+    return inherited.map(Precedent::inputVersion).orElse(ownInputVersion);
   }
 
   boolean has(Receipt receipt) {
-    return receipt.number() <= inputVersion;
+    return receipt.number() <= inputVersion();
   }
 
-  /** Returns the newest version that ends at this input version. */
-  Optional<Version> versionAt(long input) {
-    return versions.stream().filter(it -> it.inputVersion() == input).findFirst();
+  /** Adds what is known of the newest version that ends at an input version of the old store. */
+  Precedent describe(Precedent bare, long input) {
+    return inherited
+        .filter(it -> it.inputVersion() == input)
+        .map(bare::describedAs)
+        .or(
+            () ->
+                versions.stream()
+                    .filter(it -> it.inputVersion() == input)
+                    .findFirst()
+                    .map(it -> bare.describedBy(it, old, liveJob())))
+        .orElse(bare);
+  }
+
+  private String liveJob() {
+    return inherited.map(Precedent::job).orElse(versions.get(0).job());
   }
 
   /**
-   * Returns whether an automatic quarantine counted, which it does only if its own run published.
+   * Returns those of some automatic quarantines that counted: their own run must have published.
    */
-  boolean counted(Receipt quarantine) {
-    return has(quarantine)
-        && versions.stream()
-            .filter(
-                it ->
-                    it.inputVersionBefore() < quarantine.number()
-                        && quarantine.number() <= it.inputVersion())
-            .allMatch(it -> AutoQuarantine.isOfJob(quarantine, it.job()));
+  Set<Receipt> countedAmong(List<Receipt> quarantines) {
+    if (quarantines.isEmpty()) {
+      return Set.of();
+    }
+    return quarantines.stream()
+        .filter(it -> it.number() <= ownInputVersion && !isPublishedByAnotherJob(it))
+        .filter(VoidQuarantines.withoutEffectOn(versions, old).negate())
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isPublishedByAnotherJob(Receipt quarantine) {
+    long number = quarantine.number();
+    return versions.stream()
+        .filter(it -> it.inputVersionBefore() < number && number <= it.inputVersion())
+        .anyMatch(it -> !AutoQuarantine.isOfJob(quarantine, it.job()));
   }
 }

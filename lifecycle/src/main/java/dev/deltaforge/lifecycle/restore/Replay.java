@@ -15,14 +15,12 @@ import dev.deltaforge.store.RollbackTarget;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.JointContent;
-import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.BlockCache;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.slf4j.Logger;
@@ -53,8 +51,7 @@ record Replay(
     if (restored.mayBeUnusedBackup() || restored.head().inputVersion() < backup.accepted()) {
       publishEach(targets.headSet(backup.accepted()), deployments);
       deployments.copy(backup);
-    } else if (deployments.missing().isPresent()
-        || !(steps.isEmpty() || deployments.haveSameSchemas())) {
+    } else if (!followsAfterPublishing(deployments, steps)) {
       // Its records may be in schema versions that only it knows.
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
@@ -73,6 +70,15 @@ record Replay(
     if (end > 0 || restored.head().number() > 0) {
       deployments.jobToMakeLive().ifPresent(job -> makeLive(job, end));
     }
+  }
+
+  private static boolean followsAfterPublishing(
+      DeploymentCatchUp deployments, List<ReplayPlan.Step> steps) {
+    boolean haveSameSchemas = deployments.haveSameSchemas();
+    if (haveSameSchemas) {
+      deployments.copyOutcome();
+    }
+    return deployments.missing().isEmpty() && (haveSameSchemas || steps.isEmpty());
   }
 
   private void take(ReplayPlan.Step step, Ingest ingest) {
@@ -161,8 +167,7 @@ record Replay(
     if (precedent.inputVersion() < restored.head().inputVersion()) {
       return restored.head().inputVersion();
     }
-    Optional<Version> version = published.versionAt(ofOld);
-    version.map(it -> precedent.describedBy(it, old)).orElse(precedent).saveIn(restored);
+    published.describe(precedent, ofOld).saveIn(restored);
     return precedent.inputVersion();
   }
 

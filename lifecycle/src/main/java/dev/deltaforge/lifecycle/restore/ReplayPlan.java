@@ -82,9 +82,10 @@ final class ReplayPlan {
    */
   List<Step> remainingFor(Store copy) {
     List<Receipt> later = receiptsSince(backup, old);
+    Set<Receipt> counted =
+        published.countedAmong(later.stream().filter(AutoQuarantine::isAutomatic).toList());
     later.removeIf(
-        it ->
-            AutoQuarantine.isAutomatic(it) && (!published.counted(it) || isPublishedIn(copy, it)));
+        it -> AutoQuarantine.isAutomatic(it) && (!counted.contains(it) || isPublishedIn(copy, it)));
     List<Step> remaining = steps(later, copy);
     List<String> obstacles =
         remaining.stream()

@@ -8,6 +8,7 @@ import dev.deltaforge.lifecycle.BackupCheck;
 import dev.deltaforge.lifecycle.deploy.DeploymentCatchUp;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.store.Limits;
+import dev.deltaforge.store.ReplayPin;
 import dev.deltaforge.store.RestoreFence;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FolderCopier;
@@ -66,6 +67,20 @@ public record Restore(Store backup, String location) {
     return restored.storage().size(NO_CATCH_UP).isPresent();
   }
 
+  /**
+   * Describes each batch and change of job that a restored store lacks, as it is found, so that one
+   * damaged log does not hide the other.
+   */
+  public static void findLacking(Store old, Store restored, Consumer<String> lacking) {
+    try {
+      Divergence.between(old, restored)
+          .missing()
+          .forEach(it -> lacking.accept("batch '" + it.id() + "'"));
+    } finally {
+      new DeploymentCatchUp(old, restored).missing().ifPresent(lacking);
+    }
+  }
+
   /** Restores the backup alone, and records that this is meant. */
   public void withoutCatchUp() {
     if (ifRestored(Store::id).isEmpty()) {
@@ -101,13 +116,21 @@ public record Restore(Store backup, String location) {
         mayCopy && options.skipped().isEmpty() && old.partitions() == backup.partitions()
             ? repaired(damaged)
             : Optional.empty();
-    if (whole.isPresent()) {
-      // The check took long, so the restored store is looked at again.
-      if (ifRestored(restored -> isUnused(restored, old)).orElse(true)) {
-        copy(whole.get(), copy -> copy.succession().follow(old));
+    // The check took long, so the restored store is looked at again.
+    if (whole.isPresent() && ifRestored(restored -> isUnused(restored, old)).orElse(true)) {
+      copy(whole.get(), copy -> copy.succession().follow(old));
+      try (Store restored = Store.open(Storage.at(location))) {
+        takeConnectors(restored.consumers().registry(), restored);
       }
       return Method.COPY;
     }
+    try (ReplayPin unused = damaged.history().pinForReplay()) {
+      replay(old, options);
+    }
+    return Method.REPLAY;
+  }
+
+  private void replay(Store old, Options options) {
     Jobs.checkJars(old);
     // Read before the batches, so that the plan has all that this version reflects.
     Published published = Published.by(old);
@@ -128,7 +151,6 @@ public record Restore(Store backup, String location) {
       takeOverConnectors(old, restored);
       restored.history().copyRetentionFrom(old);
     }
-    return Method.REPLAY;
   }
 
   private void takeOverConnectors(Store old, Store restored) {
@@ -139,9 +161,14 @@ public record Restore(Store backup, String location) {
     List<String> skipped =
         divergence.ofRestored().stream().filter(Divergence::isSkipped).map(it -> it.id()).toList();
     restored.sources().endReplayOf(old, replayed, skipped);
+    takeConnectors(old.consumers().registry(), restored);
+  }
+
+  private void takeConnectors(Registry after, Store restored) {
     Registry before = backup.consumers().registry();
-    Registry after = old.consumers().registry();
-    restored.consumers().update(own -> own.withConnectorsChanged(before, after));
+    restored
+        .consumers()
+        .update(own -> own.withConnectorsChanged(before, after, restored.identity()));
   }
 
   private void checkFollowsBackup(Store old, Options options) {

@@ -1,6 +1,8 @@
 package dev.deltaforge.lifecycle.restore;
 
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.ReplayPin;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.Seal;
@@ -31,12 +33,23 @@ public record Takeover(Restore restore, Store old, Restore.Options options) {
   }
 
   public Restore.Method run() {
+    // The second catch-up may have to replay what the old store publishes during the first.
+    try (ReplayPin pin = old.history().pinForReplay()) {
+      return run(pin);
+    }
+  }
+
+  private Restore.Method run(ReplayPin pin) {
     // So a restore that cannot succeed leaves the old store at work.
     var unused = restore.catchUpFrom(old, options);
     seal();
     Restore.Method method;
     try {
       method = restore.catchUpFrom(old, options);
+      try (Store restored = openRestored()) {
+        pin.endIn(restored);
+        Restore.findLacking(old, restored, this::refuseWithout);
+      }
     } catch (DeltaForgeException e) {
       throw e.reworded(
           "%s is sealed, so neither store accepts batches until this command succeeds. %s"
@@ -47,6 +60,13 @@ public record Takeover(Restore restore, Store old, Restore.Options options) {
       restored.succession().stopFollowing();
     }
     return method;
+  }
+
+  private void refuseWithout(String lacking) {
+    throw new DeltaForgeException(
+        ErrorCode.UNAVAILABLE,
+        "%s still lacks %s. Stop all that uses it, and repeat the command."
+            .formatted(restore.location(), lacking));
   }
 
   private void seal() {

@@ -305,7 +305,10 @@ abstract class SinkContract<S extends TargetServer> {
     library.close();
 
     library = new Library(folder.resolve("backup"));
-    library.store.consumers().update(own -> own.withConnectorsChanged(Registry.EMPTY, later));
+    library
+        .store
+        .consumers()
+        .update(own -> own.withConnectorsChanged(Registry.EMPTY, later, library.store.identity()));
     assertThat(library.service.connectors(ConnectorSpec.Kind.SINK).get(0).paused()).isTrue();
     syncAndCompare();
   }

@@ -7,7 +7,9 @@ import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.StoreIdentity;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Lets only one of a store and its caught-up copy decide on batches. The copy <em>follows</em> the
@@ -17,6 +19,13 @@ public final class BatchGate {
   /** It lies outside the logs, which a repeated restore replaces, and no backup copies it. */
   private static final String FOLLOWS = "follows";
 
+  /**
+   * With an identity, names the empty file that makes the seal of that identity this store's. A
+   * charter that is repaired from a backup changes the identity, but no backup copies this file.
+   */
+  private static final String SEALED = "sealed-";
+
+  private final Map<StoreIdentity, Boolean> isSealedAs = new ConcurrentHashMap<>();
   private final Storage storage;
   private final StoreIdentity identity;
   private volatile boolean isOpen;
@@ -55,7 +64,22 @@ public final class BatchGate {
   }
 
   public Optional<Seal> sealIn(BatchEntry entry) {
-    return Optional.ofNullable(entry.seal()).filter(seal -> seal.store().equals(identity));
+    return Optional.ofNullable(entry.seal()).filter(this::isOwn);
+  }
+
+  private boolean isOwn(Seal seal) {
+    return seal.store().equals(identity)
+        || isSealedAs.computeIfAbsent(seal.store(), it -> storage.size(SEALED + it).isPresent());
+  }
+
+  /** Call this before the log gets a seal. */
+  public void prepareSeal() {
+    storage.putIfAbsent(SEALED + identity, new byte[0]);
+  }
+
+  /** Returns whether a takeover has sealed the store, and has not ended. */
+  public boolean awaitsSuccessor(BatchEntry last) {
+    return sealIn(last).filter(seal -> seal.successor() == null).isPresent();
   }
 
   public void requireUnsealed(BatchEntry last) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConnectorStatus;
 import dev.deltaforge.protocol.ConsumerLimit;
+import dev.deltaforge.store.model.StoreIdentity;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -16,14 +17,25 @@ import java.util.TreeSet;
  *
  * @param connectors by kind and name. A sink also has a consumer, under the sink's name
  * @param revisions absent from what 0.3.0 saved
+ * @param caughtUp null unless a restore has brought other connectors than its backup's
  */
 public record Registry(
-    Map<String, Position> consumers, Map<String, Entry> connectors, Revisions revisions) {
-  public static final Registry EMPTY = new Registry(Map.of(), Map.of(), Revisions.FIRST);
+    Map<String, Position> consumers,
+    Map<String, Entry> connectors,
+    Revisions revisions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) CaughtUp caughtUp) {
+  public static final Registry EMPTY = new Registry(Map.of(), Map.of(), Revisions.FIRST, null);
 
   public Registry {
     revisions = revisions == null ? Revisions.FIRST : revisions;
   }
+
+  /**
+   * The connectors that the old store had at the last catch-up.
+   *
+   * @param store the store that caught up. Its copies have the same record, and ignore it
+   */
+  public record CaughtUp(StoreIdentity store, Map<String, ConnectorSpec> specs) {}
 
   /** The version that a consumer has. */
   public record Position(long version, String versionId, ConsumerLimit limit) {}
@@ -48,31 +60,34 @@ public record Registry(
 
   /** Sets a consumer, or removes it if {@code position} is null. */
   public Registry withConsumer(String name, Position position) {
-    return new Registry(with(consumers, name, position), connectors, revisions);
+    return new Registry(with(consumers, name, position), connectors, revisions, caughtUp);
   }
 
   /** Sets a connector, or removes it if {@code entry} is null. */
   public Registry withConnector(String key, Entry entry) {
-    return new Registry(consumers, with(connectors, key, entry), revisions);
+    return new Registry(consumers, with(connectors, key, entry), revisions, caughtUp);
   }
 
   /** Returns the same consumers and connectors, with another record of requests. */
   public Registry withRevisions(Revisions next) {
-    return new Registry(consumers, connectors, next);
+    return new Registry(consumers, connectors, next, caughtUp);
   }
 
   /**
-   * Adds, replaces and removes connectors as another store has between two of its registries, but
-   * none that has been changed here. A new sink holds no version until its first step.
+   * Adds, replaces and removes connectors as another store has since its backup or the last
+   * catch-up, but none that has been changed here. A new sink holds no version until its first
+   * step.
    */
-  public Registry withConnectorsChanged(Registry before, Registry after) {
-    Set<String> keys = new TreeSet<>(before.connectors.keySet());
+  public Registry withConnectorsChanged(Registry backup, Registry after, StoreIdentity store) {
+    Map<String, ConnectorSpec> before =
+        caughtUp != null && caughtUp.store.equals(store) ? caughtUp.specs : backup.specs();
+    Set<String> keys = new TreeSet<>(before.keySet());
     keys.addAll(after.connectors.keySet());
     Registry next = this;
     for (String key : keys) {
       Optional<ConnectorSpec> own = specOf(key);
       Optional<ConnectorSpec> theirs = after.specOf(key);
-      if (own.equals(before.specOf(key)) && !own.equals(theirs)) {
+      if (own.equals(Optional.ofNullable(before.get(key))) && !own.equals(theirs)) {
         next = next.withConnector(key, after.connectors.get(key));
         ConnectorSpec spec = theirs.or(() -> own).orElseThrow();
         if (spec.kind() == ConnectorSpec.Kind.SINK) {
@@ -82,7 +97,16 @@ public record Registry(
         }
       }
     }
-    return next;
+    return before.equals(after.specs())
+        ? next
+        : new Registry(
+            next.consumers, next.connectors, revisions, new CaughtUp(store, after.specs()));
+  }
+
+  private Map<String, ConnectorSpec> specs() {
+    Map<String, ConnectorSpec> specs = new TreeMap<>();
+    connectors.forEach((key, entry) -> specs.put(key, entry.spec()));
+    return specs;
   }
 
   private Optional<ConnectorSpec> specOf(String key) {

@@ -6,7 +6,7 @@ import dev.deltaforge.store.model.StoreIdentity;
 /**
  * Ends a batch log, since a restored store takes over.
  *
- * @param store the sealed store. Its copies have the same entry, and are not sealed
+ * @param store the sealed store. Its backups have the same entry, and are not sealed
  * @param location where the restored store is
  * @param successor the restored store's identity; null until that store has all the batches
  */
