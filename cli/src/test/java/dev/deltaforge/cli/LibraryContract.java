@@ -137,7 +137,7 @@ abstract class LibraryContract {
     run("run", target).failed(1, "'blank' must be empty");
     assertThat(column("index", "text")).hasSize(6).containsOnly("public");
 
-    assertThat(run("approve", target).succeeded().out())
+    assertThat(run("approve", target, "--hold", newestHold(target)).succeeded().out())
         .contains("'blank'")
         .doesNotContain("'index'");
     json("run", target);
@@ -152,7 +152,9 @@ abstract class LibraryContract {
     run("run", target).failed(1, "would shrink");
     json("submit", target, "--into", docs("1", "the same figures"));
     run("run", target).failed(1, "would shrink");
-    json("approve", target);
+    run("approve", target)
+        .failed(2, "Nothing was approved", "approve " + target + " --hold " + newestHold(target));
+    approveNewest(target);
     json("rollback", target, "--to", 1, "--confirm");
 
     assertThat(json("status", target).has("holds")).isFalse();
@@ -169,7 +171,7 @@ abstract class LibraryContract {
     run("run", target);
     assertThat(column("index", "text")).hasSize(10).contains("edited");
 
-    json("approve", target);
+    approveNewest(target);
     awaitBuild(status -> !status.has("deployment"));
     assertThat(column("index", "text")).hasSize(6).contains("edited");
     assertThat(json("status", target).has("holds")).isFalse();
@@ -235,5 +237,13 @@ abstract class LibraryContract {
       Jars.library(jar, fields, hidden);
     }
     return jar;
+  }
+
+  static String newestHold(Object where) {
+    return json("status", where).at("/holds/0/id").asText();
+  }
+
+  static void approveNewest(Object where) {
+    json("approve", where, "--hold", newestHold(where));
   }
 }

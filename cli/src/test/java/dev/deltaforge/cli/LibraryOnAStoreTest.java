@@ -27,7 +27,7 @@ class LibraryOnAStoreTest extends LibraryContract {
   void theApprovalOfACancelledDeploymentDoesNotCoverItsRepeat() throws IOException {
     deploy("", "0123");
     run("run", target).failed(1, "holds deployment 2");
-    json("approve", target);
+    approveNewest(target);
     json("cancel", target, "--deployment");
     assertThat(json("status", target).has("holds")).isFalse();
     deploy("", "0123");
@@ -77,7 +77,7 @@ class LibraryOnAStoreTest extends LibraryContract {
     json("run", store);
     deploy(", Optional<String> colour", "0123");
     run("run", store).failed(1, "holds deployment 2");
-    json("approve", store);
+    approveNewest(store);
     json("run", store);
     json("submit", store, "--into", docs("8", "pending"), grants("8", "pending"));
     Folders.damage(store.resolve("input"));

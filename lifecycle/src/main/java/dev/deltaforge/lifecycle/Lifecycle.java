@@ -87,7 +87,7 @@ public final class Lifecycle implements Phases {
     return replayed.isPresent() || job.graph().checks().isEmpty()
         ? replayed
         : new Holds(store)
-            .approval(head, null, it -> JobIdentity.areOfOneDeployment(it, job.identity()))
+            .approvedRun(head, it -> JobIdentity.areOfOneDeployment(it, job.identity()))
             .map(Hold::inputVersion);
   }
 

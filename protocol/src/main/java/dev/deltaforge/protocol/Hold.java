@@ -1,8 +1,8 @@
 package dev.deltaforge.protocol;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -12,16 +12,12 @@ import java.util.stream.Stream;
  * @param id names exactly this result, for an approval
  * @param inputVersion the last batch that the result reflects
  * @param deployment the number of the deployment whose cutover is held, or null for a run
- * @param changed whether an earlier hold that is still open showed other findings
  */
+@JsonIgnoreProperties("changed") // Format 6 had it.
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Hold(
-    String id,
-    long inputVersion,
-    Long deployment,
-    List<FailedCheck> checks,
-    boolean changed,
-    boolean approved) {
+    String id, long inputVersion, Long deployment, List<FailedCheck> checks, boolean approved) {
+
   /** How {@link #text} begins the command that approves it. */
   public static final String COMMAND = "deltaforge approve TARGET";
 
@@ -35,24 +31,25 @@ public record Hold(
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record FailedCheck(
-      String table,
-      long rows,
-      Long largest,
-      String digest,
-      String message,
-      List<String> examples) {}
-
-  public Hold asApproved() {
-    return new Hold(id, inputVersion, deployment, checks, changed, true);
+      String table, long rows, Long largest, String digest, String message, List<String> examples) {
+    /** Names the table and its rows. */
+    public String content() {
+      return table + " " + digest;
+    }
   }
 
-  /** Returns this hold as the successor of these open ones. */
-  public Hold after(List<Hold> earlier) {
-    boolean differs =
-        earlier.stream()
-            .filter(it -> Objects.equals(it.deployment, deployment))
-            .anyMatch(it -> it.changed || !it.findings().equals(findings()));
-    return new Hold(id, inputVersion, deployment, checks, differs, approved);
+  public Hold asApproved() {
+    return new Hold(id, inputVersion, deployment, checks, true);
+  }
+
+  /** Returns this hold with the id and the approval of an earlier one of the same result. */
+  public Hold inPlaceOf(Hold earlier) {
+    return new Hold(earlier.id, inputVersion, deployment, checks, earlier.approved);
+  }
+
+  /** Names the failed tables and their rows. */
+  public List<String> contents() {
+    return checks.stream().map(FailedCheck::content).toList();
   }
 
   /** Returns a line for each failed check, and one for each of its rows. */
@@ -71,7 +68,7 @@ public record Hold(
     String remedy =
         isRun
             ? "Submit a batch that corrects this, or roll back"
-            : "Deploy a corrected job, or cancel this one";
+            : "Correct the input or the job, or cancel the deployment";
     return approved
         ? "An operator has approved %s, which will be published although:\n%s"
             .formatted(what, findings())

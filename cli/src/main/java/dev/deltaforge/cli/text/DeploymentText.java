@@ -37,7 +37,7 @@ public final class DeploymentText {
         || status.holds().stream().anyMatch(it -> it.deployment() != null)) {
       return "";
     }
-    boolean building = deployment.path("state").asText().equals("building");
+    boolean building = !deployment.path("state").asText().equals("failed");
     return "Deployment %s (%s) %s.\n%s%s"
         .formatted(
             deployment.path("number"),

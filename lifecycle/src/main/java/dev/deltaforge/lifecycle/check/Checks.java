@@ -1,12 +1,8 @@
 package dev.deltaforge.lifecycle.check;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.deltaforge.api.codec.Codec;
-import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.Check;
 import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.state.Note;
@@ -21,12 +17,7 @@ import dev.deltaforge.store.metadata.RequestKeys;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
-import dev.deltaforge.store.read.Difference;
-import dev.deltaforge.store.text.RowJson;
-import dev.deltaforge.zset.Cursor;
-import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.Segment;
-import dev.deltaforge.zset.SegmentReader;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -36,9 +27,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /**
  * Judges a result by its job's {@link Check}s, before it is published. Sizes come from digests, so
@@ -49,8 +40,6 @@ import java.util.stream.Collectors;
  */
 public record Checks(Store store, Version base, JobCode job, Long deployment) {
   private static final Note<Passed> PASSED = Note.lasting("checks", Codec.of(Passed.class));
-  private static final int MOST_EXAMPLES = 5;
-  private static final int LONGEST_EXAMPLE = 300;
 
   /**
    * What the checks of a version leave for those of the next. Part of the store's format.
@@ -89,7 +78,9 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
       return result;
     }
     long inputVersion = base.inputVersion() + batches;
-    Map<String, FailedCheck> approved = approvedUpTo(inputVersion);
+    Approvals approvals =
+        new Holds(store).approvalsFor(base, deployment, job.identity(), inputVersion);
+    Map<String, ShownRows> shown = new HashMap<>();
     Passed before = passedBy(base, store);
     Optional<Precedent> precedent =
         Precedent.after(base, store).filter(it -> it.inputVersion() <= inputVersion);
@@ -98,17 +89,27 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
     List<Table> tables = result.tables(job.graph());
     for (Check check : job.graph().checks()) {
       Table table = named(check.table(), tables).orElseThrow();
-      FailedCheck shown = approved.get(table.name());
       if (check instanceof Check.ShrinksAtMost limit) {
-        RecentSizes sizes = sizesBefore(table.name(), before, shown);
-        Optional<RecentSizes> inherited =
-            precedent.filter(it -> shown == null).map(it -> it.sizes().get(table.name()));
-        after.sizes.put(table.name(), inherited.orElse(sizes));
-        shrinkage(table, inherited.orElse(sizes).largest(), limit.share()).ifPresent(failed::add);
+        RecentSizes sizes =
+            precedent
+                .map(it -> it.sizes().get(table.name()))
+                .orElseGet(() -> sizesBefore(table.name(), before));
+        OptionalLong approved = approvals.sizeOf(table);
+        if (approved.isPresent() && shrinkage(table, sizes.largest(), limit.share()).isPresent()) {
+          // An approved size replaces all the earlier ones.
+          sizes = RecentSizes.NONE.with(approved.getAsLong(), Instant.now());
+        }
+        after.sizes.put(table.name(), sizes);
+        shrinkage(table, sizes.largest(), limit.share()).ifPresent(failed::add);
       } else {
         after.approvedTables.add(table.name());
-        if (shown == null || !shown.digest().equals(table.digest().hex())) {
-          newRows(table, result.state(), before).ifPresent(failed::add);
+        NewRows found =
+            approvals.coverAllOf(table)
+                ? NewRows.NONE
+                : newRows(table, result.state(), before, approvals.rowsOf(table));
+        if (!found.examples().isEmpty()) {
+          failed.add(found.asFindingOn(table));
+          shown.put(table.digest().hex(), found.rows());
         }
       }
     }
@@ -117,7 +118,7 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
             .filter(
                 it -> deployment == null && it.isRepeatedBy(job.identity(), inputVersion, tables))
             .isEmpty()) {
-      throw hold(inputVersion, failed);
+      throw hold(inputVersion, failed, approvals, shown);
     }
     return result.withState(PASSED.savedIn(result.state(), after));
   }
@@ -130,21 +131,7 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
         .orElse(new Passed(version.job(), Map.of(), Set.of()));
   }
 
-  /** Returns by table what an operator has approved of a result with this input. */
-  private Map<String, FailedCheck> approvedUpTo(long inputVersion) {
-    return new Holds(store)
-            .approval(base, deployment, it -> JobIdentity.areOfOneDeployment(it, job.identity()))
-            .stream()
-            .filter(hold -> deployment != null || hold.inputVersion() <= inputVersion)
-            .flatMap(hold -> hold.checks().stream())
-            .collect(Collectors.toMap(FailedCheck::table, check -> check));
-  }
-
-  /** An approved size replaces all the earlier ones. */
-  private RecentSizes sizesBefore(String table, Passed before, FailedCheck approved) {
-    if (approved != null) {
-      return RecentSizes.NONE.with(approved.rows(), Instant.now());
-    }
+  private RecentSizes sizesBefore(String table, Passed before) {
     long published = named(table, base.tables()).map(it -> it.digest().rows()).orElse(0L);
     return before.sizes.getOrDefault(table, RecentSizes.NONE).with(published, Instant.now());
   }
@@ -168,80 +155,60 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
         new FailedCheck(table.name(), rows, largest, table.digest().hex(), message, List.of()));
   }
 
-  private Optional<FailedCheck> newRows(Table table, State state, Passed before) {
-    long rows = table.digest().rows();
+  private NewRows newRows(Table table, State state, Passed before, Set<Long> approvedRows) {
     Optional<Table> approved =
         named(table.name(), base.tables())
             .filter(
                 old ->
                     before.approvedTables.contains(old.name())
                         && old.shape().equals(table.shape()));
-    if (rows == 0 || approved.filter(old -> old.digest().equals(table.digest())).isPresent()) {
-      return Optional.empty();
+    if (table.digest().rows() == 0
+        || approved.filter(old -> old.digest().equals(table.digest())).isPresent()) {
+      return NewRows.NONE;
     }
     String set = Table.setOf(table.name());
-    List<String> examples;
     try {
-      examples =
-          rowsGained(
-              table,
-              approved.isPresent() ? store.state(base.number()).segments(set) : List.of(),
-              state.segments(set));
+      List<Segment> published =
+          approved.isPresent() ? store.state(base.number()).segments(set) : List.of();
+      return NewRows.in(store, table, published, state.segments(set), approvedRows);
     } catch (DamagedFileException e) {
-      // This may be the full run that repairs the published table, so it must be possible to
-      // approve.
-      examples = rowsGained(table, List.of(), state.segments(set));
+      // This may be the full run that repairs the published table, which must be approvable.
+      return NewRows.in(store, table, List.of(), state.segments(set), approvedRows);
     }
-    String message =
-        String.format(
-            Locale.ROOT,
-            "The table '%s' must be empty, but would have %,d %s. New among them:",
-            table.name(),
-            rows,
-            rows == 1 ? "row" : "rows");
-    return Optional.of(
-            new FailedCheck(table.name(), rows, null, table.digest().hex(), message, examples))
-        .filter(it -> !it.examples().isEmpty());
   }
 
-  private List<String> rowsGained(Table table, List<Segment> before, List<Segment> after) {
-    List<String> gained = new ArrayList<>();
-    try (SegmentReader reader = new SegmentReader(store.storage())) {
-      Difference change = new Difference(reader, before, after);
-      RowWriter prefix = new RowWriter();
-      for (int partition = 0;
-          partition < store.partitions() && gained.size() < MOST_EXAMPLES;
-          partition++) {
-        prefix.truncate(0).writeFixed(partition, Partitions.PREFIX);
-        Cursor row = change.select(prefix.bytes(), prefix.length());
-        while (gained.size() < MOST_EXAMPLES && row.next()) {
-          if (row.weight() > 0) {
-            gained.add(textOf(table, row));
-          }
-        }
-      }
-    }
-    return gained;
-  }
-
-  private static String textOf(Table table, Cursor row) {
-    String text = new String(RowJson.render(table.shape(), row.row()), UTF_8);
-    return text.length() <= LONGEST_EXAMPLE
-        ? text
-        : text.substring(0, text.offsetByCodePoints(LONGEST_EXAMPLE - 1, 1)) + "…";
-  }
-
-  private DeltaForgeException hold(long inputVersion, List<FailedCheck> failed) {
+  private DeltaForgeException hold(
+      long inputVersion,
+      List<FailedCheck> failed,
+      Approvals approvals,
+      Map<String, ShownRows> rows) {
     if (store.head().number() != base.number()) {
       return new DeltaForgeException(
           ErrorCode.LOST_RACE, "Another run published first. Nothing is lost: run again.");
     }
-    List<String> contents = failed.stream().map(it -> it.table() + " " + it.digest()).toList();
-    String heldAs = new Holds(store).identityOf(job.identity(), base);
+    // A pending rollback undoes a run's batches, but leaves a deployment to be decided.
+    long accepted = deployment == null ? inputVersion : store.accepted();
     String id =
-        RequestKeys.keyOf(base.id(), heldAs, deployment, inputVersion, contents).substring(24);
-    Hold hold = new Hold(id, inputVersion, deployment, failed, false, false);
-    new Holds(store).add(base, heldAs, hold);
+        RequestKeys.keyOf(
+                base.id(),
+                job.identity(),
+                deployment,
+                inputVersion,
+                accepted,
+                failed.stream().map(FailedCheck::content).toList())
+            .substring(24);
+    Hold found = new Hold(id, inputVersion, deployment, failed, false);
+    Hold hold =
+        new Holds(store)
+            .add(
+                new Holds.Entry(
+                    base.number(),
+                    base.job(),
+                    job.identity(),
+                    found,
+                    accepted,
+                    approvals.entries().size(),
+                    rows));
     return new DeltaForgeException(ErrorCode.CHECK_FAILED, hold.text());
   }
 

@@ -9,11 +9,15 @@ import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Version;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -22,11 +26,29 @@ import java.util.stream.Stream;
  * The latest {@link Hold}s of a store, and their approvals. Several are kept, since batches may
  * arrive while an operator looks at one, and an approval covers only the one that it names.
  *
+ * <p>A hold is of a run or of a deployment's cutover, and both follow one model. An approval covers
+ * the findings that its hold showed, and all open approvals count together. A rollback closes every
+ * earlier hold.
+ *
  * <p>A hold is never closed by a write. Whether it is still open follows from the store's logs, so
  * a crash leaves nothing to repair. Thread-safe.
  */
 public record Holds(Store store) {
+  /** Of each kind: of runs and of deployments, approved and not. */
   private static final int KEPT = 64;
+
+  /** Every process reads the holds after each change, so they must stay small. */
+  private static final int KEPT_ROWS = 8 * ShownRows.MOST;
+
+  /** Whether a deployment's newest hold still says what its checks would find. */
+  public enum Standing {
+    /** Another try would be held in the same way. */
+    HELD,
+    /** Later batches are published, and may have corrected the input. */
+    OUTDATED,
+    /** It has no open hold, or an approval has come since. */
+    FREE
+  }
 
   /**
    * A hold as it is stored.
@@ -34,8 +56,43 @@ public record Holds(Store store) {
    * @param base the version that the result was to follow
    * @param baseJob the job of that version
    * @param job the job of the result
+   * @param accepted a rollback after this many batches closes it. Before format 7, those of the
+   *     hold
+   * @param approvals how many open approvals the result was judged with
+   * @param rows by a table's digest, the rows that its check found
    */
-  record Entry(long base, String baseJob, String job, Hold hold) {}
+  record Entry(
+      long base,
+      String baseJob,
+      String job,
+      Hold hold,
+      long accepted,
+      int approvals,
+      Map<String, ShownRows> rows) {
+    Entry {
+      accepted = Math.max(accepted, hold.inputVersion());
+      rows = Objects.requireNonNullElse(rows, Map.of());
+    }
+
+    Entry with(Hold other, Map<String, ShownRows> otherRows) {
+      return new Entry(base, baseJob, job, other, accepted, approvals, otherRows);
+    }
+
+    boolean isOf(Long deployment) {
+      return Objects.equals(hold.deployment(), deployment);
+    }
+
+    boolean isOfJob(String identity) {
+      return JobIdentity.areOfOneDeployment(job, identity);
+    }
+
+    boolean hasResultOf(Entry other) {
+      return isOf(other.hold.deployment())
+          && isOfJob(other.job)
+          && hold.inputVersion() == other.hold.inputVersion()
+          && hold.contents().equals(other.hold.contents());
+    }
+  }
 
   /**
    * Returns the newest open hold of a run, and that of a cutover.
@@ -68,7 +125,10 @@ public record Holds(Store store) {
               all.stream()
                   .filter(it -> it.hold.id().equals(id))
                   .filter(
-                      it -> it.hold.approved() || (isOpen(it, head) && isWanted(it.hold, building)))
+                      it ->
+                          hasSameBase(it, head)
+                              ? isOpen(it, head) && isWanted(it.hold, building)
+                              : it.hold.approved())
                   .findAny()
                   .orElseThrow(
                       () ->
@@ -77,25 +137,45 @@ public record Holds(Store store) {
                               "There is no open hold '%s'. Nothing was approved. See `deltaforge status`."
                                   .formatted(id)));
           approved.set(named.hold.asApproved());
-          all.set(
-              all.indexOf(named), new Entry(named.base, named.baseJob, named.job, approved.get()));
+          all.set(all.indexOf(named), named.with(approved.get(), rowsOf(named, all)));
           return SavedJson.write(all);
         });
     return approved.get();
   }
 
   /**
-   * Returns the open approval that covers the most batches.
+   * Returns the open approval of a run that covers the most batches.
    *
-   * @param deployment that of a cutover, or null for a run
    * @param job accepts the identity of the job whose result was approved
    */
-  public Optional<Hold> approval(Version head, Long deployment, Predicate<String> job) {
-    return parse(store.knownHolds()).stream()
-        .filter(it -> it.hold.approved() && Objects.equals(it.hold.deployment(), deployment))
-        .filter(it -> job.test(it.job) && isOpen(it, head))
+  public Optional<Hold> approvedRun(Version head, Predicate<String> job) {
+    return open(store.knownHolds(), head)
+        .filter(it -> it.hold.approved() && it.isOf(null) && job.test(it.job))
         .map(Entry::hold)
         .reduce((one, later) -> one.inputVersion() > later.inputVersion() ? one : later);
+  }
+
+  /** Says whether a deployment's build has a reason to try its cutover. */
+  public Standing standingOf(long deployment, Version head) {
+    List<Entry> own = open(store.knownHolds(), head).filter(it -> it.isOf(deployment)).toList();
+    if (own.isEmpty()) {
+      return Standing.FREE;
+    }
+    Entry newest = own.get(own.size() - 1);
+    if (newest.hold.approved()
+        || own.stream().filter(it -> it.hold.approved()).count() > newest.approvals) {
+      return Standing.FREE;
+    }
+    return head.inputVersion() > newest.hold.inputVersion() ? Standing.OUTDATED : Standing.HELD;
+  }
+
+  /** Returns the approvals that count for a result of this job and input, after {@code base}. */
+  Approvals approvalsFor(Version base, Long deployment, String job, long inputVersion) {
+    return new Approvals(
+        surelyOpen(store.knownHolds(), base, deployment)
+            .filter(it -> it.hold.approved() && it.isOf(deployment) && it.isOfJob(job))
+            .filter(it -> deployment != null || it.hold.inputVersion() <= inputVersion)
+            .toList());
   }
 
   /** Returns whether a run that reached beyond this input version has an open hold. */
@@ -117,55 +197,94 @@ public record Holds(Store store) {
     }
   }
 
-  /** Returns a job's identity as its open holds have it, so that their ids outlast an upgrade. */
-  String identityOf(String job, Version head) {
-    return open(store.knownHolds(), head)
-        .map(Entry::job)
-        .filter(held -> JobIdentity.areOfOneDeployment(held, job))
-        .findFirst()
-        .orElse(job);
-  }
-
-  /** Makes a hold the newest, and forgets those that are closed. */
-  void add(Version base, String job, Hold hold) {
+  /**
+   * Makes a hold the newest, and returns it. If an open hold has the same result, as after a retry
+   * or an upgrade, that one's id and approval stay.
+   */
+  Hold add(Entry entry) {
+    AtomicReference<Hold> added = new AtomicReference<>();
     store.updateHolds(
         saved -> {
           // A run that was paused may be far behind, and must not take newer holds for closed.
-          List<Entry> kept = new ArrayList<>(open(saved, store.head()).toList());
-          kept.removeIf(it -> it.hold.id().equals(hold.id()) && !it.hold.approved());
-          if (kept.size() >= KEPT) {
-            kept.stream()
-                .filter(
-                    it ->
-                        !it.hold.approved()
-                            && Objects.equals(it.hold.deployment(), hold.deployment()))
-                .findFirst()
-                .ifPresentOrElse(kept::remove, () -> kept.remove(0));
-          }
-          if (kept.stream().noneMatch(it -> it.hold.id().equals(hold.id()))) {
-            List<Hold> earlier = kept.stream().map(Entry::hold).toList();
-            kept.add(new Entry(base.number(), base.job(), job, hold.after(earlier)));
-          }
-          return SavedJson.write(kept);
+          Version head = store.head();
+          List<Entry> open = surelyOpen(saved, head, entry.hold.deployment()).toList();
+          added.set(
+              open.stream()
+                  .filter(entry::hasResultOf)
+                  .findAny()
+                  .map(it -> entry.hold.inPlaceOf(it.hold))
+                  .orElse(entry.hold));
+          List<Entry> all = new ArrayList<>(parse(saved));
+          // A published approval stays, so that its repeat is recognised.
+          all.removeIf(it -> !open.contains(it) && (!it.hold.approved() || hasSameBase(it, head)));
+          all.removeIf(it -> it.hold.id().equals(added.get().id()));
+          all.add(entry.with(added.get(), entry.rows));
+          return SavedJson.write(newestOf(all, head));
         });
+    return added.get();
   }
 
+  /** Of several holds that found the same rows, only the newest keeps them. */
+  private static Map<String, ShownRows> rowsOf(Entry entry, List<Entry> all) {
+    Map<String, ShownRows> rows = new HashMap<>();
+    all.forEach(it -> rows.putAll(it.rows));
+    rows.putAll(entry.rows);
+    rows.keySet().retainAll(entry.hold.checks().stream().map(Hold.FailedCheck::digest).toList());
+    return rows;
+  }
+
+  /** Leaves out what is beyond the limits. The rows of open approvals always stay. */
+  private static List<Entry> newestOf(List<Entry> all, Version head) {
+    List<Entry> kept = new ArrayList<>();
+    Map<List<Boolean>, Integer> byKind = new HashMap<>();
+    Set<List<Object>> withRows = new HashSet<>();
+    int rows = 0;
+    for (int i = all.size() - 1; i >= 0; i--) {
+      Entry entry = all.get(i);
+      if (byKind.merge(List.of(entry.isOf(null), entry.hold.approved()), 1, Integer::sum) <= KEPT) {
+        boolean keepsRows =
+            hasSameBase(entry, head)
+                && (entry.hold.approved()
+                    || (rows < KEPT_ROWS
+                        && withRows.add(Arrays.asList(entry.hold.deployment(), entry.rows))));
+        rows += keepsRows ? entry.rows.values().stream().mapToInt(ShownRows::size).sum() : 0;
+        kept.add(0, keepsRows ? entry : entry.with(entry.hold, Map.of()));
+      }
+    }
+    return kept;
+  }
+
+  /** Costs no read, and so may miss a rollback whose entry in the log has been archived. */
   private Stream<Entry> open(Optional<byte[]> saved, Version head) {
     return parse(saved).stream().filter(entry -> isOpen(entry, head));
   }
 
-  /** The hold of a run ends with the next version, or once a rollback has undone its batches. */
+  /** As {@link #open}, but for this deployment's approvals it searches the archive too. */
+  private Stream<Entry> surelyOpen(Optional<byte[]> saved, Version head, Long deployment) {
+    return open(saved, head)
+        .filter(
+            it ->
+                deployment == null
+                    || !it.isOf(deployment)
+                    || !it.hold.approved()
+                    || store.contentsOf("", it.accepted).noneMatch(Holds::isRollback));
+  }
+
   private boolean isOpen(Entry entry, Version head) {
-    long upTo = entry.hold.inputVersion();
-    if (entry.hold.deployment() != null) {
-      return head.job().equals(entry.baseJob);
-    }
-    return head.number() == entry.base
-        && store.history().knownAfter(upTo).orElse(List.of()).stream()
-            .noneMatch(
-                later ->
-                    later.input().isEmpty()
-                        && Batch.Kind.ofContent(later.content()) == Batch.Kind.ROLLBACK);
+    return hasSameBase(entry, head)
+        && store.history().knownAfter(entry.accepted).orElse(List.of()).stream()
+            .noneMatch(later -> later.input().isEmpty() && isRollback(later.content()));
+  }
+
+  /** The hold of a run ends with the next version, and that of a deployment with the next job. */
+  private static boolean hasSameBase(Entry entry, Version head) {
+    return entry.isOf(null)
+        ? head.number() == entry.base
+        : JobIdentity.areOfOneDeployment(head.job(), entry.baseJob);
+  }
+
+  private static boolean isRollback(String content) {
+    return Batch.Kind.ofContent(content) == Batch.Kind.ROLLBACK;
   }
 
   private static boolean isWanted(Hold hold, Long building) {

@@ -20,6 +20,7 @@ import dev.deltaforge.store.model.Version;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 
 /**
  * Builds a new job's state while the old job goes on publishing, and then switches all tables in
@@ -41,7 +42,7 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
    * @param takesPending whether the first run includes the batches that are pending, which saves a
    *     version if nobody else publishes them meanwhile
    * @param beforeCommit may publish versions, and throws if the job is no longer wanted
-   * @param deployment its number, to which an approval is tied
+   * @param deployment returns its number, to which an approval is tied
    * @param awaitsRelease is given the version after which a check has held the cutover. It may
    *     wait, and returns whether to try again
    */
@@ -50,11 +51,11 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
       Mode mode,
       boolean takesPending,
       Runnable beforeCommit,
-      long deployment,
+      LongSupplier deployment,
       LongPredicate awaitsRelease) {
     /** For a job that is no deployment of the store. */
     public Request(JobCode job, Mode mode, boolean takesPending, Runnable beforeCommit) {
-      this(job, mode, takesPending, beforeCommit, 0, held -> false);
+      this(job, mode, takesPending, beforeCommit, () -> 0, held -> false);
     }
   }
 
@@ -70,7 +71,8 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
 
   /** Returns nothing if it has given up a branch from an older version. */
   private Optional<RunReport> attempt(Request request, Progress progress, boolean mayResume) {
-    try (Branch branch = store.branch(request.deployment() + " " + request.job().identity());
+    try (Branch branch =
+            store.branch(request.deployment().getAsLong() + " " + request.job().identity());
         ProgressTracker tracker =
             new ProgressTracker(store.numberAfter(branch.base().number()), progress)) {
       if (isOf(request, branch.base())) {
@@ -196,7 +198,7 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
       return Engine.idleAt(head);
     }
     shadow.catchUp(runner, head);
-    shadow.enforceChecks(request.deployment());
+    shadow.enforceChecks(request.deployment().getAsLong());
     request.beforeCommit().run();
     return shadow.commit(runner);
   }

@@ -39,6 +39,8 @@ public record DeploymentReport(
   public enum Phase {
     /** Its state is being built, or is about to be, while an earlier job publishes. */
     BUILDING,
+    /** As {@link #BUILDING}, but a check holds its cutover. It is stored as that phase. */
+    HELD,
     /** It publishes the versions. */
     LIVE,
     /** It failed or was cancelled before it published a version. */
@@ -47,6 +49,11 @@ public record DeploymentReport(
     SUPERSEDED,
     /** It was live, until a later one was. */
     RETIRED;
+
+    /** Returns whether it may yet go live. */
+    public boolean waits() {
+      return this == BUILDING || this == HELD;
+    }
 
     @JsonValue
     @Override

@@ -10,13 +10,11 @@ import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.lifecycle.check.Holds;
 import dev.deltaforge.lifecycle.check.Precedent;
 import dev.deltaforge.lifecycle.deploy.Deployments.Build;
-import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
-import dev.deltaforge.store.model.Version;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -51,8 +49,6 @@ public final class DeploymentRunner {
 
   /** The deployment and the last batch with which a build in the background has last failed. */
   private volatile List<Long> triedInput = List.of();
-
-  private volatile Optional<Hold> triedApproval = Optional.empty();
 
   /**
    * The old job has not had its chance to quarantine a record, so the new one is not judged yet.
@@ -95,8 +91,7 @@ public final class DeploymentRunner {
    * Returns nothing if there is no such deployment, or if it is replaced or cancelled meanwhile.
    */
   public Optional<RunReport> buildInBackground(Progress progress) {
-    if (isHeld()) {
-      // Another build would only be held again.
+    if (deployments.staysHeld()) {
       return Optional.empty();
     }
     Optional<Build> beside = deployments.toBuild();
@@ -110,24 +105,12 @@ public final class DeploymentRunner {
     stopped = true;
   }
 
-  /** Returns whether a check holds the deployment. Each approval earns it one more build. */
-  private boolean isHeld() {
-    Version head = store.head();
-    for (Hold hold : deployments.holds(head)) {
-      if (hold.deployment() != null) {
-        Optional<Hold> approval = new Holds(store).approval(head, hold.deployment(), job -> true);
-        boolean isNew = !approval.equals(triedApproval);
-        triedApproval = approval;
-        return !hold.approved() && !(isNew && approval.isPresent());
-      }
-    }
-    return false;
-  }
-
   private Optional<RunReport> buildBeside(Build build, Progress progress) {
     HeldCutover held =
         new HeldCutover(
-            store, build.number(), () -> stopped || Cancellations.isCancelledOnThisThread());
+            store,
+            () -> deployments.numberOf(build),
+            () -> stopped || Cancellations.isCancelledOnThisThread());
     boolean waitsForInput = deployments.waitsForInput();
     List<Long> input =
         List.of(build.number(), waitsForInput ? store.accepted() : store.head().inputVersion());
@@ -225,7 +208,7 @@ public final class DeploymentRunner {
             mode,
             takesPending,
             () -> claimCutover(build),
-            build.number(),
+            () -> deployments.numberOf(build),
             awaitsRelease);
     RunReport report;
     try {

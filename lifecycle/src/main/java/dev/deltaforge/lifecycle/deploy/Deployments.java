@@ -192,6 +192,25 @@ public record Deployments(Store store) {
     return Deployment.of(store).filter(newest -> wants(build, newest)).isPresent();
   }
 
+  /** Returns the deployment that a build is for by now, as its job may be deployed once more. */
+  long numberOf(Build build) {
+    return Deployment.peek(store)
+        .filter(newest -> wants(build, newest))
+        .map(it -> it.rollout().number())
+        .orElse(build.number());
+  }
+
+  /** Returns whether another build of the newest deployment would only be held again. */
+  boolean staysHeld() {
+    return Deployment.peek(store)
+        .filter(it -> phaseOf(it) == Phase.BUILDING)
+        .filter(
+            it ->
+                new Holds(store).standingOf(it.rollout().number(), store.head())
+                    == Holds.Standing.HELD)
+        .isPresent();
+  }
+
   private boolean wants(Build build, Deployment newest) {
     return phaseOf(newest) == Phase.BUILDING
         && (newest.rollout().number() == build.number()
@@ -266,7 +285,7 @@ public record Deployments(Store store) {
     var cause = new DeltaForgeException(ErrorCode.CANCELLED, "The deployment was cancelled.");
     return underWay()
         .filter(it -> it.number() <= upTo)
-        .filter(it -> it.state() == Phase.BUILDING && failed(it.number(), cause, false))
+        .filter(it -> it.state().waits() && failed(it.number(), cause, false))
         .isPresent();
   }
 
@@ -301,10 +320,7 @@ public record Deployments(Store store) {
 
   /** Returns the number of a deployment that is being built, and otherwise null. */
   public static Long numberIfBuilding(Optional<DeploymentReport> newest) {
-    return newest
-        .filter(it -> it.state() == Phase.BUILDING)
-        .map(DeploymentReport::number)
-        .orElse(null);
+    return newest.filter(it -> it.state().waits()).map(DeploymentReport::number).orElse(null);
   }
 
   /** Brings the recorded phases up to date with the newest version. */
@@ -505,15 +521,25 @@ public record Deployments(Store store) {
         .mapToObj(
             i ->
                 report(
-                    all.get(i), i + 1 < all.size() ? all.get(i).changeFrom(all.get(i + 1)) : null))
+                    all.get(i),
+                    stateOf(all.get(i), head),
+                    i + 1 < all.size() ? all.get(i).changeFrom(all.get(i + 1)) : null))
         .toList();
   }
 
-  private static DeploymentReport report(Deployment deployment, String change) {
+  private Phase stateOf(Deployment deployment, Version head) {
+    return phaseOf(deployment) == Phase.BUILDING
+            && new Holds(store).standingOf(deployment.rollout().number(), head)
+                != Holds.Standing.FREE
+        ? Phase.HELD
+        : phaseOf(deployment);
+  }
+
+  private static DeploymentReport report(Deployment deployment, Phase state, String change) {
     Rollout rollout = deployment.rollout();
     return new DeploymentReport(
         rollout.number(),
-        rollout.phase(),
+        state,
         deployment.className(),
         rollout.job(),
         change,

@@ -1,13 +1,12 @@
 package dev.deltaforge.lifecycle.deploy;
 
 import dev.deltaforge.lifecycle.check.Holds;
-import dev.deltaforge.protocol.Hold;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Version;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * The wait of a server's finished build whose cutover a check holds. The build keeps clean-up from
@@ -19,12 +18,11 @@ final class HeldCutover {
   private static final long MOST_POLLS_BETWEEN_TRIES = 120;
 
   private final Store store;
-  private final long deployment;
+  private final LongSupplier deployment;
   private final BooleanSupplier isStopped;
   private long polls;
-  private Optional<Hold> triedApproval = Optional.empty();
 
-  HeldCutover(Store store, long deployment, BooleanSupplier isStopped) {
+  HeldCutover(Store store, LongSupplier deployment, BooleanSupplier isStopped) {
     this.store = store;
     this.deployment = deployment;
     this.isStopped = isStopped;
@@ -38,11 +36,10 @@ final class HeldCutover {
     long nextTry = polls + Math.min(polls, MOST_POLLS_BETWEEN_TRIES);
     while (polls++ < LONGEST_WAIT.dividedBy(POLL) && !isStopped.getAsBoolean()) {
       LockSupport.parkNanos(POLL.toNanos());
-      var unused = store.peekDeployment();
+      long number = deployment.getAsLong();
       Version head = store.version(store.peekHead());
-      Optional<Hold> approval = new Holds(store).approval(head, deployment, job -> true);
-      if (!approval.equals(triedApproval) || (head.number() != held && polls >= nextTry)) {
-        triedApproval = approval;
+      if (new Holds(store).standingOf(number, head) == Holds.Standing.FREE
+          || (head.number() != held && polls >= nextTry)) {
         return true;
       }
     }

@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
@@ -86,11 +87,11 @@ public final class StatusRoutes {
     gauge(
         "deployment.building",
         "Whether a new job waits to go live",
-        is(DeploymentReport.Phase.BUILDING));
+        is(DeploymentReport.Phase::waits));
     gauge(
         "deployment.failed",
         "Whether the newest deployment failed",
-        is(DeploymentReport.Phase.FAILED));
+        is(DeploymentReport.Phase.FAILED::equals));
     gauge(
         "holds",
         "Results that failed a check and wait for an operator",
@@ -199,9 +200,9 @@ public final class StatusRoutes {
     return failure == null ? 0 : failure.attempts();
   }
 
-  private static ToDoubleFunction<HeadReader.Position> is(DeploymentReport.Phase phase) {
+  private static ToDoubleFunction<HeadReader.Position> is(Predicate<DeploymentReport.Phase> phase) {
     return position ->
-        position.deployment() != null && position.deployment().state() == phase ? 1 : 0;
+        position.deployment() != null && phase.test(position.deployment().state()) ? 1 : 0;
   }
 
   private static double pending(HeadReader.Position position) {

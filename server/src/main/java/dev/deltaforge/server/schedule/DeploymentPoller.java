@@ -24,13 +24,19 @@ final class DeploymentPoller implements AutoCloseable {
 
   private final LeaderWork work;
   private final ActivityReporter reporter;
+  private final Runnable onLook;
   private final Runnable onCutover;
   private final Signal changes = new Signal();
   private final CountDownLatch closed = new CountDownLatch(1);
   private Duration pause = PERIOD;
 
-  /** {@code onCutover} is called whenever a new job has published its first version. */
-  DeploymentPoller(LeaderWork work, ActivityReporter reporter, Runnable onCutover) {
+  /**
+   * {@code onLook} is called after each look at the deployments, and {@code onCutover} whenever a
+   * new job has published its first version.
+   */
+  DeploymentPoller(
+      LeaderWork work, ActivityReporter reporter, Runnable onLook, Runnable onCutover) {
+    this.onLook = onLook;
     this.work = work;
     this.reporter = reporter;
     this.onCutover = onCutover;
@@ -75,6 +81,7 @@ final class DeploymentPoller implements AutoCloseable {
   private boolean poll() {
     try {
       boolean waits = work.seemsToBuild();
+      onLook.run();
       if (waits) {
         build();
       }

@@ -21,6 +21,7 @@ import dev.deltaforge.store.io.Watch;
 import dev.deltaforge.store.model.Version;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,6 +35,8 @@ public final class EngineWork implements LeaderWork {
   private final RunRecorder recorder;
   private final Runnable onPublished;
   private final Deployments deployments;
+  private byte[] seenHolds;
+  private Optional<String> approval = Optional.empty();
 
   /** An input version that is known to be published. */
   private final AtomicLong published = new AtomicLong();
@@ -72,11 +75,13 @@ public final class EngineWork implements LeaderWork {
   }
 
   @Override
-  public Optional<String> approval() {
-    var unused = store.peekDeployment();
-    return new Holds(store)
-        .approval(store.version(store.peekHead()), null, job -> true)
-        .map(Hold::id);
+  public synchronized Optional<String> approval() {
+    byte[] holds = store.knownHolds().orElse(null);
+    if (!Arrays.equals(holds, seenHolds)) {
+      approval = new Holds(store).approvedRun(store.head(), job -> true).map(Hold::id);
+      seenHolds = holds;
+    }
+    return approval;
   }
 
   @Override

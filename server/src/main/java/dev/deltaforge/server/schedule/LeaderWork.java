@@ -20,7 +20,10 @@ public interface LeaderWork extends AutoCloseable {
   /** Calls {@code listener} when any process may have accepted a batch, while it is live. */
   Watch watchBatches(Runnable listener);
 
-  /** Returns the id of an approved hold whose batches are still pending. Cheap. */
+  /**
+   * Returns the id of an approved hold whose batches were pending when this process last saw the
+   * holds change. It costs no read otherwise.
+   */
   Optional<String> approval();
 
   /** Returns whether a deployment seems to wait for its build. Cheap. */

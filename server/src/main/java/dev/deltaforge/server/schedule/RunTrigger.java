@@ -95,7 +95,7 @@ final class RunTrigger {
     pendingWhenPostponed = -1;
   }
 
-  /** Retries a run that failed at once, since a new job or an approval may be the remedy. */
+  /** Retries a run that failed at once, since a new job may be the remedy. */
   void retryAtOnce(Instant now) {
     if (retry != null) {
       retry = now;
@@ -124,8 +124,12 @@ final class RunTrigger {
     postpone(now, pending);
   }
 
-  boolean isHeld() {
-    return isHeld;
+  /** Makes a run due, whichever process's run was held. */
+  void approved(Instant now) {
+    if (!schedule.equals(Schedule.OFF)) {
+      retry = now;
+      pendingWhenPostponed = -1;
+    }
   }
 
   void failed(Instant now, int attempts) {

@@ -83,7 +83,7 @@ public final class Scheduler implements Leader {
   /** The report of the last run, if a request arrived during it; otherwise null. */
   private JsonNode waitedFor;
 
-  private Optional<String> seenApproval = Optional.empty();
+  private volatile Optional<String> seenApproval = Optional.empty();
 
   /**
    * Starts at once.
@@ -117,7 +117,8 @@ public final class Scheduler implements Leader {
     this.hasRivals = hasRivals;
     maintenance = new Maintenance(work);
     reporter = new ActivityReporter(election, work);
-    deploymentPoller = new DeploymentPoller(work, reporter, this::onCutover);
+    deploymentPoller =
+        new DeploymentPoller(work, reporter, this::wakeUpIfApproved, this::onCutover);
     threads.execute(this::lead);
   }
 
@@ -263,10 +264,17 @@ public final class Scheduler implements Leader {
 
   /** Any process may approve a hold, so the store is asked. Each approval starts one run. */
   private void noticeApproval() {
-    Optional<String> approval = trigger.isHeld() ? work.approval() : Optional.empty();
+    Optional<String> approval = work.approval();
     if (approval.isPresent() && !approval.equals(seenApproval)) {
       seenApproval = approval;
-      trigger.retryAtOnce(Instant.now());
+      trigger.approved(Instant.now());
+    }
+  }
+
+  /** The holds lie beside the deployment, so whoever looks for one learns of the others. */
+  private void wakeUpIfApproved() {
+    if (work.approval().filter(it -> !seenApproval.equals(Optional.of(it))).isPresent()) {
+      wakeUp.raise();
     }
   }
 

@@ -15,7 +15,7 @@ export function drawActions({ status, activity: { role, running, verifying } }) 
   byId("run").hidden = role !== "write" && !mayAdminister(role);
   byId("cancel").hidden = !mayAdminister(role) || !(running || verifying.length);
   byId("cancel").textContent = running ? "Cancel run" : "Cancel verification";
-  byId("cancel-deployment").hidden = !mayAdminister(role) || status.deployment?.state !== "building";
+  byId("cancel-deployment").hidden = !mayAdminister(role) || !["building", "held"].includes(status.deployment?.state);
   Object.assign(byId("change-token"), { hidden: !hasToken(), textContent: `Token: ${role}` });
 }
 

@@ -3,8 +3,11 @@ package dev.deltaforge.cli.command.publish;
 import dev.deltaforge.cli.command.TargetCommand;
 import dev.deltaforge.cli.text.RunText;
 import dev.deltaforge.client.Service;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Hold;
 import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -18,26 +21,25 @@ public final class ApproveCommand extends TargetCommand {
       names = "--hold",
       paramLabel = "ID",
       description =
-          "The hold that `status` or `run` has shown. Needed once the findings have changed.")
+          "The hold that `status` or `run` has shown. Without it, the holds are only shown.")
   String id;
 
   @Override
   protected int call(Service service) {
-    Hold approved = service.approve(id != null ? id : onlyHold(service).id());
+    if (id == null) {
+      throw new DeltaForgeException(ErrorCode.BAD_USAGE, choices(service.status().holds()));
+    }
+    Hold approved = service.approve(id);
     return report(approved, () -> RunText.of(approved));
   }
 
-  private Hold onlyHold(Service service) {
-    List<Hold> holds = service.status().holds();
-    require(!holds.isEmpty(), "No check holds anything, so nothing was approved.");
-    require(
-        holds.size() == 1,
-        "Checks hold both a run and a deployment. See `status`, and name one with --hold.");
-    Hold newest = holds.get(0);
-    require(
-        !newest.changed(),
-        "Nothing was approved: the findings have changed since the first hold, so name the one that you mean.\n"
-            + newest.text());
-    return newest;
+  /** Only the operator knows which hold they have seen. */
+  private static String choices(List<Hold> holds) {
+    return holds.isEmpty()
+        ? "No check holds anything, so nothing was approved."
+        : holds.stream()
+            .map(Hold::text)
+            .collect(
+                Collectors.joining("\n", "Nothing was approved: name the hold with --hold.\n", ""));
   }
 }

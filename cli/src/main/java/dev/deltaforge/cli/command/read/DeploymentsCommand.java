@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "deployments",
-    header = "List the latest deployments: building, live, failed, superseded or retired.")
+    header = "List the latest deployments: building, held, live, failed, superseded or retired.")
 public final class DeploymentsCommand extends TargetCommand {
   private static final int RECENT_VERSIONS = 100;
 
