@@ -47,6 +47,24 @@ class HoldsTest extends ServerCase {
   }
 
   @Test
+  void aLeaderPublishesWhatWasHeldBeforeItsTermOnceThatIsApproved() throws Exception {
+    rig.schedule = Schedule.parse("1h");
+    rig.moreSteps = pipeline -> pipeline.expect("words").shrinksAtMost(0.5);
+    Server first = rig.start();
+    Client before = Rig.client(first);
+    Rig.submit(before, "1", "a b c d");
+    before.run("auto");
+    Rig.submit(before, "1", "a");
+    assertRefused(ErrorCode.CHECK_FAILED, () -> before.run("auto"));
+    first.close();
+
+    Client client = Rig.client(rig.start());
+    client.approve(client.status().holds().get(0).id());
+
+    await(() -> client.status().version() == 2);
+  }
+
+  @Test
   void onlyAnAdminSeesHeldRowsAndApprovesThem() throws Exception {
     String admin = "a".repeat(32);
     String writer = "w".repeat(32);

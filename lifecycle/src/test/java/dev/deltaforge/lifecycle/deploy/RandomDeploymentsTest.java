@@ -138,6 +138,7 @@ class RandomDeploymentsTest {
       }
       cancel();
       publish();
+      trial.process.publish(Mode.AUTO); // An older Java may have made the last version.
       trial.process.verifyHead();
     }
   }
@@ -161,12 +162,17 @@ class RandomDeploymentsTest {
 
   private Map<String, String> draw(List<String> types, String banned, String itsFate) {
     fate = itsFate;
+    String type = types.get(random.nextInt(types.size()));
     Map<String, String> job =
         Map.of(
-            "type", types.get(random.nextInt(types.size())),
-            "order", any("none", "seen", "sequence"),
-            "banned", any("none", banned),
-            "fate", fate);
+            "type",
+            type,
+            "order",
+            any("none", type.equals("Marked") ? "SEEN" : "seen", "sequence"),
+            "banned",
+            any("none", banned),
+            "fate",
+            fate);
     steps.add("deploy " + job);
     return job;
   }
