@@ -7,7 +7,6 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.PoisonRecordException;
-import dev.deltaforge.lifecycle.check.Holds;
 import dev.deltaforge.lifecycle.check.Precedent;
 import dev.deltaforge.lifecycle.deploy.Deployments.Build;
 import dev.deltaforge.protocol.Mode;
