@@ -65,6 +65,11 @@ public interface CommitLog {
    */
   Outcome append(long number, byte[] summary, byte[] body);
 
+  /**
+   * Leaves a second trace of a confirmed entry. Otherwise only a later entry would show its loss.
+   */
+  void leaveWitness(long number);
+
   /** Deletes the entries before {@code firstSpared(number)}. The number must be confirmed. */
   void dropBefore(long number);
 

@@ -1,5 +1,7 @@
 package dev.deltaforge.store.log;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.io.ObjectStore;
 import java.util.List;
@@ -12,6 +14,8 @@ import java.util.function.UnaryOperator;
  */
 public record Epochs(ObjectStore objects, String log) {
   static final int SIZE = 32;
+
+  private static final Pattern SLOT_OR_WITNESS = Pattern.compile("([0-9]{1,18})(\\.won)?");
 
   /**
    * A listing can miss every entry if old epochs go and new ones come meanwhile, so it is tried
@@ -37,6 +41,7 @@ public record Epochs(ObjectStore objects, String log) {
    */
   public void truncate(long first) {
     for (long slot = lastListed(); slot >= first; slot--) {
+      objects.deleteForReuse(witnessOf(slot));
       objects.deleteForReuse(path(slot));
       if (slot % SIZE == 0) {
         objects.deleteForReuse(prefixOf(slot));
@@ -67,10 +72,34 @@ public record Epochs(ObjectStore objects, String log) {
     throw noEntries();
   }
 
-  /** Returns the last slot that is listed, or -1. */
+  /** Returns the last slot that is listed, or whose witness is, or -1. */
   long lastListed() {
     long epoch = lastNumberIn(log);
-    return epoch < 0 ? -1 : lastNumberIn(prefixOf(epoch));
+    return epoch < 0
+        ? -1
+        : objects.list(prefixOf(epoch)).stream()
+            .map(SLOT_OR_WITNESS::matcher)
+            .filter(Matcher::matches)
+            .mapToLong(name -> Long.parseLong(name.group(1)))
+            .max()
+            .orElse(-1);
+  }
+
+  String witnessOf(long slot) {
+    return path(slot) + ".won";
+  }
+
+  /** Says why the last entry cannot be found. */
+  DamagedFileException noLastEntry() {
+    long slot = lastListed();
+    return slot < 0 || objects.size(witnessOf(slot)).isEmpty()
+        ? noEntries()
+        : new DamagedFileException(
+            new DamagedFileException(path(slot), "it is missing, and had confirmed batches"),
+            """
+            If no copy of it is left, delete %s, and have the producers send again what \
+            `deltaforge batches` then lacks."""
+                .formatted(slot % SIZE == 0 ? prefixOf(slot) : witnessOf(slot)));
   }
 
   /** Deletes the epochs that lie wholly before {@code slot}, oldest first. */

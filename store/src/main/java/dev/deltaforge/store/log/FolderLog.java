@@ -150,7 +150,7 @@ final class FolderLog extends SlotLog {
         return new Seen(slot, stamp.getAsLong());
       }
     }
-    throw epochs.noEntries();
+    throw epochs.noLastEntry();
   }
 
   private boolean startEpoch(long slot, byte[] entry) {

@@ -89,7 +89,7 @@ final class ObjectLog extends SlotLog {
     }
     // Another store at this place has its logs under another prefix.
     guard.check();
-    throw epochs.noEntries();
+    throw epochs.noLastEntry();
   }
 
   /** These looks are in no order, so a drop that falls between them is seen only the next time. */

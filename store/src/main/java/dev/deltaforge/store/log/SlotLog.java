@@ -136,6 +136,11 @@ abstract class SlotLog implements CommitLog {
   }
 
   @Override
+  public void leaveWitness(long number) {
+    epochs.objects().putIfAbsent(epochs.witnessOf(number), new byte[0]);
+  }
+
+  @Override
   public long firstSpared(long number) {
     return Epochs.epochOf(number);
   }

@@ -98,6 +98,11 @@ final class FormatUpgrade {
     }
 
     @Override
+    public void leaveWitness(long number) {
+      log.leaveWitness(number);
+    }
+
+    @Override
     public long knownHead() {
       return log.knownHead();
     }

@@ -1,5 +1,6 @@
 package dev.deltaforge.store.metadata;
 
+import org.slf4j.LoggerFactory;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Folders;
@@ -294,8 +295,20 @@ final class GroupCommitter {
             == CommitLog.Outcome.WON;
     if (won) {
       tail.appended(slot, entry);
+      if (!batches.isEmpty()) {
+        leaveWitness(slot);
+      }
     }
     return won;
+  }
+
+  private void leaveWitness(long slot) {
+    try {
+      log.leaveWitness(slot);
+    } catch (DeltaForgeException e) {
+      // The batches are accepted, and their producers must be told so.
+      LoggerFactory.getLogger(GroupCommitter.class).debug("Entry {} has no witness.", slot, e);
+    }
   }
 
   /** A batch or a refusal that waits for its entry. */
