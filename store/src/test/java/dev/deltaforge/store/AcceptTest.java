@@ -118,8 +118,8 @@ class AcceptTest extends OnAnyDisk {
 
     assertThat(submit(store, "b")).isEqualTo(new Accepted(1, false));
     assertThat(run(store).number()).isOne();
-    // In a bucket the run also tries twice to mark the store as an original.
-    assertThat(storage.faults().struck()).isEqualTo(storage.folders().isPresent() ? 2 : 4);
+    // Two entries and a witness. In a bucket the run also tries twice to mark the original.
+    assertThat(storage.faults().struck()).isEqualTo(storage.folders().isPresent() ? 3 : 5);
   }
 
   @Test

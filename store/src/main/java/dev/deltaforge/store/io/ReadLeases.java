@@ -90,18 +90,24 @@ final class ReadLeases {
   /** Loaded on first use, and held so that it is not closed again. */
   private static final class Libc {
     private static final String FOLDER = "jna.tmpdir";
+    private static final String SEARCH_PATH = "jna.platform.library.path";
     static final NativeLibrary LIBRARY = load();
 
     /** Leaves the system's properties as they were, since jobs read them. */
     private static NativeLibrary load() {
       List<String> unset =
-          Stream.of(FOLDER, "jna.loaded", "jna.platform.library.path", "jnidispatch.path")
+          Stream.of(FOLDER, "jna.loaded", SEARCH_PATH, "jnidispatch.path")
               .filter(name -> System.getProperty(name) == null)
               .toList();
       try {
         // The home of a user without a name is "?", which JNA would make in the current folder.
         if (unset.contains(FOLDER) && !System.getProperty("user.home", "").startsWith("/")) {
           System.setProperty(FOLDER, System.getProperty("java.io.tmpdir"));
+        }
+        // Otherwise JNA runs ldconfig. Java 17 crashes on a class archive that was saved by a JVM
+        // with the guard after it started a process.
+        if (unset.contains(SEARCH_PATH)) {
+          System.setProperty(SEARCH_PATH, "");
         }
         return NativeLibrary.getProcess();
       } finally {

@@ -15,7 +15,7 @@ import java.util.function.UnaryOperator;
 public record Epochs(ObjectStore objects, String log) {
   static final int SIZE = 32;
 
-  private static final Pattern SLOT_OR_WITNESS = Pattern.compile("([0-9]{1,18})(\\.won)?");
+  private static final Pattern SLOT_OR_WITNESS = Pattern.compile("(?:\\.won-)?([0-9]{1,18})");
 
   /**
    * A listing can miss every entry if old epochs go and new ones come meanwhile, so it is tried
@@ -41,7 +41,6 @@ public record Epochs(ObjectStore objects, String log) {
    */
   public void truncate(long first) {
     for (long slot = lastListed(); slot >= first; slot--) {
-      objects.deleteForReuse(witnessOf(slot));
       objects.deleteForReuse(path(slot));
       if (slot % SIZE == 0) {
         objects.deleteForReuse(prefixOf(slot));
@@ -85,8 +84,9 @@ public record Epochs(ObjectStore objects, String log) {
             .orElse(-1);
   }
 
+  /** A backup leaves out such names, and records its logs' ends instead. */
   String witnessOf(long slot) {
-    return path(slot) + ".won";
+    return prefixOf(slot) + "/.won-" + slot;
   }
 
   /** Says why the last entry cannot be found. */
