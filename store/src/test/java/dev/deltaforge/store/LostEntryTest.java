@@ -17,7 +17,10 @@ class LostEntryTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @CsvSource({"3, logs/batches/0/3, logs/batches/0/.won-3", "32, logs/batches/32/32, logs/batches/32"})
+  @CsvSource({
+    "3, logs/batches/0/3, logs/batches/0/.won-3",
+    "32, logs/batches/32/32, logs/batches/32"
+  })
   void theLossOfTheNewestEntryStopsWorkUntilItIsAccepted(int batches, String entry, String wayOut)
       throws IOException {
     try (Store store = Store.create(new LocalStorage(folder), 2)) {

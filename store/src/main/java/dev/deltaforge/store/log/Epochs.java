@@ -1,11 +1,11 @@
 package dev.deltaforge.store.log;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.io.ObjectStore;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Where a log's entries lie: a <em>slot</em> is the path of one entry, and an <em>epoch</em> is a

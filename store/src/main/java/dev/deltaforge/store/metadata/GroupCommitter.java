@@ -1,6 +1,5 @@
 package dev.deltaforge.store.metadata;
 
-import org.slf4j.LoggerFactory;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Folders;
@@ -28,6 +27,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.slf4j.LoggerFactory;
 
 /**
  * Appends to the batch log, one entry for all the batches and refusals that are waiting.
