@@ -16,7 +16,7 @@ The store's consumer only holds back clean-up. These options were reasoned about
 | The version's number as OpenSearch's external version | A rebuilt store counts from 1 again, and a reload repeats a version. |
 | After a crash between versions 5 and 7, send the changes from 5 to 9 | A key that 7 changed and 9 changed back is not among them, and keeps 7's row. |
 | Finish 5 to 7 first | A row of version 7 that the target refuses then stops the sink for good. So the next step sends both 5 to 9 and 7 to 9. |
-| Real deletes in OpenSearch | It forgets their versions after a minute, and a late write then brings the document back. |
+| Real deletes in OpenSearch | It forgets their versions after a minute, and a late write then brings the document back. They needed [another fence](opensearch-deletes.md). |
 | Prepared transactions for PostgreSQL's writers | They are off by default, and do not commit at one instant. Staging tables serve small and large steps alike. |
 | Always swap a reloaded table by renaming | That loses views, grants and indexes. A load with the same columns is merged instead, in the same one transaction. |
 | Let the target find a key that is not unique | With external versions OpenSearch cannot. So each new key is looked up in the version's table. |

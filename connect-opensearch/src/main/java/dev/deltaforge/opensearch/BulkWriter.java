@@ -1,5 +1,9 @@
 package dev.deltaforge.opensearch;
 
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.DeltaForgeException;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,8 +21,9 @@ import java.util.List;
 import java.util.UUID;
 
 /**
- * Sends rows in bulk requests, each with its step's number as its external version. A delete writes
- * a tombstone, because OpenSearch forgets a deleted document's version after a minute.
+ * Sends rows in bulk requests. It learns the revision of each key's document, checks that its step
+ * is still under way, and then writes over those revisions. A later step rewrites each key for which
+ * this one has another row, so a request that arrives after that fails.
  */
 final class BulkWriter implements Sink.Writer {
   private static final int BULK_BYTES = 2 << 20;
@@ -26,31 +31,24 @@ final class BulkWriter implements Sink.Writer {
   private static final String HASHED = "sha256:";
   private static final int MOST_TRIES = 10;
   private static final long FIRST_PAUSE_MILLIS = 100;
-  private static final byte[] TOMBSTONE =
-      "{\"%s\":true}".formatted(Mappings.TOMBSTONE).getBytes(UTF_8);
-  private static final byte[] BEFORE_ID = "{\"index\":{\"_id\":".getBytes(UTF_8);
+  private static final int BYTES_OF_AN_ACTION = 64;
 
-  private final SearchCluster cluster;
-  private final String path;
+  private final Documents documents;
+  private final Permit permit;
   private final Step step;
   private final boolean hasPlainId;
-  private final byte[] afterId;
-  private final ByteArrayOutputStream lines = new ByteArrayOutputStream();
 
-  /** Where each document ends in {@link #lines}. */
-  private List<Integer> ends = new ArrayList<>();
+  /** The sources that are yet to be written, by id. That of a deleted key is null. */
+  private final Map<String, byte[]> waiting = new LinkedHashMap<>();
 
-  BulkWriter(SearchCluster cluster, String alias, SinkTable table, Step step) {
-    this.cluster = cluster;
+  private long waitingBytes;
+
+  BulkWriter(Documents documents, Permit permit, SinkTable table, Step step) {
+    this.documents = documents;
+    this.permit = permit;
     this.step = step;
-    path = "/" + alias + "/_bulk?require_alias=true&filter_path=items.*.status,items.*.error";
     hasPlainId =
         table.keyFields() == 1 && !SinkTable.isOptional(table.shape().fields().get(0).shape());
-    // A second writer of the same rows has the same version.
-    afterId =
-        ",\"version\":%d,\"version_type\":\"external_gte\"}}\n"
-            .formatted(step.number())
-            .getBytes(UTF_8);
   }
 
   @Override
@@ -60,7 +58,7 @@ final class BulkWriter implements Sink.Writer {
 
   @Override
   public void delete(SinkRow row) throws Exception {
-    add(row, TOMBSTONE);
+    add(row, null);
   }
 
   @Override
@@ -70,13 +68,10 @@ final class BulkWriter implements Sink.Writer {
   }
 
   private void add(SinkRow row, byte[] source) throws Exception {
-    lines.write(BEFORE_ID);
-    lines.write(SearchCluster.JSON.writeValueAsBytes(idOf(row)));
-    lines.write(afterId);
-    lines.write(source);
-    lines.write('\n');
-    ends.add(lines.size());
-    if (lines.size() >= BULK_BYTES) {
+    String id = idOf(row);
+    waiting.put(id, source);
+    waitingBytes += BYTES_OF_AN_ACTION + id.length() + (source == null ? 0L : source.length);
+    if (waitingBytes >= BULK_BYTES) {
       flush();
     }
   }
@@ -97,37 +92,20 @@ final class BulkWriter implements Sink.Writer {
   }
 
   private void flush() throws IOException, InterruptedException {
-    for (int tries = 0; !ends.isEmpty(); tries++) {
-      if (tries > 0) {
+    for (int tries = 0; !waiting.isEmpty(); tries++) {
+      if (tries == MOST_TRIES) {
+        throw new DeltaForgeException(
+            ErrorCode.UNAVAILABLE,
+            "OpenSearch is too busy to take rows for '%s', or cannot read them.".formatted(documents.alias()));
+      } else if (tries > 0) {
         Thread.sleep(FIRST_PAUSE_MILLIS << (tries - 1));
       }
-      send(/* isLastTry= */ tries == MOST_TRIES - 1);
-    }
-  }
-
-  /** Keeps only the documents for which the cluster was too busy. */
-  private void send(boolean isLastTry) throws IOException {
-    byte[] body = lines.toByteArray();
-    SearchCluster.Answer answer = cluster.send("POST", path, body);
-    if (answer.status() == SearchCluster.BUSY && !isLastTry) {
-      return;
-    }
-    JsonNode items = cluster.bodyOf(answer).required("items");
-    List<Integer> sent = ends;
-    ends = new ArrayList<>();
-    lines.reset();
-    for (int i = 0; i < sent.size(); i++) {
-      JsonNode item = items.required(i).required("index");
-      int status = item.required("status").asInt();
-      if (status == SearchCluster.BUSY && !isLastTry) {
-        int start = i == 0 ? 0 : sent.get(i - 1);
-        lines.write(body, start, sent.get(i) - start);
-        ends.add(lines.size());
-      } else if (status == SearchCluster.CONFLICT) {
+      List<Documents.Revision> revisions = documents.reserve(waiting.keySet());
+      if (!permit.holds()) {
         throw step.overtaken();
-      } else if (status >= 300) {
-        throw cluster.failure(new SearchCluster.Answer(status, item.path("error").toString()));
       }
+      documents.replace(revisions, waiting::get).forEach(waiting::remove);
     }
+    waitingBytes = 0;
   }
 }

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
-/** Keeps a sink's checkpoint as the only document of an index. */
+/** Keeps a sink's checkpoint as a document in an index of its own. */
 record CheckpointDocument(SearchCluster cluster, String index) {
   private static final String FIELD = "checkpoint";
   private static final String INDEXES = "indexes";
@@ -33,9 +33,6 @@ record CheckpointDocument(SearchCluster cluster, String index) {
     if (!Objects.equals(expected, document.map(CheckpointDocument::textOf).orElse(null))) {
       throw step.overtaken();
     }
-    if (document.isEmpty()) {
-      createIndex();
-    }
     String condition =
         document
             .map(
@@ -54,7 +51,11 @@ record CheckpointDocument(SearchCluster cluster, String index) {
     cluster.bodyOf(answer);
   }
 
-  private void createIndex() throws IOException {
+  Permit permitOf(String begun) {
+    return new Permit(cluster, index, begun);
+  }
+
+  void createIndex() throws IOException {
     Map<String, String> settings = new HashMap<>(Identities.DURABLE);
     settings.putAll(Map.of("number_of_shards", "1", "auto_expand_replicas", "0-2"));
     SearchCluster.Answer answer =

@@ -40,7 +40,14 @@ final class Mappings {
     JsonNode mapping = SearchCluster.JSON.valueToTree(Map.of("properties", properties));
     leaveOut(
         mapping, cluster.ask("GET", "/" + index + "/_mapping", null).path(index).path("mappings"));
-    cluster.ask("PUT", "/" + index + "/_mapping", mapping);
+    SearchCluster.Answer answer = cluster.send("PUT", "/" + index + "/_mapping", mapping);
+    if (answer.status() == 400) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "OpenSearch refuses a field of table '%s'. Rename it with @Named, or leave it out with --fields. %.1000s"
+              .formatted(table.name(), answer.body()));
+    }
+    cluster.bodyOf(answer);
   }
 
   /** Removes from an object's mapping each leaf that is mapped already. */

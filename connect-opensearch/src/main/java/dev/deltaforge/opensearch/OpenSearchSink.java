@@ -25,16 +25,18 @@ import java.util.stream.Collectors;
  * Keeps each table in an index, behind an alias that has the table's name. Each load makes a new
  * index, whose name ends in the sink's owner and the table's generation.
  *
- * <p>Three rules stop a process that wakes in an old step. A document's external version is its
- * step's number, and a deleted key keeps a tombstone. Writers use a second alias, which goes with
- * its index, so they cannot create that index again. And a new step deletes the indexes of
- * unfinished loads, so those cannot be swapped in later.
+ * <p>Three rules stop a process that wakes in an old step. Each write of a row has {@linkplain
+ * BulkWriter a condition}. Writers use a second alias, which goes with its index, so they cannot create that index
+ * again. And a new step deletes the indexes of unfinished loads, so those cannot be swapped in later.
  *
  * <p>A snapshot takes each shard at its own moment. So the checkpoint's document has the identity
  * of each index, and a table with {@linkplain Identities another identity} is loaded again.
  */
 final class OpenSearchSink implements Sink {
-  private static final String WRITERS = ".write";
+  private static final String WRITERS = ".writers";
+
+  /** Format 6 wrote through this alias, with external versions as its only condition. */
+  private static final String OLD_WRITERS = ".write";
 
   private final SearchCluster cluster;
   private final String owner;
@@ -102,6 +104,13 @@ final class OpenSearchSink implements Sink {
     if (!planned().isDurable(checkpoint.index())) {
       cluster.ask("PUT", "/" + checkpoint.index() + "/_settings", Identities.DURABLE);
     }
+    if (step.before() == null) {
+      checkpoint.createIndex();
+    } else {
+      checkpoint.permitOf(step.before()).revoke();
+      stopOldWriters();
+    }
+    checkpoint.permitOf(step.begun()).grant();
     checkpoint.replace(step, step.before(), begun);
     dropUnfinishedLoads(step, begun);
     for (SinkTable table : loaded) {
@@ -120,7 +129,7 @@ final class OpenSearchSink implements Sink {
 
   @Override
   public Writer writer(Step step, SinkTable table) {
-    return new BulkWriter(cluster, writersAliasOf(table), table, step);
+    return new BulkWriter(documentsOf(table), checkpoint.permitOf(step.begun()), table, step);
   }
 
   @Override
@@ -130,13 +139,6 @@ final class OpenSearchSink implements Sink {
     // An index that was made after a later step began must never be swapped in.
     Saved begun =
         checkpoint.read().filter(it -> it.text().equals(step.begun())).orElseThrow(step::overtaken);
-    if (!step.tables().isEmpty()) {
-      // This also fails if an index has gone since the step was planned.
-      cluster.ask(
-          "POST",
-          step.tables().stream().map(this::indexOf).collect(joining(",", "/", "/_refresh")),
-          null);
-    }
     for (SinkTable table : step.tables()) {
       if (!now.isDurable(indexOf(table))
           || !identityOf(table, now).equals(identities.get(indexOf(table)))) {
@@ -145,6 +147,10 @@ final class OpenSearchSink implements Sink {
             "The index '%s' may have lost rows while the sink wrote to it. The next try loads it again."
                 .formatted(indexOf(table)));
       }
+    }
+    checkpoint.permitOf(step.begun()).revoke();
+    for (SinkTable table : step.changedTables()) {
+      documentsOf(table).refreshAndSweep();
     }
     List<Object> actions = new ArrayList<>();
     List<SinkTable> loaded = step.tables().stream().filter(step::loads).toList();
@@ -205,6 +211,22 @@ final class OpenSearchSink implements Sink {
     }
   }
 
+  private void stopOldWriters() throws IOException {
+    List<Object> actions = new ArrayList<>();
+    for (Index index : ownIndexes(planned().indexes())) {
+      String name = index.name();
+      if (planned().indexes().path(name).path("aliases").has(name + OLD_WRITERS)) {
+        actions.add(Map.of("remove", Map.of("index", name, "alias", name + OLD_WRITERS)));
+        actions.add(Map.of("add", Map.of("index", name, "alias", name + WRITERS)));
+      }
+    }
+    applyAtOnce(actions);
+  }
+
+  private Documents documentsOf(SinkTable table) {
+    return new Documents(cluster, writersAliasOf(table));
+  }
+
   private void applyAtOnce(List<Object> actions) throws IOException {
     if (!actions.isEmpty()) {
       cluster.ask("POST", "/_aliases", Map.of("actions", actions));
@@ -262,7 +284,7 @@ final class OpenSearchSink implements Sink {
   private Optional<Index> ifOwn(Map.Entry<String, JsonNode> index) {
     Matcher name = ownName.matcher(index.getKey());
     JsonNode aliases = index.getValue().path("aliases");
-    return name.matches() && aliases.has(name.group() + WRITERS)
+    return name.matches() && (aliases.has(name.group() + WRITERS) || aliases.has(name.group() + OLD_WRITERS))
         ? Optional.of(
             new Index(
                 name.group(),

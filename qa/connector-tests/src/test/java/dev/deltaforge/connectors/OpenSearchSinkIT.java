@@ -1,5 +1,6 @@
 package dev.deltaforge.connectors;
 
+import dev.deltaforge.api.codec.Named;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
-  /** The server forgets deletes at once, so only a tombstone can stop a late write. */
+  /** The server forgets deletes at once, so their versions cannot stop a late write. */
   @Override
   OpenSearchServer start(Path home) throws Exception {
     var started = new OpenSearchServer(home);
@@ -23,12 +24,52 @@ class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
 
   @Override
   int messagesUntilRowsAreSent() {
-    return 6;
+    return 11;
   }
 
   @Override
   void whileAStepIsUnfinished() throws Exception {
     assertThat(server.rows(name + "books")).isNotEmpty();
+  }
+
+  @Test
+  void neitherADeletedKeyNorAnEarlierTombstoneIsFoundByItsId() throws Exception {
+    add();
+    library.publish("a", "red", "b", "hen");
+    sync(false);
+    server.ask("PUT", "/" + name + "books/_doc/c", "{\"deltaforge_deleted\": true}");
+    library.publish("b", null);
+
+    syncAndCompare();
+
+    assertThat(server.ask("POST", "/" + name + "books/_mget", "{\"ids\": [\"a\", \"b\", \"c\"]}").findValuesAsText("found"))
+        .containsExactly("true", "false", "false");
+  }
+
+  @Test
+  void takesMoreTablesThanOneUrlCanName() throws Exception {
+    library.deploy(
+        "many",
+        (pipeline, books) -> {
+          for (int i = 0; i < 50; i++) {
+            pipeline.output("t".repeat(56) + i, books, "id");
+          }
+        });
+    add();
+    library.publish("a", "red");
+    syncAndCompare();
+  }
+
+  @Test
+  void aReservedFieldIsRefusedWithItsTable() throws Exception {
+    record Export(@Named("_id") String id) {}
+    library.deploy(
+        "export",
+        (pipeline, books) -> pipeline.output("export", books.map(Export.class, it -> new Export(it.id())), "_id"));
+    add();
+    library.publish("a", "red");
+
+    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("'export'", "_id", "@Named");
   }
 
   @Test

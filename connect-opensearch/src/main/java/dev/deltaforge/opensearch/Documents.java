@@ -1,0 +1,135 @@
+package dev.deltaforge.opensearch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * The documents of one index. A row is only ever written over a {@link Revision} that its writer
+ * has seen, so a late request changes nothing that was written or deleted since. A key without a
+ * document first gets a tombstone, which searches do not show, and anybody may delete.
+ */
+record Documents(SearchCluster cluster, String alias) {
+  private static final byte[] TOMBSTONE =
+      "{\"%s\":true}".formatted(Mappings.TOMBSTONE).getBytes(UTF_8);
+  private static final int SWEPT_AT_ONCE = 1000;
+
+  /** One write of a document. No later write has the same numbers. */
+  record Revision(String id, long sequence, long term) {
+    static Revision of(JsonNode answer) {
+      return new Revision(
+          answer.required("_id").asText(),
+          answer.required("_seq_no").asLong(),
+          answer.required("_primary_term").asLong());
+    }
+  }
+
+  /** Gives each id a document, and returns their revisions, but for those that need another try. */
+  List<Revision> reserve(Collection<String> ids) throws IOException {
+    var lines = new ByteArrayOutputStream();
+    for (String id : ids) {
+      add(lines, Map.of("create", Map.of("_id", id, "pipeline", "_none")), TOMBSTONE);
+    }
+    List<Revision> revisions = new ArrayList<>();
+    List<String> taken = new ArrayList<>();
+    for (JsonNode item : bulk(lines)) {
+      if (statusOf(item) == SearchCluster.CONFLICT) {
+        taken.add(item.required("_id").asText());
+      } else if (statusOf(item) != SearchCluster.BUSY) {
+        revisions.add(Revision.of(item));
+      }
+    }
+    revisions.addAll(find(taken));
+    return revisions;
+  }
+
+  /** Replaces each revision, or deletes it if its source is null. Returns the ids that are done. */
+  List<String> replace(List<Revision> revisions, Function<String, byte[]> sources)
+      throws IOException {
+    var lines = new ByteArrayOutputStream();
+    for (Revision it : revisions) {
+      byte[] source = sources.apply(it.id());
+      Object condition = Map.of("_id", it.id(), "if_seq_no", it.sequence(), "if_primary_term", it.term());
+      add(lines, Map.of(source == null ? "delete" : "index", condition), source);
+    }
+    return bulk(lines).stream()
+        .filter(item -> statusOf(item) < 300)
+        .map(item -> item.required("_id").asText())
+        .toList();
+  }
+
+  /** Shows all rows to searches, and deletes the tombstones that writers have left. */
+  void refreshAndSweep() throws IOException {
+    Object search =
+        Map.of(
+            "query", Map.of("term", Map.of(Mappings.TOMBSTONE, true)),
+            "size", SWEPT_AT_ONCE,
+            "_source", false,
+            "seq_no_primary_term", true);
+    List<Revision> found;
+    do {
+      cluster.ask("POST", "/" + alias + "/_refresh", null);
+      JsonNode hits = cluster.ask("POST", "/" + alias + "/_search", search).at("/hits/hits");
+      found = hits.valueStream().map(Revision::of).toList();
+    } while (!replace(found, id -> null).isEmpty());
+  }
+
+  private List<Revision> find(List<String> ids) throws IOException {
+    if (ids.isEmpty()) {
+      return List.of();
+    }
+    SearchCluster.Answer answer =
+        cluster.send("POST", "/" + alias + "/_mget?_source=false", Map.of("ids", ids));
+    return answer.status() == SearchCluster.BUSY
+        ? List.of()
+        : cluster.bodyOf(answer).required("docs").valueStream()
+            .filter(it -> it.path("found").asBoolean())
+            .map(Revision::of)
+            .toList();
+  }
+
+  /** Throws unless each action succeeded, met a conflict, or found the cluster busy. */
+  private List<JsonNode> bulk(ByteArrayOutputStream lines) throws IOException {
+    if (lines.size() == 0) {
+      return List.of();
+    }
+    SearchCluster.Answer answer =
+        cluster.send(
+            "POST",
+            "/%s/_bulk?require_alias=true&filter_path=items.*.status,items.*.error,items.*._id,items.*._seq_no,items.*._primary_term"
+                .formatted(alias),
+            lines.toByteArray());
+    if (answer.status() == SearchCluster.BUSY) {
+      return List.of();
+    }
+    List<JsonNode> items =
+        cluster.bodyOf(answer).required("items").valueStream().flatMap(JsonNode::valueStream).toList();
+    for (JsonNode item : items) {
+      int status = statusOf(item);
+      if (status >= 300 && status != SearchCluster.CONFLICT && status != SearchCluster.BUSY) {
+        throw cluster.failure(new SearchCluster.Answer(status, item.path("error").toString()));
+      }
+    }
+    return items;
+  }
+
+  private static int statusOf(JsonNode item) {
+    return item.required("status").asInt();
+  }
+
+  private static void add(ByteArrayOutputStream lines, Object action, byte[] source) throws IOException {
+    lines.write(SearchCluster.JSON.writeValueAsBytes(action));
+    lines.write('\n');
+    if (source != null) {
+      lines.write(source);
+      lines.write('\n');
+    }
+  }
+}
