@@ -182,16 +182,16 @@ class BundleIT {
   @Test
   void aSecretReachesOnlyACostlyMapAndIsNeverStored() throws Exception {
     compileCostly(
-        "if (text.equals(\"1\")) throw new IOException(\"bad key \" + System.getenv(\"KEY\")); return \"\" + System.getenv(\"KEY\").length();");
-    String key = "KEY=hunter2";
+        "if (text.equals(\"1\")) throw new IOException(\"bad key \" + System.getenv(\"KEY\") + java.net.URLEncoder.encode(System.getenv(\"KEY\"), \"UTF-8\")); return \"\" + System.getenv(\"KEY\").length();");
+    String key = "KEY=hunter2+";
     elsewhere(key, arguments("init", "--secret=KEY")).succeeded();
     submit();
     Cli.run("run", store).failed(1, "without the secret KEY");
     elsewhere(key, "run", store).succeeded();
-    assertThat(labels()).containsExactly("7");
+    assertThat(labels()).containsExactly("8");
 
     submit();
-    elsewhere(key, "run", store).failed(1, "bad key $KEY");
+    elsewhere(key, "run", store).failed(1, "bad key $KEY$KEY");
     for (Path file : filesUnder(store, "")) {
       assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)).doesNotContain("hunter2");
     }

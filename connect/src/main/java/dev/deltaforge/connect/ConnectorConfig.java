@@ -1,5 +1,6 @@
 package dev.deltaforge.connect;
 
+import dev.deltaforge.errors.Secrets;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
@@ -7,9 +8,9 @@ import java.io.Serializable;
 import java.util.Optional;
 
 /**
- * A connector's definition with its password. Tasks carry it to the workers, and it is never saved.
+ * A connector's definition with its password. The password is never saved.
  *
- * @param password null if the environment has none
+ * @param password null if the environment has none for the definition's URLs
  */
 public record ConnectorConfig(ConnectorSpec spec, String password) implements Serializable {
   private static final int LONGEST_MESSAGE = 2000;
@@ -30,9 +31,7 @@ public record ConnectorConfig(ConnectorSpec spec, String password) implements Se
       code = known.code();
       message = known.getMessage();
     }
-    if (password != null && !password.isEmpty()) {
-      message = message.replace(password, "***");
-    }
+    message = Secrets.mask(message, password, "***");
     var clean =
         new DeltaForgeException(
             code, message.substring(0, Math.min(message.length(), LONGEST_MESSAGE)));

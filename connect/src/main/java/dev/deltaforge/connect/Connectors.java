@@ -149,10 +149,10 @@ public final class Connectors implements AutoCloseable {
   }
 
   private synchronized RunningConnector runningOf(ConnectorSpec spec) {
-    var config = new ConnectorConfig(spec, environment.apply(spec.passwordVariable()));
+    var grant = new PasswordGrant(spec, environment);
     RunningConnector connector =
         running.computeIfAbsent(
-            spec, same -> new RunningConnector(config, factoryOf(spec).create(config), registry));
+            spec, same -> new RunningConnector(grant, factoryOf(spec).create(grant.config()), registry));
     if (closed) {
       connector.stop();
     }

@@ -22,6 +22,7 @@ final class RunningConnector {
   /** So a long load that is refused at its end does not keep the workers busy for ever. */
   private static final int REST_TO_WORK = 4;
 
+  private final PasswordGrant grant;
   private final ConnectorConfig config;
   private final ConnectorSpec spec;
   private final Connector connector;
@@ -31,8 +32,9 @@ final class RunningConnector {
   private final AtomicInteger failuresInARow = new AtomicInteger();
   private volatile boolean stopped;
 
-  RunningConnector(ConnectorConfig config, Connector connector, ConnectorRegistry registry) {
-    this.config = config;
+  RunningConnector(PasswordGrant grant, Connector connector, ConnectorRegistry registry) {
+    this.grant = grant;
+    this.config = grant.config();
     this.spec = config.spec();
     this.connector = connector;
     this.registry = registry;
@@ -44,7 +46,7 @@ final class RunningConnector {
       order.spend();
     } catch (Throwable e) {
       // Spark does not declare its checked exceptions, and a module may lack a class.
-      DeltaForgeException failure = config.withoutPassword(e);
+      DeltaForgeException failure = grant.explain(config.withoutPassword(e));
       if (!stopped) {
         LOG.warn(
             "The {} '{}' is behind ({} failures in a row). {}",

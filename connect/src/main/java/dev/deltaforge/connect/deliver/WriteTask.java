@@ -22,7 +22,7 @@ import java.util.concurrent.Callable;
  * @param store its location
  */
 record WriteTask(
-    int shard, SinkAddress address, Step step, List<StepPlanner.Feed> feeds, String store)
+    int shard, SealedAddress sealed, Step step, List<StepPlanner.Feed> feeds, String store)
     implements Task<WriteTask.Result> {
   private static final int ROWS_BETWEEN_CHECKS = 1024;
 
@@ -36,6 +36,7 @@ record WriteTask(
 
   Result write(FileIO files, Runnable checkWanted) {
     var result = new Result(new ArrayList<>(), new ArrayList<>());
+    SinkAddress address = sealed.unseal(store);
     try (Sink sink = address.open()) {
       for (StepPlanner.Feed feed : feeds) {
         String table = feed.table().name();

@@ -1,5 +1,7 @@
 package dev.deltaforge.connectors;
 
+import static java.util.stream.Collectors.joining;
+import java.util.function.UnaryOperator;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -52,6 +54,9 @@ final class Library implements AutoCloseable {
   final AtomicInteger stages = new AtomicInteger();
   private JobCode job;
   final LocalService service;
+
+  /** The URLs that a password is meant for, or null for those of all connectors. */
+  String passwordFor;
 
   Library(Path folder) {
     this.folder = folder;
@@ -131,7 +136,7 @@ final class Library implements AutoCloseable {
             () -> job,
             /* largeBytes= */ 100_000);
     try (var connectors =
-        new Connectors(store, Map.of(ConnectorSpec.Kind.SINK, sinks), variable -> password)) {
+        new Connectors(store, Map.of(ConnectorSpec.Kind.SINK, sinks), environment(password))) {
       return connectors.sync(
           ConnectorSpec.Kind.SINK, sink, reload ? Resume.RELOAD : Resume.NONE, Revisions.ALL_SEEN);
     }
@@ -146,9 +151,17 @@ final class Library implements AutoCloseable {
                 Map.of(
                     ConnectorSpec.Kind.SOURCE,
                     new Sources(store, () -> job, () -> ingest, Optional::empty, location -> null)),
-                variable -> password)) {
+                environment(password))) {
       connectors.sync(ConnectorSpec.Kind.SOURCE, source, Resume.NONE, Revisions.ALL_SEEN);
     }
+  }
+
+  private UnaryOperator<String> environment(String password) {
+    String urls =
+        passwordFor != null
+            ? passwordFor
+            : store.consumers().registry().connectors().values().stream().map(it -> it.spec().url()).collect(joining(" "));
+    return variable -> variable.endsWith("_FOR") ? urls : password;
   }
 
   /** Exports the newest version, and returns the rows by table. */

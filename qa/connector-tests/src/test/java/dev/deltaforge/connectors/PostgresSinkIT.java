@@ -1,5 +1,6 @@
 package dev.deltaforge.connectors;
 
+import dev.deltaforge.protocol.ConnectorSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -44,6 +45,30 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     String unmatched =
         "SELECT 1 FROM %1$sbooks FULL JOIN %1$swords ON text = word WHERE text IS NULL OR word IS NULL";
     assertThat(server.sql(unmatched.formatted(name))).isEmpty();
+  }
+
+  @Test
+  void aPasswordGoesOnlyToTheUrlThatItIsMeantFor() throws Exception {
+    add();
+    library.publish("a", "red");
+    String url = server.url(gate.port());
+    for (String other : List.of("", server.url(server.port), url + "&ssl=true")) {
+      library.passwordFor = other;
+      assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("no password was provided", "_PASSWORD_FOR='" + url + "'");
+    }
+    library.passwordFor = server.url(server.port) + " " + url;
+    syncAndCompare();
+  }
+
+  @Test
+  void aUrlCannotNameAClassButTheDriversOwnForTls() {
+    String url = server.url(server.port);
+    for (String parameter :
+        List.of("socketFactory", "sslfactory", "sslhostnameverifier", "authenticationPluginClassName", "xmlFactoryFactory", "connectExecutor")) {
+      var spec = ConnectorSpec.sink(name, url + "&" + parameter + "=example.Other");
+      assertThatThrownBy(() -> library.service.addConnector(spec, null)).hasMessageContaining(parameter);
+    }
+    library.service.addConnector(ConnectorSpec.sink(name, url + "&sslfactory=org.postgresql.ssl.DefaultJavaSSLFactory"), null);
   }
 
   @Test

@@ -13,12 +13,19 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  * A store with every kind of source and sink, as one build's command drives it. The README of
  * {@code qa/released-stores} describes its archive.
  */
-record ReleasedConnectors(Path command) {
+final class ReleasedConnectors {
   /** Iceberg's files and a store's connectors name their folders, so this one is fixed. */
   static final Path HOME = Path.of("/tmp/deltaforge-released-connectors");
 
   static final Path STORE = HOME.resolve("store");
   static final Path UPSTREAM = HOME.resolve("upstream");
+
+  private final Path command;
+  String databaseUrl = "";
+
+  ReleasedConnectors(Path command) {
+    this.command = command;
+  }
 
   /** Takes a built source tree of a release, and the archive to write. */
   public static void main(String[] arguments) throws Exception {
@@ -64,6 +71,8 @@ record ReleasedConnectors(Path command) {
             "-Xmx1g -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1",
             "DELTAFORGE_SINK_DATABASE_PASSWORD",
             PostgresServer.PASSWORD,
+            "DELTAFORGE_SINK_DATABASE_PASSWORD_FOR",
+            databaseUrl,
             "XDG_STATE_HOME",
             HOME.resolve("state").toString());
     return Shell.attempt(environment, words).output();
@@ -106,7 +115,8 @@ record ReleasedConnectors(Path command) {
             (name, from) -> run("source", "add", STORE, name, "--from", from, "--input", name));
     run("sink", "add", STORE, "lake", "--to", "iceberg:" + HOME.resolve("lake"));
     run("sink", "add", STORE, "search", "--to", search.url(search.port));
-    run("sink", "add", STORE, "database", "--to", database.url(database.port));
+    databaseUrl = database.url(database.port);
+    run("sink", "add", STORE, "database", "--to", databaseUrl);
   }
 
   private void submit(Path store, String input, String line) throws IOException {

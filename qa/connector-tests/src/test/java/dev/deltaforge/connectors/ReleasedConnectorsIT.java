@@ -87,6 +87,7 @@ class ReleasedConnectorsIT {
     String topic = "kafka://" + broker.address() + "/messages";
     today.run("source", "remove", STORE, "messages");
     today.run("source", "add", STORE, "messages", "--from", topic, "--input=messages");
+    today.databaseUrl = database.url(database.port);
     Map.of("search", search.url(search.port), "database", database.url(database.port))
         .forEach(
             (name, url) -> {

@@ -52,7 +52,7 @@ final class SinkLag {
     double worst = 0;
     try (TargetServer target =
         arguments[1].equals("postgres") ? new PostgresServer(home) : new OpenSearchServer(home)) {
-      cluster.start(Map.of());
+      cluster.start(Map.of("DELTAFORGE_SINK_LAG_PASSWORD_FOR", target.url(target.port)));
       Client client = Client.connect(String.join(",", cluster.servers()));
       client.addConnector(
           ConnectorSpec.sink(

@@ -27,8 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("long")
 @Timeout(value = 1200, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SinksOnAClusterIT {
-  private static final Map<String, String> ENVIRONMENT =
-      Map.of("DELTAFORGE_SINK_DB_PASSWORD", PostgresServer.PASSWORD);
   private static final List<String> SEARCHED = List.of("pages", "domains");
   private static final List<String> ALL = List.of("inlinks", "pages", "domain_terms", "domains");
 
@@ -43,6 +41,11 @@ class SinksOnAClusterIT {
   private Cluster cluster;
   private Gate gate;
   private String servers;
+  private String url;
+
+  private void startCluster() {
+    cluster.start(Map.of("DELTAFORGE_SINK_DB_PASSWORD", PostgresServer.PASSWORD, "DELTAFORGE_SINK_DB_PASSWORD_FOR", url));
+  }
 
   @Test
   void sinksEndEqualToTheExport(@TempDir Path databaseHome, @TempDir Path searchHome)
@@ -56,7 +59,8 @@ class SinksOnAClusterIT {
                 cli, folder.resolve("cluster"), new Cluster.Shape(4, 16, "now", 2), List.of())) {
       gate = opened;
       cluster = started;
-      cluster.start(ENVIRONMENT);
+      url = database.url(gate.port());
+      startCluster();
       servers = String.join(",", cluster.servers());
       cli.json("sink", "add", servers, "db", "--to", database.url(gate.port()));
       cli.json(
@@ -116,7 +120,8 @@ class SinksOnAClusterIT {
                 cli, folder.resolve("cluster"), new Cluster.Shape(4, 16, "now", 8), List.of())) {
       gate = opened;
       cluster = started;
-      cluster.start(ENVIRONMENT);
+      url = catalog.url(gate.port());
+      startCluster();
       servers = String.join(",", cluster.servers());
       cli.json("sink", "add", servers, "db", "--to", catalog.url(gate.port()));
 
@@ -174,7 +179,7 @@ class SinksOnAClusterIT {
   }
 
   private void recover() {
-    cluster.start(ENVIRONMENT);
+    startCluster();
     cli.json("sink", "sync", servers, "db");
   }
 

@@ -1,5 +1,17 @@
 package dev.deltaforge.connectors;
 
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.Stage;
+import java.io.Serializable;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.ArrayList;
+import java.util.List;
+import java.io.ObjectOutputStream;
+import java.io.ObjectInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
@@ -27,6 +39,7 @@ record TwiceRunner(Runner real, AtomicInteger stages) implements Runner {
               try {
                 if (method.getName().equals("run")) {
                   stages.incrementAndGet();
+                  arguments[0] = asSent((Stage<?>) arguments[0]);
                   try (Workflow lost = real.open(job, shards)) {
                     method.invoke(lost, arguments);
                   }
@@ -36,6 +49,18 @@ record TwiceRunner(Runner real, AtomicInteger stages) implements Runner {
                 throw e.getCause();
               }
             });
+  }
+
+  /** Returns tasks as a worker gets them, and checks that the network sees no password. */
+  private static <R extends Serializable> Stage<R> asSent(Stage<R> stage) throws IOException, ClassNotFoundException {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new ObjectOutputStream(bytes)) {
+      out.writeObject(new ArrayList<>(stage.tasks()));
+    }
+    assertThat(bytes.toString(ISO_8859_1).contains(PostgresServer.PASSWORD)).as("a task shows the password").isFalse();
+    @SuppressWarnings("unchecked")
+    var tasks = (List<Task<R>>) new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
+    return new Stage<>(stage.number(), stage.name(), stage.sendsTo(), tasks);
   }
 
   @Override

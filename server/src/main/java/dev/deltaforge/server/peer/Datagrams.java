@@ -1,5 +1,6 @@
 package dev.deltaforge.server.peer;
 
+import dev.deltaforge.store.Signer;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.deltaforge.store.io.Daemons;

@@ -1,5 +1,6 @@
 package dev.deltaforge.server.peer;
 
+import dev.deltaforge.store.Signer;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 import static dev.deltaforge.server.http.AccessRole.ANYONE;
 import static io.javalin.http.HandlerType.POST;

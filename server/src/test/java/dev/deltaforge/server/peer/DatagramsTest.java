@@ -1,5 +1,6 @@
 package dev.deltaforge.server.peer;
 
+import dev.deltaforge.store.Signer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;

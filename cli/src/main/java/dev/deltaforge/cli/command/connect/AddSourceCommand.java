@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
     name = "add",
     header = "Add a source, whose new records the store's servers then take.",
     description =
-        "Its password or token is DELTAFORGE_SOURCE_<NAME>_PASSWORD in the servers' environment.")
+        "Its password or token is DELTAFORGE_SOURCE_<NAME>_PASSWORD in the servers' environment, if ..._PASSWORD_FOR has its URL.")
 final class AddSourceCommand extends TargetCommand {
   private static final String TABLE = "deltaforge:";
 

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.operator.costly;
 
+import dev.deltaforge.errors.Secrets;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.costly.CostlyMap;
@@ -192,7 +193,7 @@ final class RetryingCaller<V, A> {
     if (loader() instanceof GuardedLoader guarded) {
       for (String secret : guarded.guard().policy().secrets()) {
         String value = System.getenv().getOrDefault(secret, "").strip();
-        text = value.isEmpty() ? text : text.replace(value, "$" + secret);
+        text = Secrets.mask(text, value, "$" + secret);
       }
     }
     return text.length() <= LONGEST_QUOTE ? text : text.substring(0, LONGEST_QUOTE) + "…";

@@ -1,4 +1,4 @@
-package dev.deltaforge.server.peer;
+package dev.deltaforge.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,7 +13,7 @@ import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /** Signs with HMAC-SHA256, or encrypts. What is signed for one purpose is worthless for another. */
-final class Signer {
+public final class Signer {
   private static final String ALGORITHM = "HmacSHA256";
 
   private static final int NONCE_BYTES = 12;
@@ -22,11 +22,11 @@ final class Signer {
 
   private final SecretKeySpec key;
 
-  Signer(byte[] secret) {
+  public Signer(byte[] secret) {
     key = new SecretKeySpec(secret, ALGORITHM);
   }
 
-  byte[] sign(String purpose, byte[] message) {
+  public byte[] sign(String purpose, byte[] message) {
     try {
       Mac mac = Mac.getInstance(ALGORITHM);
       mac.init(key);
@@ -38,24 +38,24 @@ final class Signer {
   }
 
   /** Returns a nonce, and the message so that only a holder of the secret can read or change it. */
-  byte[] encrypt(String purpose, byte[] message) {
+  public byte[] encrypt(String purpose, byte[] message) {
     return new Sealer(purpose).encrypt(message);
   }
 
   /** Returns the message, if it was encrypted for this purpose by a holder of the secret. */
-  Optional<byte[]> decrypt(String purpose, byte[] both) {
+  public Optional<byte[]> decrypt(String purpose, byte[] both) {
     return new Sealer(purpose).decrypt(both);
   }
 
   /** Does the same for one purpose. Making it costs more than a short message does. Thread-safe. */
-  final class Sealer {
+  public final class Sealer {
     private final SecretKeySpec own;
     private final Cipher cipher;
 
     /** Starts at random, and counts in its last eight bytes. */
     private final ByteBuffer nonce = ByteBuffer.allocate(NONCE_BYTES);
 
-    Sealer(String purpose) {
+    public Sealer(String purpose) {
       own = new SecretKeySpec(sign("key of " + purpose, new byte[0]), "AES");
       RANDOM.nextBytes(nonce.array());
       try {
@@ -65,7 +65,7 @@ final class Signer {
       }
     }
 
-    synchronized byte[] encrypt(byte[] message) {
+    public synchronized byte[] encrypt(byte[] message) {
       int counter = NONCE_BYTES - Long.BYTES;
       nonce.putLong(counter, nonce.getLong(counter) + 1);
       byte[] both = Arrays.copyOf(nonce.array(), NONCE_BYTES + message.length + TAG_BYTES);
@@ -77,7 +77,7 @@ final class Signer {
       }
     }
 
-    synchronized Optional<byte[]> decrypt(byte[] both) {
+    public synchronized Optional<byte[]> decrypt(byte[] both) {
       if (both == null || both.length < NONCE_BYTES + TAG_BYTES) {
         return Optional.empty();
       }
