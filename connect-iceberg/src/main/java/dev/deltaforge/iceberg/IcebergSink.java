@@ -123,7 +123,7 @@ final class IcebergSink implements Sink {
     // Nothing is made if any name is taken.
     step.tables().forEach(table -> requireFreeNames(nameOf(table), step.version()));
     boolean followsAFailure = note(CHECKPOINT).isPresent() && note(DECISION).isEmpty();
-    if (step.before() == null) {
+    if (step.before() == null || step.tables().stream().anyMatch(step::loads)) {
       prepare(
           checkpointTable,
           new Schema(Types.NestedField.optional(1, "none", Types.BooleanType.get())));

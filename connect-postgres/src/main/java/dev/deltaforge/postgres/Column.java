@@ -1,5 +1,7 @@
 package dev.deltaforge.postgres;
 
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.connect.sink.SinkTable;
 import java.util.List;
@@ -20,7 +22,17 @@ record Column(String name, String type, boolean isOptional) {
   private static final Set<String> LOOSELY_EQUAL =
       Set.of("numeric", "real", "double precision", JSON);
 
+  private static final Set<String> RESERVED = Set.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
+
   static List<Column> of(SinkTable table) {
+    for (Shape.Field field : table.shape().fields()) {
+      if (RESERVED.contains(field.name())) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            "PostgreSQL reserves the name of the field '%s' of table '%s'. Rename it with @Named, or leave it out with --fields."
+                .formatted(field.name(), table.name()));
+      }
+    }
     return table.shape().fields().stream()
         .map(
             it ->

@@ -34,6 +34,12 @@ final class CopyWriter implements Sink.Writer {
       DateTimeFormatter.ofPattern("yyy-MM-dd HH:mm:ss.SSSSSSx G", Locale.US)
           .withZone(ZoneOffset.UTC);
 
+  // PostgreSQL's ranges.
+  private static final LocalDate FIRST_DAY = LocalDate.of(-4713, 11, 24);
+  private static final int LAST_YEAR = 5_874_897;
+  private static final Instant FIRST_TIME = FIRST_DAY.atStartOfDay().toInstant(ZoneOffset.UTC);
+  private static final Instant END_OF_TIME = Instant.parse("+294277-01-01T00:00:00Z");
+
   /**
    * PostgreSQL cannot hold U+0000, which so becomes this noncharacter and a 0. The noncharacter
    * itself is doubled, so that different keys stay different.
@@ -98,11 +104,21 @@ final class CopyWriter implements Sink.Writer {
       escape(text.replace(ESCAPE, ESCAPE + ESCAPE).replace("\0", ZERO));
     } else if (value instanceof byte[] bytes) {
       HexFormat.of().formatHex(lines.append("\\\\x"), bytes);
+    } else if (value.equals(LocalDate.MAX) || value.equals(Instant.MAX)) {
+      lines.append("infinity");
+    } else if (value.equals(LocalDate.MIN) || value.equals(Instant.MIN)) {
+      lines.append("-infinity");
     } else if (value instanceof LocalDate date) {
+      if (date.isBefore(FIRST_DAY) || date.getYear() > LAST_YEAR) {
+        throw refusal(row, field, "the date " + date);
+      }
       DATE.formatTo(date, lines);
     } else if (value instanceof Instant time) {
       if (field < table.keyFields() && time.getNano() % 1000 != 0) {
         throw refusal(row, field, "a time that is finer than a microsecond");
+      }
+      if (time.isBefore(FIRST_TIME) || !time.isBefore(END_OF_TIME)) {
+        throw refusal(row, field, "the time " + time);
       }
       TIME.formatTo(time, lines);
     } else {

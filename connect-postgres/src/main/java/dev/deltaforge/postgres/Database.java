@@ -25,6 +25,7 @@ import org.postgresql.copy.CopyIn;
 /** One session, whose failures are {@link DeltaForgeException}s. */
 final class Database implements AutoCloseable {
   private static final Duration SILENCE = Duration.ofMinutes(2);
+  private static final int PING_SECONDS = 10;
   private static final int LONGEST_NAME_BYTES = 63;
 
   /** A call of the driver. */
@@ -33,19 +34,31 @@ final class Database implements AutoCloseable {
   }
 
   private final ConnectorSpec spec;
-  private final Connection connection;
+  private final Properties settings = new Properties();
+  private volatile Connection connection;
   private String schema;
 
   Database(ConnectorConfig config) {
     spec = config.spec();
     // The URL's own settings win over these.
-    var settings = new Properties();
     settings.setProperty("socketTimeout", Long.toString(SILENCE.toSeconds()));
     settings.setProperty("tcpKeepAlive", "true");
     if (config.password() != null) {
       settings.setProperty("password", config.password());
     }
+    connect();
+  }
+
+  private void connect() {
     connection = call(() -> new Driver().connect(spec.url(), settings));
+  }
+
+  /** A server or a proxy may end a session that is idle. */
+  void reconnectIfEnded() throws SQLException {
+    if (!connection.isValid(PING_SECONDS)) {
+      connection.close();
+      connect();
+    }
   }
 
   /** Runs statements, in one transaction unless one is open, and returns the first one's rows. */
@@ -71,14 +84,22 @@ final class Database implements AutoCloseable {
    * to index.
    */
   boolean runUnlessTooLong(String sql) {
+    return runUnless("54000", () -> run(sql));
+  }
+
+  /** Does work in the open transaction, or undoes it and returns false at this SQLSTATE. */
+  boolean runUnless(String state, Runnable work) {
+    String savepoint = "before_" + state;
+    run("SAVEPOINT " + savepoint);
     try {
-      run("SAVEPOINT attempt; " + sql + "; RELEASE attempt");
+      work.run();
+      run("RELEASE " + savepoint);
       return true;
     } catch (DeltaForgeException e) {
-      if (!(e.getCause() instanceof SQLException cause) || !"54000".equals(cause.getSQLState())) {
+      if (!(e.getCause() instanceof SQLException cause) || !state.equals(cause.getSQLState())) {
         throw e;
       }
-      run("ROLLBACK TO attempt");
+      run("ROLLBACK TO " + savepoint);
       return false;
     }
   }
@@ -87,6 +108,13 @@ final class Database implements AutoCloseable {
    * Runs work on so many rows as one transaction. After a failure, closing the session undoes it.
    */
   void transaction(long rows, Runnable work) {
+    allowFor(rows);
+    begin();
+    work.run();
+    commit();
+  }
+
+  void allowFor(long rows) {
     call(
         () -> {
           // The server is silent while it builds an index, so each row adds a millisecond.
@@ -95,9 +123,6 @@ final class Database implements AutoCloseable {
               Runnable::run, usual == 0 ? 0 : (int) Math.min(Integer.MAX_VALUE, usual + rows));
           return null;
         });
-    begin();
-    work.run();
-    commit();
   }
 
   void begin() {
@@ -115,6 +140,21 @@ final class Database implements AutoCloseable {
           connection.setAutoCommit(true);
           return null;
         });
+  }
+
+  /** A table that is published can change only if it has a primary key, or another identity. */
+  void identifyRows(String table) {
+    String lacksIdentity =
+        """
+        SELECT 1 FROM pg_class c WHERE oid = to_regclass(?) AND relreplident = 'd'
+        AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary)""";
+    if (value(lacksIdentity, table).isPresent()) {
+      run("ALTER TABLE %s REPLICA IDENTITY FULL".formatted(table));
+    }
+  }
+
+  boolean hasForeignKeyTo(String table) {
+    return value("SELECT 1 FROM pg_constraint WHERE confrelid = to_regclass(?)", table).isPresent();
   }
 
   CopyIn copyInto(String table) {

@@ -33,9 +33,7 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
 
   /** Deletes all rows, and the indexes whose names begin with the sink's {@code mark}. */
   void forgetKey(String mark) {
-    if (database
-        .value("SELECT 1 FROM pg_constraint WHERE confrelid = to_regclass(?)", live)
-        .isPresent()) {
+    if (database.hasForeignKeyTo(live)) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           "All rows of %s must be replaced, and a foreign key refers to them. Nothing has changed. Drop that constraint."

@@ -119,7 +119,8 @@ final class PostgresSink implements Sink {
   }
 
   @Override
-  public void commit(Step step, List<Receipt> receipts) {
+  public void commit(Step step, List<Receipt> receipts) throws SQLException {
+    database.reconnectIfEnded();
     database.transaction(
         receipts.stream().mapToLong(Receipt::changes).sum(),
         () -> {
@@ -199,7 +200,10 @@ final class PostgresSink implements Sink {
     Map<String, Marked> tables = ownTables();
     for (String name : namesOf(step)) {
       if (tables.containsKey(name) && !tables.get(name).takesStamp()) {
+        database.begin();
         database.run("SELECT set_config('lock_timeout', '5s', true); " + addStampHolder(name));
+        database.identifyRows(database.table(name));
+        database.commit();
       }
     }
   }

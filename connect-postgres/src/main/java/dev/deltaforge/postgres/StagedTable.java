@@ -23,6 +23,8 @@ final class StagedTable {
   private static final String WRITER = "\"deltaforge writer\"";
   private static final String DELETED = "\"deltaforge deleted\"";
   private static final String NEW = "\"deltaforge new\"";
+  private static final String UNIQUE_VIOLATION = "23505";
+  private static final int LEAST_BYTES_OF_A_ROW = 32;
 
   private final Database database;
   private final String name;
@@ -48,7 +50,7 @@ final class StagedTable {
     // A merge must compare under the live column's collation, or it could not use the index.
     String fields =
         list(columns, it -> key.contains(it) && !isMerged ? it.keyDeclaration() : it.declaration());
-    return "CREATE %s TABLE %s (%s, %s bigint, %s boolean, %s boolean)"
+    return "CREATE %s TABLE %s (%s, %s bigint, %s boolean, %s boolean); ALTER TABLE %2$s REPLICA IDENTITY FULL"
         .formatted(isMerged ? "UNLOGGED" : "", staging, fields, WRITER, DELETED, NEW);
   }
 
@@ -104,7 +106,7 @@ final class StagedTable {
   /** Makes the staging table fit to be the live one. */
   void complete() {
     database.run(
-        "ALTER TABLE %s SET LOGGED, DROP %s, DROP %s, DROP %s"
+        "ALTER TABLE %s SET LOGGED, REPLICA IDENTITY DEFAULT, DROP %s, DROP %s, DROP %s"
             .formatted(staging, WRITER, DELETED, NEW));
     requireValues(staging);
     index(staging);
@@ -113,6 +115,7 @@ final class StagedTable {
 
   /** Gives a live table of another layout the staged one, and its rows. */
   void reshape() {
+    allowForLiveRows();
     // A table cannot be altered while it has deferred checks.
     database.run("SET CONSTRAINTS ALL IMMEDIATE");
     var table = new LiveColumns(database, live, columns, key);
@@ -150,6 +153,7 @@ final class StagedTable {
     if (!isIndexed) {
       indexHashes(table);
     }
+    database.identifyRows(table);
   }
 
   private String newIndexName() {
@@ -173,10 +177,47 @@ final class StagedTable {
    */
   void merge(boolean isWhole) {
     planFor(isWhole);
+    if (isWhole) {
+      allowForLiveRows();
+    }
+    if (database.runUnless(UNIQUE_VIOLATION, () -> apply(isWhole))) {
+      return;
+    }
+    // A user's unique index is checked row by row, so values that change rows must go first.
+    if (rowsHaveUsersData()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "A unique index refuses the changes of table '%s'. Drop it, or if rows only swap their values, make it a DEFERRABLE constraint."
+              .formatted(name));
+    }
+    boolean isPlain = fitsPrimaryKey() && !primaryKeyOf(live).isEmpty();
+    database.run(
+        isWhole
+            ? "DELETE FROM " + live
+            : "DELETE FROM %s t USING %s s WHERE %s".formatted(live, staging, isPlain ? sameKey() : sameHashedKey()));
+    apply(isWhole);
+  }
+
+  private boolean fitsPrimaryKey() {
+    return !key.isEmpty() && key.stream().allMatch(Column::fitsPrimaryKey);
+  }
+
+  /** Returns whether a row that is deleted and inserted again would lose something of a user's. */
+  private boolean rowsHaveUsersData() {
+    String attributes = "SELECT 1 FROM pg_attribute WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped AND attgenerated = ''";
+    return database.hasForeignKeyTo(live) || database.run(attributes, live).size() > columns.size();
+  }
+
+  private void allowForLiveRows() {
+    long bytes = Long.parseLong(database.value("SELECT pg_relation_size(to_regclass(?))", live).orElseThrow());
+    database.allowFor(bytes / LEAST_BYTES_OF_A_ROW);
+  }
+
+  private void apply(boolean isWhole) {
     // A user may have added a primary key on other columns, or on ones that are loosely equal.
     List<List<String>> primaryKey = primaryKeyOf(live);
     boolean seemsPlain =
-        !primaryKey.isEmpty() && !key.isEmpty() && key.stream().allMatch(Column::fitsPrimaryKey);
+        !primaryKey.isEmpty() && fitsPrimaryKey();
     boolean isUnique =
         seemsPlain
             && primaryKey.stream()
@@ -189,10 +230,12 @@ final class StagedTable {
     boolean isPlain = seemsPlain && database.runUnlessTooLong(mergeOn(sameKey()));
     if (!isPlain) {
       if (isUnique) {
+        allowForLiveRows();
+        indexHashes(live);
         database.run(
             "ALTER TABLE %s DROP CONSTRAINT %s"
                 .formatted(live, Database.quote(primaryKey.get(0).get(0))));
-        indexHashes(live);
+        database.identifyRows(live);
       }
       database.run(mergeOn(sameHashedKey()));
     }

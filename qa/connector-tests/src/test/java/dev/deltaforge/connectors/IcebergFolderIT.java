@@ -55,6 +55,22 @@ class IcebergFolderIT {
   }
 
   @Test
+  void aReloadMakesLostIndexFoldersAgain() throws IOException {
+    add(lake, Map.of());
+    library.publish("a", "red");
+    sync();
+    for (Path table : files("", "")) {
+      Files.move(table.resolve("_deltaforge"), folder.resolve(table.getFileName()));
+    }
+
+    library.sync("lake", /* reload= */ true, null);
+    library.publish("a", "grey");
+    sync();
+
+    compare(library.export(), "v2");
+  }
+
+  @Test
   void eachVersionHasItsTagWhileFilesAreCompactedAndExpired() throws IOException {
     add(lake, Map.of("versions", "4", "grace", "0"));
     var random = new Random(1);

@@ -1,5 +1,6 @@
 package dev.deltaforge.connectors;
 
+import java.time.LocalDate;
 import dev.deltaforge.protocol.ConnectorSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -45,6 +46,85 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     String unmatched =
         "SELECT 1 FROM %1$sbooks FULL JOIN %1$swords ON text = word WHERE text IS NULL OR word IS NULL";
     assertThat(server.sql(unmatched.formatted(name))).isEmpty();
+  }
+
+  @Test
+  void aStepOutlastsTheEndOfItsIdleSession() throws Exception {
+    add();
+    library.publish("a", "red");
+    Gate.Hold hold = gate.holdAfter(0);
+    CompletableFuture<?> load = CompletableFuture.runAsync(() -> sync(false));
+    String writers = "SELECT 1 FROM pg_stat_activity WHERE application_name ~ '^deltaforge'";
+    for (hold.reached().join(); server.sql(writers).isEmpty(); hold.reached().join()) {
+      Gate.Hold earlier = hold;
+      hold = gate.holdAfter(0);
+      earlier.isDelivered().complete(true);
+    }
+
+    assertThat(server.sql("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE state = 'idle' AND query ~ 'staging'"))
+        .containsExactly("t");
+    hold.isDelivered().complete(true);
+    load.join();
+
+    assertThat(server.rows(name + "books")).hasSize(1);
+  }
+
+  @Test
+  void aPublishedTableChangesThoughItHasNoPrimaryKey() throws Exception {
+    server.sql("CREATE PUBLICATION everything FOR ALL TABLES");
+    try {
+      takesKeysAsLongAsTheLongestUrl();
+      library.publish("a", "grey");
+      syncAndCompare();
+    } finally {
+      server.sql("DROP PUBLICATION everything");
+    }
+  }
+
+  @Test
+  void rowsSwapValuesUnderAUsersUniqueIndexUnlessThatLosesAUsersColumn() throws Exception {
+    add();
+    library.publish("a", "red", "b", "hen");
+    sync(false);
+    server.sql("CREATE UNIQUE INDEX ON %sbooks (text)".formatted(name));
+
+    library.publish("a", "hen", "b", "red");
+    syncAndCompare();
+    library.publish("a", null, "c", "hen");
+    sync(/* reload= */ true);
+    syncAndCompare();
+
+    server.sql("ALTER TABLE %sbooks ADD mine serial".formatted(name));
+    library.publish("b", "hen", "c", "red");
+    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("'books'", "DEFERRABLE");
+  }
+
+  @Test
+  void theGreatestDateIsInfinityAndOthersOutOfRangeAreRefusedByTheirKey() throws Exception {
+    record Lease(String id, LocalDate until) {}
+    library.deploy(
+        "leases",
+        (pipeline, books) ->
+            pipeline.output("leases", books.map(Lease.class, it -> new Lease(it.id(), LocalDate.parse(it.text()))), "id"));
+    add();
+    library.publish("a", "" + LocalDate.MAX, "b", "" + LocalDate.MIN, "c", "-4713-11-24", "d", "+5874897-12-31");
+    sync(false);
+    assertThat(server.sql("SELECT until::text FROM %sleases ORDER BY id".formatted(name)))
+        .containsExactly("infinity", "-infinity", "4714-11-24 BC", "5874897-12-31");
+
+    library.publish("far", "+5874898-01-01");
+    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("'leases'", "far");
+  }
+
+  @Test
+  void aReservedFieldIsRefusedWithItsTable() throws Exception {
+    record Box(String id, int xmin) {}
+    library.deploy(
+        "boxes", (pipeline, books) -> pipeline.output("boxes", books.map(Box.class, it -> new Box(it.id(), 0)), "id"));
+    add();
+    library.publish("a", "red");
+
+    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("'boxes'", "'xmin'", "@Named");
   }
 
   @Test
