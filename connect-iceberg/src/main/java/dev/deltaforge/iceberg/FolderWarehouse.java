@@ -126,7 +126,7 @@ final class FolderWarehouse implements Warehouse {
    * folder that is dropped or replaced, and else the next writer deletes it.
    */
   private boolean putAfter(String table, TableMetadata base, String path, byte[] json) {
-    if (storage.folders().isEmpty()) {
+    if (storage.renameIfFree().isEmpty()) {
       return storage.putIfAbsent(path, json);
     }
     long number = numberIn(path, METADATA);
@@ -154,7 +154,7 @@ final class FolderWarehouse implements Warehouse {
 
   private boolean moveIntoPlace(String staged, String path) {
     try {
-      return storage.folders().orElseThrow().moveIfFree(staged, path);
+      return storage.renameIfFree().orElseThrow().test(staged, path);
     } catch (DeltaForgeException e) {
       if (storage.size(staged).isPresent()) {
         throw e;

@@ -86,6 +86,8 @@ class FolderWarehouseTest {
           (proxy, method, arguments) -> {
             if (method.getName().equals("folders")) {
               return Optional.of(proxy).filter(FolderStorage.class::isInstance);
+            } else if (method.getName().equals("renameIfFree")) {
+              return InvocationHandler.invokeDefault(proxy, method);
             }
             if (seen.isEmpty()
                 && method.getName().matches("put.*|move.*")

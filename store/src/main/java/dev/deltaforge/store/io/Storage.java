@@ -1,5 +1,6 @@
 package dev.deltaforge.store.io;
 
+import java.util.function.BiPredicate;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -69,6 +70,11 @@ public interface Storage extends ObjectStore {
    */
   default Optional<BiConsumer<String, String>> renameOver() {
     return Optional.empty();
+  }
+
+  /** Returns the way to rename a file in one step unless its new name is taken, if there is one. */
+  default Optional<BiPredicate<String, String>> renameIfFree() {
+    return folders().map(it -> it::moveIfFree);
   }
 
   /** Returns the way to take a producer's files over. Without one, a batch copies them. */
