@@ -1,29 +1,26 @@
 package dev.deltaforge.opensearch;
 
-import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.errors.DeltaForgeException;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.connect.sink.Sink;
 import dev.deltaforge.connect.sink.SinkRow;
 import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.connect.sink.Step;
-import java.io.ByteArrayOutputStream;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /**
  * Sends rows in bulk requests. It learns the revision of each key's document, checks that its step
- * is still under way, and then writes over those revisions. A later step rewrites each key for which
- * this one has another row, so a request that arrives after that fails.
+ * is still under way, and then writes over those revisions. A later step rewrites each key for
+ * which this one has another row, so a request that arrives after that fails.
  */
 final class BulkWriter implements Sink.Writer {
   private static final int BULK_BYTES = 2 << 20;
@@ -96,7 +93,8 @@ final class BulkWriter implements Sink.Writer {
       if (tries == MOST_TRIES) {
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE,
-            "OpenSearch is too busy to take rows for '%s', or cannot read them.".formatted(documents.alias()));
+            "OpenSearch is too busy to take rows for '%s', or cannot read them."
+                .formatted(documents.alias()));
       } else if (tries > 0) {
         Thread.sleep(FIRST_PAUSE_MILLIS << (tries - 1));
       }

@@ -56,7 +56,8 @@ record Documents(SearchCluster cluster, String alias) {
     var lines = new ByteArrayOutputStream();
     for (Revision it : revisions) {
       byte[] source = sources.apply(it.id());
-      Object condition = Map.of("_id", it.id(), "if_seq_no", it.sequence(), "if_primary_term", it.term());
+      Object condition =
+          Map.of("_id", it.id(), "if_seq_no", it.sequence(), "if_primary_term", it.term());
       add(lines, Map.of(source == null ? "delete" : "index", condition), source);
     }
     return bulk(lines).stream()
@@ -69,10 +70,14 @@ record Documents(SearchCluster cluster, String alias) {
   void refreshAndSweep() throws IOException {
     Object search =
         Map.of(
-            "query", Map.of("term", Map.of(Mappings.TOMBSTONE, true)),
-            "size", SWEPT_AT_ONCE,
-            "_source", false,
-            "seq_no_primary_term", true);
+            "query",
+            Map.of("term", Map.of(Mappings.TOMBSTONE, true)),
+            "size",
+            SWEPT_AT_ONCE,
+            "_source",
+            false,
+            "seq_no_primary_term",
+            true);
     List<Revision> found;
     do {
       cluster.ask("POST", "/" + alias + "/_refresh", null);
@@ -89,7 +94,10 @@ record Documents(SearchCluster cluster, String alias) {
         cluster.send("POST", "/" + alias + "/_mget?_source=false", Map.of("ids", ids));
     return answer.status() == SearchCluster.BUSY
         ? List.of()
-        : cluster.bodyOf(answer).required("docs").valueStream()
+        : cluster
+            .bodyOf(answer)
+            .required("docs")
+            .valueStream()
             .filter(it -> it.path("found").asBoolean())
             .map(Revision::of)
             .toList();
@@ -110,7 +118,12 @@ record Documents(SearchCluster cluster, String alias) {
       return List.of();
     }
     List<JsonNode> items =
-        cluster.bodyOf(answer).required("items").valueStream().flatMap(JsonNode::valueStream).toList();
+        cluster
+            .bodyOf(answer)
+            .required("items")
+            .valueStream()
+            .flatMap(JsonNode::valueStream)
+            .toList();
     for (JsonNode item : items) {
       int status = statusOf(item);
       if (status >= 300 && status != SearchCluster.CONFLICT && status != SearchCluster.BUSY) {
@@ -124,7 +137,8 @@ record Documents(SearchCluster cluster, String alias) {
     return item.required("status").asInt();
   }
 
-  private static void add(ByteArrayOutputStream lines, Object action, byte[] source) throws IOException {
+  private static void add(ByteArrayOutputStream lines, Object action, byte[] source)
+      throws IOException {
     lines.write(SearchCluster.JSON.writeValueAsBytes(action));
     lines.write('\n');
     if (source != null) {

@@ -1,7 +1,5 @@
 package dev.deltaforge.opensearch;
 
-import static java.util.stream.Collectors.joining;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.connect.sink.Sink;
 import dev.deltaforge.connect.sink.SinkTable;
@@ -26,8 +24,9 @@ import java.util.stream.Collectors;
  * index, whose name ends in the sink's owner and the table's generation.
  *
  * <p>Three rules stop a process that wakes in an old step. Each write of a row has {@linkplain
- * BulkWriter a condition}. Writers use a second alias, which goes with its index, so they cannot create that index
- * again. And a new step deletes the indexes of unfinished loads, so those cannot be swapped in later.
+ * BulkWriter a condition}. Writers use a second alias, which goes with its index, so they cannot
+ * create that index again. And a new step deletes the indexes of unfinished loads, so those cannot
+ * be swapped in later.
  *
  * <p>A snapshot takes each shard at its own moment. So the checkpoint's document has the identity
  * of each index, and a table with {@linkplain Identities another identity} is loaded again.
@@ -284,7 +283,8 @@ final class OpenSearchSink implements Sink {
   private Optional<Index> ifOwn(Map.Entry<String, JsonNode> index) {
     Matcher name = ownName.matcher(index.getKey());
     JsonNode aliases = index.getValue().path("aliases");
-    return name.matches() && (aliases.has(name.group() + WRITERS) || aliases.has(name.group() + OLD_WRITERS))
+    return name.matches()
+            && (aliases.has(name.group() + WRITERS) || aliases.has(name.group() + OLD_WRITERS))
         ? Optional.of(
             new Index(
                 name.group(),

@@ -1,9 +1,9 @@
 package dev.deltaforge.postgres;
 
-import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.connect.sink.SinkTable;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -22,7 +22,8 @@ record Column(String name, String type, boolean isOptional) {
   private static final Set<String> LOOSELY_EQUAL =
       Set.of("numeric", "real", "double precision", JSON);
 
-  private static final Set<String> RESERVED = Set.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
+  private static final Set<String> RESERVED =
+      Set.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
 
   static List<Column> of(SinkTable table) {
     for (Shape.Field field : table.shape().fields()) {

@@ -1,6 +1,5 @@
 package dev.deltaforge.postgres;
 
-import java.util.regex.Pattern;
 import dev.deltaforge.connect.ConnectorConfig;
 import dev.deltaforge.connect.sink.Sink;
 import dev.deltaforge.connect.sink.SinkProvider;
@@ -8,6 +7,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.postgresql.Driver;
 
 /** Serves {@code jdbc:postgresql://HOST:PORT/DATABASE?user=USER}. */
@@ -46,7 +46,8 @@ public final class PostgresProvider implements SinkProvider {
     Driver.parseURL(spec.url(), null)
         .forEach(
             (name, value) -> {
-              if (NAMES_CODE.matcher(name.toString()).matches() && !DRIVERS_OWN.contains(name + "=" + value)) {
+              if (NAMES_CODE.matcher(name.toString()).matches()
+                  && !DRIVERS_OWN.contains(name + "=" + value)) {
                 throw new DeltaForgeException(
                     ErrorCode.BAD_USAGE,
                     "The sink's URL may not have the parameter '%s', since no request may choose the code that a server runs. Add the sink without it."

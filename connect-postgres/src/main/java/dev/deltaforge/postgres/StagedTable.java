@@ -194,7 +194,8 @@ final class StagedTable {
     database.run(
         isWhole
             ? "DELETE FROM " + live
-            : "DELETE FROM %s t USING %s s WHERE %s".formatted(live, staging, isPlain ? sameKey() : sameHashedKey()));
+            : "DELETE FROM %s t USING %s s WHERE %s"
+                .formatted(live, staging, isPlain ? sameKey() : sameHashedKey()));
     apply(isWhole);
   }
 
@@ -204,20 +205,22 @@ final class StagedTable {
 
   /** Returns whether a row that is deleted and inserted again would lose something of a user's. */
   private boolean rowsHaveUsersData() {
-    String attributes = "SELECT 1 FROM pg_attribute WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped AND attgenerated = ''";
+    String attributes =
+        "SELECT 1 FROM pg_attribute WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped AND attgenerated = ''";
     return database.hasForeignKeyTo(live) || database.run(attributes, live).size() > columns.size();
   }
 
   private void allowForLiveRows() {
-    long bytes = Long.parseLong(database.value("SELECT pg_relation_size(to_regclass(?))", live).orElseThrow());
+    long bytes =
+        Long.parseLong(
+            database.value("SELECT pg_relation_size(to_regclass(?))", live).orElseThrow());
     database.allowFor(bytes / LEAST_BYTES_OF_A_ROW);
   }
 
   private void apply(boolean isWhole) {
     // A user may have added a primary key on other columns, or on ones that are loosely equal.
     List<List<String>> primaryKey = primaryKeyOf(live);
-    boolean seemsPlain =
-        !primaryKey.isEmpty() && fitsPrimaryKey();
+    boolean seemsPlain = !primaryKey.isEmpty() && fitsPrimaryKey();
     boolean isUnique =
         seemsPlain
             && primaryKey.stream()

@@ -1,8 +1,8 @@
 package dev.deltaforge.connect;
 
-import dev.deltaforge.errors.Secrets;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Secrets;
 import dev.deltaforge.protocol.ConnectorSpec;
 import java.io.Serializable;
 import java.util.Optional;

@@ -152,7 +152,8 @@ public final class Connectors implements AutoCloseable {
     var grant = new PasswordGrant(spec, environment);
     RunningConnector connector =
         running.computeIfAbsent(
-            spec, same -> new RunningConnector(grant, factoryOf(spec).create(grant.config()), registry));
+            spec,
+            same -> new RunningConnector(grant, factoryOf(spec).create(grant.config()), registry));
     if (closed) {
       connector.stop();
     }

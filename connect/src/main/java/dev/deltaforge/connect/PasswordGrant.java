@@ -29,13 +29,15 @@ record PasswordGrant(ConnectorSpec spec, UnaryOperator<String> environment) {
 
   private boolean isGranted() {
     String named = environment.apply(variable());
-    return named != null && urls().stream().allMatch(url -> (" " + named.strip() + " ").contains(" " + url + " "));
+    return named != null
+        && urls().stream().allMatch(url -> (" " + named.strip() + " ").contains(" " + url + " "));
   }
 
   /** An option may name a second server, such as the one that takes the login. */
   private List<String> urls() {
     return Stream.concat(
-            Stream.of(spec.url()), spec.options().values().stream().filter(it -> it.matches("(?is)https?://.*")))
+            Stream.of(spec.url()),
+            spec.options().values().stream().filter(it -> it.matches("(?is)https?://.*")))
         .toList();
   }
 

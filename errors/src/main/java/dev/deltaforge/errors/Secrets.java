@@ -8,8 +8,6 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Keeps secrets out of messages, in which a library may have quoted a request. */
 public final class Secrets {
@@ -25,7 +23,9 @@ public final class Secrets {
     }
     // A pattern for a key of some kilobytes would overflow the stack.
     List<List<List<String>>> forms =
-        formsOf(secret).stream().map(it -> it.codePoints().mapToObj(Secrets::spellingsOf).toList()).toList();
+        formsOf(secret).stream()
+            .map(it -> it.codePoints().mapToObj(Secrets::spellingsOf).toList())
+            .toList();
     var masked = new StringBuilder();
     int at = 0;
     while (at < text.length()) {
@@ -42,7 +42,9 @@ public final class Secrets {
     return masked.toString();
   }
 
-  /** Returns where the characters end that have these spellings, or {@code start} if they differ. */
+  /**
+   * Returns where the characters end that have these spellings, or {@code start} if they differ.
+   */
   private static int endOf(List<List<String>> characters, String text, int start) {
     int at = start;
     for (List<String> spellings : characters) {

@@ -35,7 +35,8 @@ final class SealedAddress implements Serializable {
     }
     try (Store store = Store.open(Storage.at(location))) {
       byte[] plain = new Signer(store.secret()).decrypt(PURPOSE, password).orElseThrow();
-      return new SinkAddress(new ConnectorConfig(bare.config().spec(), new String(plain, UTF_8)), bare.owner());
+      return new SinkAddress(
+          new ConnectorConfig(bare.config().spec(), new String(plain, UTF_8)), bare.owner());
     }
   }
 }

@@ -143,7 +143,13 @@ final class StepWriter {
       for (StepPlanner.Feed feed : plan.feeds()) {
         feeds.add(feeds.size() % count == i ? feed : feed.within(0, 0));
       }
-      tasks.add(new WriteTask(i, new SealedAddress(address, store), plan.step(), feeds, store.storage().location()));
+      tasks.add(
+          new WriteTask(
+              i,
+              new SealedAddress(address, store),
+              plan.step(),
+              feeds,
+              store.storage().location()));
     }
     return tasks;
   }
@@ -155,7 +161,13 @@ final class StepWriter {
       int end = Shards.first(i + 1, count, store.partitions());
       List<StepPlanner.Feed> feeds =
           plan.feeds().stream().map(it -> it.within(first, end)).toList();
-      tasks.add(new WriteTask(i % shards, new SealedAddress(address, store), plan.step(), feeds, store.storage().location()));
+      tasks.add(
+          new WriteTask(
+              i % shards,
+              new SealedAddress(address, store),
+              plan.step(),
+              feeds,
+              store.storage().location()));
     }
     return tasks;
   }

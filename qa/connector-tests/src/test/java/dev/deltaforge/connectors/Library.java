@@ -1,9 +1,8 @@
 package dev.deltaforge.connectors;
 
-import static java.util.stream.Collectors.joining;
-import java.util.function.UnaryOperator;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.api.Pipeline;
@@ -42,6 +41,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 
 /** A store whose job publishes its books as they are, and counts their words. */
 final class Library implements AutoCloseable {
@@ -160,7 +160,9 @@ final class Library implements AutoCloseable {
     String urls =
         passwordFor != null
             ? passwordFor
-            : store.consumers().registry().connectors().values().stream().map(it -> it.spec().url()).collect(joining(" "));
+            : store.consumers().registry().connectors().values().stream()
+                .map(it -> it.spec().url())
+                .collect(joining(" "));
     return variable -> variable.endsWith("_FOR") ? urls : password;
   }
 

@@ -17,7 +17,11 @@ class MaskedPasswordTest {
   @Test
   void aPasswordIsMaskedHoweverARequestSpellsIt() {
     for (String form :
-        List.of(PASSWORD, URLEncoder.encode(PASSWORD, UTF_8), "made%20up/for%2b%22%c3%a9%22==", "made up\\/for+\\\"é\\\"\\u003d\\u003d")) {
+        List.of(
+            PASSWORD,
+            URLEncoder.encode(PASSWORD, UTF_8),
+            "made%20up/for%2b%22%c3%a9%22==",
+            "made up\\/for+\\\"é\\\"\\u003d\\u003d")) {
       assertThat(masked("<" + form + ">")).endsWith("<***>");
     }
     for (String user : List.of("a:", "ab:", "abc:")) {
@@ -28,6 +32,8 @@ class MaskedPasswordTest {
   }
 
   private static String masked(String message) {
-    return new ConnectorConfig(ConnectorSpec.sink("a", "memory:"), PASSWORD).withoutPassword(new IOException(message)).getMessage();
+    return new ConnectorConfig(ConnectorSpec.sink("a", "memory:"), PASSWORD)
+        .withoutPassword(new IOException(message))
+        .getMessage();
   }
 }

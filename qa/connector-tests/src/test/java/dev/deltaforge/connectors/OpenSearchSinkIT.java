@@ -1,9 +1,9 @@
 package dev.deltaforge.connectors;
 
-import dev.deltaforge.api.codec.Named;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.api.codec.Named;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +42,10 @@ class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
 
     syncAndCompare();
 
-    assertThat(server.ask("POST", "/" + name + "books/_mget", "{\"ids\": [\"a\", \"b\", \"c\"]}").findValuesAsText("found"))
+    assertThat(
+            server
+                .ask("POST", "/" + name + "books/_mget", "{\"ids\": [\"a\", \"b\", \"c\"]}")
+                .findValuesAsText("found"))
         .containsExactly("true", "false", "false");
   }
 
@@ -65,7 +68,8 @@ class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
     record Export(@Named("_id") String id) {}
     library.deploy(
         "export",
-        (pipeline, books) -> pipeline.output("export", books.map(Export.class, it -> new Export(it.id())), "_id"));
+        (pipeline, books) ->
+            pipeline.output("export", books.map(Export.class, it -> new Export(it.id())), "_id"));
     add();
     library.publish("a", "red");
 

@@ -1,16 +1,16 @@
 package dev.deltaforge.connectors;
 
-import java.time.LocalDate;
-import dev.deltaforge.protocol.ConnectorSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.protocol.ConnectorSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,7 +61,9 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
       earlier.isDelivered().complete(true);
     }
 
-    assertThat(server.sql("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE state = 'idle' AND query ~ 'staging'"))
+    assertThat(
+            server.sql(
+                "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE state = 'idle' AND query ~ 'staging'"))
         .containsExactly("t");
     hold.isDelivered().complete(true);
     load.join();
@@ -105,9 +107,20 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     library.deploy(
         "leases",
         (pipeline, books) ->
-            pipeline.output("leases", books.map(Lease.class, it -> new Lease(it.id(), LocalDate.parse(it.text()))), "id"));
+            pipeline.output(
+                "leases",
+                books.map(Lease.class, it -> new Lease(it.id(), LocalDate.parse(it.text()))),
+                "id"));
     add();
-    library.publish("a", "" + LocalDate.MAX, "b", "" + LocalDate.MIN, "c", "-4713-11-24", "d", "+5874897-12-31");
+    library.publish(
+        "a",
+        "" + LocalDate.MAX,
+        "b",
+        "" + LocalDate.MIN,
+        "c",
+        "-4713-11-24",
+        "d",
+        "+5874897-12-31");
     sync(false);
     assertThat(server.sql("SELECT until::text FROM %sleases ORDER BY id".formatted(name)))
         .containsExactly("infinity", "-infinity", "4714-11-24 BC", "5874897-12-31");
@@ -120,7 +133,9 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   void aReservedFieldIsRefusedWithItsTable() throws Exception {
     record Box(String id, int xmin) {}
     library.deploy(
-        "boxes", (pipeline, books) -> pipeline.output("boxes", books.map(Box.class, it -> new Box(it.id(), 0)), "id"));
+        "boxes",
+        (pipeline, books) ->
+            pipeline.output("boxes", books.map(Box.class, it -> new Box(it.id(), 0)), "id"));
     add();
     library.publish("a", "red");
 
@@ -134,7 +149,8 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     String url = server.url(gate.port());
     for (String other : List.of("", server.url(server.port), url + "&ssl=true")) {
       library.passwordFor = other;
-      assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("no password was provided", "_PASSWORD_FOR='" + url + "'");
+      assertThatThrownBy(() -> sync(false))
+          .hasMessageContainingAll("no password was provided", "_PASSWORD_FOR='" + url + "'");
     }
     library.passwordFor = server.url(server.port) + " " + url;
     syncAndCompare();
@@ -144,11 +160,20 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   void aUrlCannotNameAClassButTheDriversOwnForTls() {
     String url = server.url(server.port);
     for (String parameter :
-        List.of("socketFactory", "sslfactory", "sslhostnameverifier", "authenticationPluginClassName", "xmlFactoryFactory", "connectExecutor")) {
+        List.of(
+            "socketFactory",
+            "sslfactory",
+            "sslhostnameverifier",
+            "authenticationPluginClassName",
+            "xmlFactoryFactory",
+            "connectExecutor")) {
       var spec = ConnectorSpec.sink(name, url + "&" + parameter + "=example.Other");
-      assertThatThrownBy(() -> library.service.addConnector(spec, null)).hasMessageContaining(parameter);
+      assertThatThrownBy(() -> library.service.addConnector(spec, null))
+          .hasMessageContaining(parameter);
     }
-    library.service.addConnector(ConnectorSpec.sink(name, url + "&sslfactory=org.postgresql.ssl.DefaultJavaSSLFactory"), null);
+    library.service.addConnector(
+        ConnectorSpec.sink(name, url + "&sslfactory=org.postgresql.ssl.DefaultJavaSSLFactory"),
+        null);
   }
 
   @Test

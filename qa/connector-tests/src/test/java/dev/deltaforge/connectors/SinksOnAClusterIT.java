@@ -44,7 +44,12 @@ class SinksOnAClusterIT {
   private String url;
 
   private void startCluster() {
-    cluster.start(Map.of("DELTAFORGE_SINK_DB_PASSWORD", PostgresServer.PASSWORD, "DELTAFORGE_SINK_DB_PASSWORD_FOR", url));
+    cluster.start(
+        Map.of(
+            "DELTAFORGE_SINK_DB_PASSWORD",
+            PostgresServer.PASSWORD,
+            "DELTAFORGE_SINK_DB_PASSWORD_FOR",
+            url));
   }
 
   @Test

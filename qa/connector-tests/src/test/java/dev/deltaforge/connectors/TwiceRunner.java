@@ -1,22 +1,23 @@
 package dev.deltaforge.connectors;
 
-import dev.deltaforge.engine.task.Task;
-import dev.deltaforge.engine.task.Stage;
-import java.io.Serializable;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.ArrayList;
-import java.util.List;
-import java.io.ObjectOutputStream;
-import java.io.ObjectInputStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.Workflow;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.engine.task.Runner;
-import dev.deltaforge.engine.task.Workflow;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -52,14 +53,19 @@ record TwiceRunner(Runner real, AtomicInteger stages) implements Runner {
   }
 
   /** Returns tasks as a worker gets them, and checks that the network sees no password. */
-  private static <R extends Serializable> Stage<R> asSent(Stage<R> stage) throws IOException, ClassNotFoundException {
+  private static <R extends Serializable> Stage<R> asSent(Stage<R> stage)
+      throws IOException, ClassNotFoundException {
     var bytes = new ByteArrayOutputStream();
     try (var out = new ObjectOutputStream(bytes)) {
       out.writeObject(new ArrayList<>(stage.tasks()));
     }
-    assertThat(bytes.toString(ISO_8859_1).contains(PostgresServer.PASSWORD)).as("a task shows the password").isFalse();
+    assertThat(bytes.toString(ISO_8859_1).contains(PostgresServer.PASSWORD))
+        .as("a task shows the password")
+        .isFalse();
     @SuppressWarnings("unchecked")
-    var tasks = (List<Task<R>>) new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
+    var tasks =
+        (List<Task<R>>)
+            new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
     return new Stage<>(stage.number(), stage.name(), stage.sendsTo(), tasks);
   }
 

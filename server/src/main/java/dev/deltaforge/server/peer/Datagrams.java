@@ -1,8 +1,8 @@
 package dev.deltaforge.server.peer;
 
-import dev.deltaforge.store.Signer;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.deltaforge.store.Signer;
 import dev.deltaforge.store.io.Daemons;
 import java.io.IOException;
 import java.net.DatagramPacket;

@@ -1,6 +1,5 @@
 package dev.deltaforge.server.peer;
 
-import dev.deltaforge.store.Signer;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 import static dev.deltaforge.server.http.AccessRole.ANYONE;
 import static io.javalin.http.HandlerType.POST;
@@ -14,6 +13,7 @@ import dev.deltaforge.server.http.AccessCheck.Tokens;
 import dev.deltaforge.server.http.DeferredBody;
 import dev.deltaforge.server.http.RequestLimiter;
 import dev.deltaforge.server.http.Route;
+import dev.deltaforge.store.Signer;
 import dev.deltaforge.store.Store;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;

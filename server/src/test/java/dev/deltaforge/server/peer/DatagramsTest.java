@@ -1,8 +1,8 @@
 package dev.deltaforge.server.peer;
 
-import dev.deltaforge.store.Signer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.store.Signer;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;

@@ -18,7 +18,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "add",
     header = "Add a sink, which the store's servers then keep at the newest version.",
-    description = "Its password is DELTAFORGE_SINK_<NAME>_PASSWORD in the servers' environment, if ..._PASSWORD_FOR has its URL.")
+    description =
+        "Its password is DELTAFORGE_SINK_<NAME>_PASSWORD in the servers' environment, if ..._PASSWORD_FOR has its URL.")
 final class AddSinkCommand extends TargetCommand {
   @Parameters(index = "1", paramLabel = "NAME", description = "A name for the sink.")
   String name;

@@ -1,12 +1,12 @@
 package dev.deltaforge.engine.operator.costly;
 
-import dev.deltaforge.errors.Secrets;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Secrets;
 import dev.deltaforge.guard.GuardedLoader;
 import java.util.ArrayList;
 import java.util.List;
