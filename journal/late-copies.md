@@ -18,3 +18,13 @@ A source's position would not do as the condition, since a busy source leaves it
 A takeover's refusal is kept under its paths and its call. The first build also saved the files that the refused late copy found, and so refused the operator's corrected call. `LateCopiesTest` caught that.
 
 Cancelling a run names nothing. A late copy may stop a later run, which costs time and changes no store.
+
+## Late commits of sources
+
+A source checks the registry, its order and its files, and then commits to the batch log. A freeze between the two outlived any answer. So the batch log has a *fence* for each source. A batch reads it before its last checks, and is accepted only under that value. Whoever ends an order or removes a source raises it before answering, and so does each sync and new leader before reading.
+
+| option, reasoned about and not built | why not |
+| --- | --- |
+| An empty batch that moves the position to itself | It makes a version, needs a position where there is none, and is refused by a store that still follows another. |
+| The upload fence | It would refuse every producer's staged files. |
+| Read the fence when the read begins | A `source sync` each minute would keep a long reload from ever committing. |

@@ -528,9 +528,9 @@ public final class Client implements Service {
   @Override
   public ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, Resume choice) {
     var request = new Request("POST", "/v1/%ss/%s/syncs", kind, name);
-    return servers.ask(
-        choice == Resume.NONE ? request : atRevision(request.with(choice.flag(), true)),
-        ConnectorStatus.class);
+    return choice == Resume.NONE
+        ? askAtRevisionIfNeeded(request, ConnectorStatus.class)
+        : servers.ask(atRevision(request.with(choice.flag(), true)), ConnectorStatus.class);
   }
 
   @Override
@@ -544,15 +544,7 @@ public final class Client implements Service {
       String name, long version, String versionId, ConsumerLimit limit) {
     var request = new Request("PUT", "/v1/consumers/%s", name).with("version", version);
     limited(request.with("version_id", versionId), limit);
-    try {
-      return servers.ask(request, ConsumerStatus.class);
-    } catch (DeltaForgeException e) {
-      if (e.code() != ErrorCode.OUTDATED) {
-        throw e;
-      }
-      // Only a step forward needs no revision.
-      return servers.ask(atRevision(request), ConsumerStatus.class);
-    }
+    return askAtRevisionIfNeeded(request, ConsumerStatus.class);
   }
 
   @Override
@@ -594,6 +586,17 @@ public final class Client implements Service {
   private Request atRevision(Request request) {
     JsonNode listed = servers.askFor("revision", new Request("GET", "/v1/consumers"));
     return request.withHeader(Headers.UP_TO, listed.get("revision").asLong());
+  }
+
+  private <T> T askAtRevisionIfNeeded(Request request, Class<T> answer) {
+    try {
+      return servers.ask(request, answer);
+    } catch (DeltaForgeException e) {
+      if (e.code() != ErrorCode.OUTDATED) {
+        throw e;
+      }
+      return servers.ask(atRevision(request), answer);
+    }
   }
 
   private static Request limited(Request request, ConsumerLimit limit) {

@@ -98,7 +98,15 @@ public record ConnectorRegistry(Store store) {
               return (hasConsumer ? registry.withConsumer(name, null) : registry)
                   .withConnector(key, null);
             });
+    fence(kind, name);
     return wasThere;
+  }
+
+  /** Shuts out a source's batches that were checked against an earlier state of the registry. */
+  void fence(ConnectorSpec.Kind kind, String name) {
+    if (kind == ConnectorSpec.Kind.SOURCE) {
+      store.sources().fence(name);
+    }
   }
 
   /** Describes the connectors of a registry, by kind and name. */

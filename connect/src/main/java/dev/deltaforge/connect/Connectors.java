@@ -8,6 +8,8 @@ import dev.deltaforge.protocol.ConsumerLimit;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Watch;
+import dev.deltaforge.store.metadata.Registry;
+import dev.deltaforge.store.metadata.Revisions;
 import dev.deltaforge.store.model.SourcePosition;
 import java.time.Duration;
 import java.util.List;
@@ -59,17 +61,12 @@ public final class Connectors implements AutoCloseable {
   /** Catches a connector up on the caller's thread, and ends its pause if it has one. */
   public ConnectorStatus sync(ConnectorSpec.Kind kind, String name, Resume choice, long seen) {
     ConnectorSpec spec = registry.status(kind, name).spec();
-    SyncOrder order = SyncOrder.place(registry.store(), spec, choice, seen);
-    registry.resume(spec);
-    try {
-      runningOf(spec).catchUp(order);
-    } catch (DeltaForgeException e) {
-      if (e.code().blame() != ErrorCode.Blame.CIRCUMSTANCE) {
-        order.refuse();
-      }
-      throw e;
+    if (kind == ConnectorSpec.Kind.SINK) {
+      syncSink(spec, choice, seen);
+    } else {
+      syncSource(spec, choice, seen);
+      takeTurns(spec);
     }
-    takeTurns(spec);
     return registry.status(kind, name);
   }
 
@@ -89,6 +86,66 @@ public final class Connectors implements AutoCloseable {
     closed = true;
     alarm.ring();
     running.values().forEach(RunningConnector::stop);
+  }
+
+  /** Only an open order ends a sink's pause, since a late copy would take the target back. */
+  private void syncSink(ConnectorSpec spec, Resume choice, long seen) {
+    SyncOrder order = SyncOrder.place(registry.store(), spec, choice, seen);
+    if (order.mayTakeOver()) {
+      registry.resume(spec);
+      carryOut(spec, order);
+      // The sink's own thread may have come first, and given way.
+      registry.resume(spec);
+      return;
+    }
+    requireUnpaused(spec);
+    try {
+      carryOut(spec, order);
+    } catch (DeltaForgeException e) {
+      requireUnpaused(spec);
+      throw e;
+    }
+  }
+
+  private void requireUnpaused(ConnectorSpec spec) {
+    if (registry.status(spec.kind(), spec.name()).paused()) {
+      Revisions revisions = registry.store().consumers().registry().revisions();
+      throw revisions.refusalOf(Registry.keyOf(spec.kind(), spec.name()));
+    }
+  }
+
+  /** Gives no final answer to a choice while another process could still carry it out. */
+  private void syncSource(ConnectorSpec spec, Resume choice, long seen) {
+    SyncOrder order = SyncOrder.NONE;
+    try {
+      order = SyncOrder.place(registry.store(), spec, choice, seen);
+      registry.resume(spec);
+      carryOut(spec, order);
+      if (choice != Resume.NONE) {
+        registry.fence(spec.kind(), spec.name());
+      }
+    } catch (DeltaForgeException e) {
+      if (choice == Resume.NONE || e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
+        throw e;
+      }
+      registry.fence(spec.kind(), spec.name());
+      if (!order.hasBatchOf(spec)) {
+        throw e;
+      }
+      // The batch may be another process's, and then the refusal is no longer true.
+      runningOf(spec).catchUp(SyncOrder.NONE);
+    }
+  }
+
+  private void carryOut(ConnectorSpec spec, SyncOrder order) {
+    try {
+      runningOf(spec).catchUp(order);
+    } catch (DeltaForgeException e) {
+      if (e.code().blame() != ErrorCode.Blame.CIRCUMSTANCE) {
+        order.refuse();
+      }
+      throw e;
+    }
   }
 
   /** Lets the replays that wait for each other go on, for as long as one of them can. */

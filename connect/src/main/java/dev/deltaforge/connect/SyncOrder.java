@@ -6,6 +6,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.metadata.RequestKeys;
 import dev.deltaforge.store.metadata.Revisions;
+import dev.deltaforge.store.model.SourceMove;
 import java.util.UUID;
 
 /**
@@ -17,6 +18,9 @@ public final class SyncOrder {
   public static final SyncOrder NONE = new SyncOrder(null, null, Resume.NONE, null);
 
   private static final SyncOrder PLAIN = new SyncOrder(null, null, Resume.NONE, null);
+
+  /** A plain sync within one process, which has no copies. */
+  private static final SyncOrder DIRECT = new SyncOrder(null, null, Resume.NONE, null);
 
   private final Store store;
   private final String key;
@@ -32,7 +36,10 @@ public final class SyncOrder {
 
   /** Enters a choice in the store, or finds it there. Throws {@code OUTDATED} if it is too late. */
   static SyncOrder place(Store store, ConnectorSpec spec, Resume choice, long seen) {
-    if (choice == Resume.NONE) {
+    if (choice == Resume.NONE && seen == Revisions.ALL_SEEN) {
+      return DIRECT;
+    } else if (choice == Resume.NONE
+        && (seen == Revisions.NONE_SEEN || spec.kind() == ConnectorSpec.Kind.SOURCE)) {
       return PLAIN;
     }
     String key = Registry.keyOf(spec.kind(), spec.name());
@@ -52,14 +59,20 @@ public final class SyncOrder {
    * race.
    */
   public Resume choice() {
-    if (choice == Resume.NONE) {
-      return choice;
-    }
+    return choice != Resume.NONE && isOpen() ? choice : Resume.NONE;
+  }
+
+  /** Returns whether a sink may take another store's target. It asks as {@link #choice} does. */
+  public boolean mayTakeOver() {
+    return this == DIRECT || (id != null && isOpen());
+  }
+
+  private boolean isOpen() {
     Revisions revisions = store.consumers().registry().revisions();
     if (!isLastIn(revisions)) {
       throw revisions.refusalOf(key);
     }
-    return revisions.of(key).sync().spent() ? Resume.NONE : choice;
+    return !revisions.of(key).sync().spent();
   }
 
   /** Returns whether an operator has asked for it, if only by a plain {@code sync}. */
@@ -67,9 +80,16 @@ public final class SyncOrder {
     return this != NONE;
   }
 
-  /** Returns an id that all copies of the request share, for the commit that carries it out. */
-  public String id() {
-    return id;
+  /**
+   * Returns the id of the batch that begins a replay, skip or reload, so that there is only one.
+   */
+  public String batchOf(ConnectorSpec source) {
+    return SourceMove.idPrefixOf(source.name()) + id;
+  }
+
+  /** Returns whether the store has accepted that batch. */
+  public boolean hasBatchOf(ConnectorSpec source) {
+    return id != null && store.acceptedAs(batchOf(source)).isPresent();
   }
 
   /** Notes that the choice was carried out, or had nothing to do. Repeats then only catch up. */
@@ -83,7 +103,7 @@ public final class SyncOrder {
   }
 
   private void end(boolean isRefused) {
-    if (choice == Resume.NONE) {
+    if (id == null) {
       return;
     }
     store

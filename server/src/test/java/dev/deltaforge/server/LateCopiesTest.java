@@ -14,6 +14,7 @@ import dev.deltaforge.protocol.Headers;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.server.service.LocalService;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
@@ -74,6 +75,7 @@ class LateCopiesTest extends ServerCase {
     SOURCE_RELOAD(LateCopiesTest::sourceReload, "POST /v1/sources/{name}/syncs"),
     SOURCE_SKIP(LateCopiesTest::sourceSkip, "POST /v1/sources/{name}/syncs"),
     SINK_RELOAD(LateCopiesTest::sinkReload, "POST /v1/sinks/{name}/syncs"),
+    SINK_TAKEOVER(LateCopiesTest::sinkTakeover, "POST /v1/sinks/{name}/syncs"),
     CONSUMERS(LateCopiesTest::consumers, "PUT /v1/consumers/{name}", "DELETE /v1/consumers/{name}"),
     CLEAN_UP(LateCopiesTest::cleanUp, "POST /v1/cleanups"),
     DEPLOYMENTS(LateCopiesTest::deployments, "POST /v1/deployments/cancellations");
@@ -161,11 +163,27 @@ class LateCopiesTest extends ServerCase {
             "POST /v1/cleanups?keep=1",
             "POST /v1/deployments/cancellations")) {
       Rig.Raw refused = Rig.raw(server, request);
-      String header = refused.json().path("detail").asText().replaceAll(".*header '(.*)'\\.", "$1");
+      String header = headerIn(refused);
 
       assertThat(refused.status()).as(request).isEqualTo(409);
       assertThat(Rig.raw(server, request, header).status()).as(request).isEqualTo(200);
     }
+  }
+
+  @Test
+  void aStepThatMayPredateAStepBackNeedsTheRevision() throws Exception {
+    publish("one");
+    String step = "PUT /v1/consumers/copy?version=%d&version_id=%s";
+    String again = step.formatted(1, client.version(1).get("id").asText());
+    assertThat(Rig.raw(server, again).status()).isEqualTo(200);
+    client.saveConsumer("copy", 0, null, null);
+
+    Rig.Raw refused = Rig.raw(server, again);
+    assertThat(refused.status()).isEqualTo(409);
+    assertThat(Rig.raw(server, again, headerIn(refused)).status()).isEqualTo(200);
+    publish("two");
+    assertThat(Rig.raw(server, step.formatted(2, client.version(2).get("id").asText())).status())
+        .isEqualTo(200);
   }
 
   @Test
@@ -262,6 +280,28 @@ class LateCopiesTest extends ServerCase {
     assertThat(target.loads).hasValue(2);
   }
 
+  private void sinkTakeover() {
+    var target = new MemorySink.Target();
+    publish("red");
+    client.addConnector(ConnectorSpec.sink("search", target.url), null);
+    String location = folder.resolve("copy").toString();
+    try (Store store = Store.open(Storage.at(folder.resolve("store").toString()))) {
+      store.copyTo(Storage.at(location));
+    }
+    publish("grey");
+    try (Store copy = Store.open(Storage.at(location));
+        LocalService service = LocalService.withoutRunner(copy, () -> null)) {
+      // The second sync takes the target back, which its copies must not do again.
+      for (int round = 0; round < 2; round++) {
+        client.syncConnector(SINK, "search", Resume.NONE);
+        assertThat(target.tables.get("words")).containsOnlyKeys("grey");
+        service.syncConnector(SINK, "search", Resume.NONE);
+        sendCopies();
+        assertThat(target.tables.get("words")).containsOnlyKeys("red");
+      }
+    }
+  }
+
   private void consumers() {
     publish("one");
     save("ahead", 1);
@@ -319,6 +359,10 @@ class LateCopiesTest extends ServerCase {
     Files.write(Path.of(source.url(), "a.jsonl"), Rig.document("1", text));
     client.addConnector(source, null);
     client.syncConnector(SOURCE, "files", Resume.NONE);
+  }
+
+  private static String headerIn(Rig.Raw refused) {
+    return refused.json().path("detail").asText().replaceAll(".*header '(.*)'\\.", "$1");
   }
 
   private static QuarantineRequest ofDocument(String id) {

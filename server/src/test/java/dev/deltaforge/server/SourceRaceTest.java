@@ -4,13 +4,24 @@ import static dev.deltaforge.protocol.ConnectorSpec.Kind.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.client.Client;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConnectorStatus;
+import dev.deltaforge.protocol.Headers;
 import dev.deltaforge.protocol.Resume;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two servers both believe that they lead, so only the log can keep a late batch out. */
 class SourceRaceTest extends ServerCase {
@@ -37,5 +48,109 @@ class SourceRaceTest extends ServerCase {
     assertThat(status.source().position()).isEqualTo(Map.of("offset", "2"));
     assertThat(other.run("auto").get("input_version").asLong()).isEqualTo(2);
     assertThat(words(other)).containsOnlyKeys("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFrozenLeaderCommitsNoFileThatWasWithdrawn(boolean removesTheSource) throws Exception {
+    Client frozen = Rig.client(rig.start());
+    Path wrong = land("1.jsonl", "wrong");
+    var wake = freezeBeforeTheCommitOf(() -> addFolder(frozen));
+    Files.delete(wrong);
+    if (removesTheSource) {
+      frozen.removeConnector(SOURCE, "files");
+    } else {
+      Rig.client(rig.start()).syncConnector(SOURCE, "files", Resume.NONE);
+    }
+    Rig.submit(frozen, "1", "right");
+    wake.call();
+
+    frozen.run("auto");
+    assertThat(words(frozen)).containsOnlyKeys("right");
+  }
+
+  @Test
+  void aFrozenLeaderCommitsNoReloadThatWasRefused() throws Exception {
+    Server server = rig.start();
+    Client frozen = Rig.client(server);
+    Server next = rig.start();
+    Path first = land("1.jsonl", "older");
+    land("2.jsonl", "old");
+    addFolder(frozen);
+    frozen.syncConnector(SOURCE, "files", Resume.NONE);
+    Rig.client(next).syncConnector(SOURCE, "files", Resume.NONE);
+    String reload = "POST /v1/sources/files/syncs?reload=true";
+    String seen = Headers.UP_TO + ": " + Rig.raw(next, "GET /v1/sources").json().get("revision");
+    var copy = new FutureTask<>(() -> Rig.raw(server, reload, seen));
+    var wake = freezeBeforeTheCommitOf(new Thread(copy)::start);
+    Files.delete(first);
+    assertThat(Rig.raw(next, reload, seen).json().toString()).contains("nothing has changed");
+    Rig.submit(frozen, "1", "new");
+    wake.call();
+
+    frozen.run("auto");
+    assertThat(words(frozen)).containsOnlyKeys("new");
+    assertThat(copy.get().status()).isEqualTo(409);
+  }
+
+  @Test
+  void aReplayThatCannotKeepTheOrderOfTwoSourcesAsksFirst() throws Exception {
+    Client client = Rig.client(rig.start());
+    Rig.submit(client, "1", "first");
+    client.run("auto");
+    QueueSource.TEXTS.add("queued");
+    client.addConnector(ConnectorSpec.source("queue", "list:texts"), null);
+    land("1.jsonl", "filed");
+    addFolder(client);
+    List<String> both = List.of("queue", "files");
+    both.forEach(it -> client.syncConnector(SOURCE, it, Resume.NONE));
+    client.rollBack("undo", 1, true);
+
+    for (String name : both) {
+      assertRefused(ErrorCode.BAD_USAGE, () -> client.syncConnector(SOURCE, name, Resume.REPLAY))
+          .hasMessageContaining("their first order");
+    }
+    client.syncConnector(SOURCE, "queue", Resume.REPLAY_REMAINING);
+    client.syncConnector(SOURCE, "files", Resume.REPLAY);
+    client.run("auto");
+    assertThat(words(client)).containsOnlyKeys("queued", "filed");
+  }
+
+  @AfterEach
+  void emptyTheQueue() {
+    QueueSource.TEXTS.clear();
+  }
+
+  private Path land(String name, String text) throws IOException {
+    return Files.write(
+        Files.createDirectories(folder.resolve("drop")).resolve(name), Rig.document("1", text));
+  }
+
+  private void addFolder(Client client) {
+    client.addConnector(ConnectorSpec.source("files", folder.resolve("drop").toString()), null);
+  }
+
+  /** Holds a batch after its last check. The result lets it go, and waits until it is decided. */
+  private Callable<Void> freezeBeforeTheCommitOf(Runnable start) {
+    var held = new CompletableFuture<Thread>();
+    var wake = new CompletableFuture<Void>();
+    rig.onStorage =
+        method -> {
+          if (isIn(Thread.currentThread(), "SourceMarks.plus")
+              && held.complete(Thread.currentThread())) {
+            wake.join();
+          }
+        };
+    start.run();
+    Thread thread = held.join();
+    return () -> {
+      wake.complete(null);
+      await(() -> !isIn(thread, "StoreIntake.accept"));
+      return null;
+    };
+  }
+
+  private static boolean isIn(Thread thread, String method) {
+    return Stream.of(thread.getStackTrace()).anyMatch(it -> it.toString().contains(method));
   }
 }

@@ -32,6 +32,16 @@ public final class SourcePositions {
     return Optional.ofNullable(batches.peek().positions().get(source));
   }
 
+  /** Returns the fence that a batch must name. Read it before the last checks of that batch. */
+  public long fenceOf(String source) {
+    return batches.head().fenceOf(source);
+  }
+
+  /** Returns once no batch of a source can be accepted that has already passed its last checks. */
+  public void fence(String source) {
+    batches.fenceSource(source);
+  }
+
   /** Returns the other sources that have put records in an input, even if they were removed. */
   public List<String> sharing(String source, String input) {
     return SourceMove.sharing(source, input, batches.head().positions());

@@ -61,7 +61,7 @@ final class SinkConnector implements Connector {
       try (Sink sink = address.open()) {
         var planner = new StepPlanner(store, spec, sink, passed);
         if (planner.isAnotherStores()
-            && !(order.isAskedFor() && store.succession().seal().isEmpty())) {
+            && !(order.mayTakeOver() && store.succession().seal().isEmpty())) {
           throw giveWay();
         }
         passed = planner.destination().number();

@@ -31,6 +31,7 @@ final class SourceConnector implements Connector {
   /** The open source, while no read is using it. */
   private final AtomicReference<Source> idle = new AtomicReference<>();
 
+  private volatile boolean hasFenced;
   private volatile boolean stopped;
   private volatile long nextLookNanos = System.nanoTime();
 
@@ -53,7 +54,11 @@ final class SourceConnector implements Connector {
   @Override
   public void catchUp(SyncOrder order) {
     SourceProvider provider = sources.providerOf(config.spec().url());
-
+    // A process that has frozen must not add to what this one finds.
+    if (!hasFenced || order.isAskedFor()) {
+      sources.store().sources().fence(config.spec().name());
+      hasFenced = true;
+    }
     for (int races = 1; ; races++) {
       try (var intake =
           new StoreIntake(sources, config.spec(), provider.prefix(), order, this::checkWanted)) {
@@ -63,9 +68,11 @@ final class SourceConnector implements Connector {
           intake.showWaiting();
           return;
         } catch (Exception e) {
+          DeltaForgeException failure = config.withoutPassword(e);
           // Whatever failed, it says nothing about a position that the source has left.
-          if (stopped || races == MOST_RACES || !intake.isOvertaken()) {
-            DeltaForgeException failure = config.withoutPassword(e);
+          if (stopped
+              || races == MOST_RACES
+              || (failure.code() != ErrorCode.LOST_RACE && !intake.isOvertaken())) {
             if (!stopped && failure.code().blame() != ErrorCode.Blame.CIRCUMSTANCE) {
               intake.showWaiting();
             }
@@ -119,7 +126,7 @@ final class SourceConnector implements Connector {
   }
 
   private void checkWanted() {
-    if (sources.store().consumers().peek().connectors().values().stream()
+    if (sources.store().consumers().registry().connectors().values().stream()
         .noneMatch(it -> it.spec().equals(config.spec()))) {
       throw new DeltaForgeException(
           ErrorCode.NOT_FOUND, "The source '%s' has been removed.".formatted(config.spec().name()));

@@ -101,7 +101,7 @@ final class StoreIntake implements Intake, AutoCloseable {
   /** Prepares what the operator has chosen, or throws if the source cannot go on without that. */
   void resume() {
     choice = order.choice();
-    if (choice != Resume.NONE && store.acceptedAs(idOfOrder()).isPresent()) {
+    if (choice != Resume.NONE && order.hasBatchOf(spec)) {
       choice = Resume.NONE;
     }
     boolean replays = choice == Resume.REPLAY || choice == Resume.REPLAY_REMAINING;
@@ -308,12 +308,13 @@ final class StoreIntake implements Intake, AutoCloseable {
     store.backlog().admit(id);
     if (files.isEmpty() && !batch.snapshot()) {
       moveAlone(
-          next(
-              id,
-              batch.position(),
-              reloads() && batch.position().isEmpty(),
-              marksOf(id, batch, Map.of()),
-              null));
+          () ->
+              next(
+                  id,
+                  batch.position(),
+                  reloads() && batch.position().isEmpty(),
+                  marksOf(id, batch, Map.of()),
+                  null));
       return;
     }
     var submission =
@@ -325,22 +326,31 @@ final class StoreIntake implements Intake, AutoCloseable {
     var move = new AtomicReference<SourceMove>();
     BiFunction<Batch, List<ParsedFile>, Batch> whenRead =
         (read, parsed) -> {
+          long fence = beginLastChecks();
           Map<String, String> newMarks = marksOf(id, batch, checksumsOf(files, parsed));
-          checkWanted.run();
           move.set(
               new SourceMove(
                   spec.name(),
                   at,
                   next(id, batch.position(), false, newMarks, null),
-                  read.snapshot()
-                      ? store.sources().sharing(spec.name(), input.name())
-                      : List.of()));
+                  read.snapshot() ? store.sources().sharing(spec.name(), input.name()) : List.of(),
+                  fence));
           return read.moving(move.get());
         };
     Submitted done =
         sources.ingest().get().submitOnce(submission, files, workersFor(files), whenRead);
     reach(move.get().to());
     warn(id, done);
+  }
+
+  /** Returns the fence under which all that is checked from here on holds until the commit. */
+  private long beginLastChecks() {
+    long fence = store.sources().fenceOf(spec.name());
+    checkWanted.run();
+    if (choice != Resume.NONE && order.choice() != choice) {
+      throw new DeltaForgeException(ErrorCode.LOST_RACE, "Another process has answered this sync.");
+    }
+    return fence;
   }
 
   private Optional<Runner> workersFor(List<FileSource> files) {
@@ -465,13 +475,14 @@ final class StoreIntake implements Intake, AutoCloseable {
   }
 
   private void moveAlone(Map<String, String> newMarks, String lost) {
-    moveAlone(next(newId(), start.position(), start.reloads(), newMarks, lost));
+    moveAlone(() -> next(newId(), start.position(), start.reloads(), newMarks, lost));
   }
 
-  private void moveAlone(SourcePosition to) {
-    checkWanted.run();
+  private void moveAlone(Supplier<SourcePosition> checked) {
+    long fence = beginLastChecks();
+    SourcePosition to = checked.get();
     try (Upload upload = store.upload()) {
-      upload.accept(new SourceMove(spec.name(), at, to).alone(to.batch()));
+      upload.accept(new SourceMove(spec.name(), at, to, List.of(), fence).alone(to.batch()));
     }
     reach(to);
   }
@@ -515,15 +526,8 @@ final class StoreIntake implements Intake, AutoCloseable {
     return Boolean.parseBoolean(spec.options().get(option));
   }
 
-  /**
-   * The batch that carries out a replay, skip or reload has this id, so the store takes only one.
-   */
-  private String idOfOrder() {
-    return SourceMove.idPrefixOf(spec.name()) + order.id();
-  }
-
   private String newId() {
-    return rewinds || choice == Resume.SKIP ? idOfOrder() : freshId();
+    return rewinds || choice == Resume.SKIP ? order.batchOf(spec) : freshId();
   }
 
   private String freshId() {

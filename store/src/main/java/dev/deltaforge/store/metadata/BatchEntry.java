@@ -34,6 +34,7 @@ import java.util.TreeSet;
  * @param oldestBasis the oldest version that the markers of these batches need, or 0 without any
  * @param packs by the path of each pack that these batches name, how many of them do
  * @param positions where each source stands after this entry
+ * @param sourceFences by source, a count that its next batch must name
  * @param seal null unless this store, or the one that it is a copy of, has been sealed
  */
 // Format 5 kept its last refusals, which shut out only tries that had begun by then.
@@ -50,15 +51,18 @@ public record BatchEntry(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long oldestBasis,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> packs,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, SourcePosition> positions,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> sourceFences,
     @JsonInclude(JsonInclude.Include.NON_NULL) Seal seal) {
   static final BatchEntry FIRST =
       new BatchEntry(
-          0, List.of(), 0, 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of(), Map.of(), null);
+          0, List.of(), 0, 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of(), Map.of(), Map.of(),
+          null);
 
   public BatchEntry {
     refused = Objects.requireNonNullElse(refused, List.of());
     packs = Objects.requireNonNullElse(packs, Map.of());
     positions = Objects.requireNonNullElse(positions, Map.of());
+    sourceFences = Objects.requireNonNullElse(sourceFences, Map.of());
   }
 
   /** Returns an entry to follow this one, which adds no batch. */
@@ -79,6 +83,7 @@ public record BatchEntry(
         0,
         Map.of(),
         positions,
+        sourceFences,
         seal);
   }
 
@@ -96,6 +101,7 @@ public record BatchEntry(
         0,
         Map.of(),
         positions,
+        sourceFences,
         next);
   }
 
@@ -113,7 +119,33 @@ public record BatchEntry(
         0,
         Map.of(),
         positions,
+        sourceFences,
         seal);
+  }
+
+  /** As {@link #next}, but it raises a source's fence. */
+  BatchEntry fencingSource(String source) {
+    Map<String, Long> fences = new TreeMap<>(sourceFences);
+    fences.put(source, fenceOf(source) + 1);
+    return new BatchEntry(
+        accepted,
+        List.of(),
+        uploadFence,
+        offerFence,
+        snapshots,
+        Set.of(),
+        List.of(),
+        basisFence,
+        0,
+        Map.of(),
+        positions,
+        fences,
+        seal);
+  }
+
+  /** Returns the fence that a source's next batch must name. */
+  public long fenceOf(String source) {
+    return sourceFences.getOrDefault(source, 0L);
   }
 
   /** Returns where the sources stand once these batches have followed this entry. */
@@ -144,6 +176,7 @@ public record BatchEntry(
     }
     Map<String, SourcePosition> now = positionsAfter(between);
     return Objects.equals(move.from(), now.get(move.name()))
+        && (move.fence() == null || move.fence() == fenceOf(move.name()))
         && (!batch.snapshot()
             || move.replaces().equals(SourceMove.sharing(move.name(), batch.input(), now)));
   }

@@ -266,6 +266,11 @@ public final class BatchLog implements AutoCloseable {
     committer.fenceBases(fence);
   }
 
+  /** Returns once no batch that names a source's present fence can be accepted any more. */
+  public void fenceSource(String source) {
+    committer.fenceSource(source);
+  }
+
   /** Returns the basis fence as this process last saw it. */
   public long knownBasisFence() {
     return tail.advanceTo(log.knownHead()).getValue().basisFence();

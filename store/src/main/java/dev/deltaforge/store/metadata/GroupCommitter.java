@@ -82,6 +82,12 @@ final class GroupCommitter {
     appendUntil(entry -> entry.basisFence() >= fence, before -> before.fencingBases(fence));
   }
 
+  void fenceSource(String source) {
+    appendInTurn(
+        before ->
+            Optional.of(before.fencingSource(source)).filter(it -> gate.sealIn(before).isEmpty()));
+  }
+
   /** Returns once the log has a seal that {@code change} leaves as it is. */
   void seal(Function<Optional<Seal>, Seal> change) {
     appendInTurn(
@@ -222,6 +228,7 @@ final class GroupCommitter {
                 .orElse(0L),
             packsOf(batches),
             before.positionsAfter(batches),
+            before.sourceFences(),
             null);
     if (added.isEmpty() && refused.isEmpty()) {
       return Optional.of(receipts);

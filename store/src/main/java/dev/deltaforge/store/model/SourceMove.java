@@ -13,12 +13,14 @@ import java.util.Objects;
  *
  * @param from null for the source's first batch
  * @param replaces the other sources whose records the batch deletes, as a snapshot. It pauses them
+ * @param fence the source's fence before the batch's last checks; null in a restore and in format 6
  */
 public record SourceMove(
     String name,
     @JsonInclude(JsonInclude.Include.NON_NULL) SourcePosition from,
     SourcePosition to,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> replaces)
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> replaces,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Long fence)
     implements Serializable {
   /** The content of a batch that has no lines, and only moves a source. */
   public static final String ALONE = "source-position";
@@ -31,7 +33,7 @@ public record SourceMove(
   }
 
   public SourceMove(String name, SourcePosition from, SourcePosition to) {
-    this(name, from, to, List.of());
+    this(name, from, to, List.of(), null);
   }
 
   /** Returns the other sources that have a position in the same input, by name. */
