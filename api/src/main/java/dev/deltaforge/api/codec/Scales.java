@@ -112,9 +112,14 @@ public final class Scales {
     if (value instanceof BigDecimal only) {
       return List.of(new Found(0, "", only));
     }
+    return decimalsIn(codec.shape(), encoded(codec, value));
+  }
+
+  /** Returns the decimals in one encoded value. */
+  public static List<Found> decimalsIn(Shape shape, RowReader in) {
     List<Found> found = new ArrayList<>();
     Writer collect = (out, field, entry, next) -> found.add(new Found(field, entry, next));
-    copy(codec.shape(), 0, "", encoded(codec, value), new RowWriter(), collect);
+    copy(shape, 0, "", in, new RowWriter(), collect);
     return found;
   }
 

@@ -41,14 +41,14 @@ final class KeyChangeScan<E extends Exception> {
     this.wasUnique = wasUnique;
     this.target = target;
     this.receiver = receiver;
-    keyShape = changes.shape().first(changes.table().keyFields());
+    keyShape = changes.keyShape();
     projection = new Projection(changes.table().shape(), changes.shape());
   }
 
   Digest scan(ResumingCursor rows) throws IOException, E {
     Table table = changes.table();
     if (table.keyFields() == 0 && changes.to() != 0 && table.digest().rows() > 1) {
-      throw notUnique("it has no key, and %d rows".formatted(table.digest().rows()));
+      throw changes.notUnique("it has no key, and %d rows".formatted(table.digest().rows()));
     }
     Digest.Sum sum = new Digest.Sum();
     byte[] prefix = new byte[Partitions.PREFIX];
@@ -88,7 +88,7 @@ final class KeyChangeScan<E extends Exception> {
     boolean hasOnlyAddedRows = changes.from() == 0 || (wasUnique && removed > 0);
     long rows = hasOnlyAddedRows ? added : lookUp();
     if (rows > 1) {
-      throw notUnique("%d rows have the key %.300s".formatted(rows, keyText()));
+      throw changes.notUnique(rows, key.bytes());
     } else if (rows == 0) {
       receiver.delete(oldRow.bytes());
     } else if (removed == 0) {
@@ -109,22 +109,5 @@ final class KeyChangeScan<E extends Exception> {
       projection.copy(target.row(), newRow);
     }
     return rows;
-  }
-
-  private String keyText() throws IOException {
-    var text = new ByteArrayOutputStream();
-    try (JsonGenerator out = RowJson.generator(text)) {
-      new RowJson(keyShape).write(key.bytes(), out);
-    }
-    return text.toString(UTF_8);
-  }
-
-  private DeltaForgeException notUnique(String finding) {
-    return new DeltaForgeException(
-        ErrorCode.BAD_USAGE,
-        """
-        The key of table '%s' is not unique: in version %d, %s. So the table cannot be kept by key. \
-        Give it a longer key in the job, or read its changes as rows that went and came."""
-            .formatted(changes.table().name(), changes.to(), finding));
   }
 }

@@ -1,5 +1,10 @@
 package dev.deltaforge.store.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.text.RowJson;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Table;
@@ -92,16 +97,42 @@ public record KeyChanges(
   public <E extends Exception> Digest read(
       FileIO files, LongFunction<SignedSegments> tables, boolean wasUnique, Receiver<E> receiver)
       throws IOException, E {
-    Supplier<SignedSegments> after =
-        () -> to == 0 ? SignedSegments.EMPTY : tables.apply(to).within(first, end - 1);
-    Supplier<SignedSegments> changed =
-        () ->
-            from == 0 ? after.get() : after.get().minus(tables.apply(from).within(first, end - 1));
     try (SegmentReader reader = new SegmentReader(files)) {
-      return new KeyChangeScan<>(
-              this, wasUnique, new ResumingCursor(reader, target, after), receiver)
-          .scan(new ResumingCursor(reader, difference, changed));
+      return new KeyChangeScan<>(this, wasUnique, targetRows(reader, tables), receiver)
+          .scan(changedRows(reader, tables));
     }
+  }
+
+  Shape.Struct keyShape() {
+    return shape.first(table.keyFields());
+  }
+
+  ResumingCursor targetRows(SegmentReader reader, LongFunction<SignedSegments> tables) {
+    return new ResumingCursor(reader, target, () -> tableIn(to, tables));
+  }
+
+  ResumingCursor changedRows(SegmentReader reader, LongFunction<SignedSegments> tables) {
+    return new ResumingCursor(
+        reader, difference, () -> tableIn(to, tables).minus(tableIn(from, tables)));
+  }
+
+  private SignedSegments tableIn(long version, LongFunction<SignedSegments> tables) {
+    return version == 0 ? SignedSegments.EMPTY : tables.apply(version).within(first, end - 1);
+  }
+
+  /** Says that so many rows have the key of {@code row}. */
+  DeltaForgeException notUnique(long rows, byte[] row) {
+    String key = new String(RowJson.render(keyShape(), row), UTF_8);
+    return notUnique("%d rows have the key %.300s".formatted(rows, key));
+  }
+
+  DeltaForgeException notUnique(String finding) {
+    return new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        """
+        The key of table '%s' is not unique: in version %d, %s. So the table cannot be kept by key. \
+        Give it a longer key in the job, or read its changes as rows that went and came."""
+            .formatted(table.name(), to, finding));
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.deltaforge.store.read;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
@@ -83,15 +84,23 @@ public final class TableChanges {
                         Projection.shapeOf(table, fields),
                         keepsItsLayout() ? start : 0,
                         to.version().number()));
+    Optional<KeyChanges> oldLayout =
+        before
+            .filter(it -> !keepsItsLayout())
+            .map(TableFiles::table)
+            .map(old -> KeyChanges.of(store, old, followedIn(old, fields), start, 0));
     try (JsonGenerator out = RowJson.generator(lines)) {
-      if (before.isPresent() && !keepsItsLayout()) {
-        Table old = before.get().table();
-        UpsertWriter.write(store, files, KeyChanges.of(store, old, old.shape(), start, 0), out);
-      }
+      var writer = new UpsertWriter(store, files, out);
       if (upserts.isPresent()) {
-        UpsertWriter.write(store, files, upserts.get(), out);
+        writer.write(oldLayout, upserts.get());
+      } else {
+        writer.write(Optional.empty(), oldLayout.orElseThrow());
       }
     }
+  }
+
+  private static Shape.Struct followedIn(Table old, List<String> fields) {
+    return old.shape().names().containsAll(fields) ? Projection.shapeOf(old, fields) : old.shape();
   }
 
   private boolean keepsItsLayout() {

@@ -1,57 +1,74 @@
 package dev.deltaforge.store.read;
 
+import static dev.deltaforge.protocol.json.Json.WIRE;
+
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.read.KeyChanges.Receiver;
+import dev.deltaforge.store.text.FieldText;
 import dev.deltaforge.store.text.RowJson;
+import dev.deltaforge.zset.Partitions;
+import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.SignedSegments;
 import dev.deltaforge.zset.io.FileIO;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.ArrayList;
 import java.util.function.LongFunction;
+import java.util.function.Consumer;
 
-/** Writes a table's changes by key, as JSON lines. */
-final class UpsertWriter implements KeyChanges.Receiver<IOException> {
-  private final RowJson rowJson;
-  private final RowJson keyJson;
-  private final JsonGenerator out;
-  private boolean writesUpserts = true;
-  private boolean writesDeletes = true;
-
-  private UpsertWriter(Shape.Struct row, Shape.Struct key, JsonGenerator out) {
-    rowJson = new RowJson(row);
-    keyJson = new RowJson(key);
-    this.out = out;
-  }
-
-  static void write(Store store, FileIO files, KeyChanges changes, JsonGenerator out)
-      throws IOException {
-    Shape.Struct key = changes.shape().first(changes.table().keyFields());
-    var writer = new UpsertWriter(changes.shape(), key, out);
+/** Writes a table's changes as JSON lines, one for each key. */
+record UpsertWriter(Store store, FileIO files, JsonGenerator out) {
+  /** If the table had another layout, {@code oldLayout} removes all its rows. */
+  void write(Optional<KeyChanges> oldLayout, KeyChanges changes) throws IOException {
     LongFunction<SignedSegments> tables =
         version -> store.kept().table(version, changes.table().name());
-    if (Scales.occurIn(key)) {
-      // To a follower, 1.5 and 1.50 may be one key. So the delete of either must come first.
-      writer.writesUpserts = false;
-      changes.audit(store, changes.read(files, tables, /* wasUnique= */ false, writer));
-      writer.writesUpserts = true;
-      writer.writesDeletes = false;
+    try (SegmentReader reader = new SegmentReader(files)) {
+      var lines = new Lines(changes);
+      var decimals = new DecimalKeys(changes, reader, tables, lines);
+      Receiver<IOException> receiver = Scales.occurIn(changes.keyShape()) ? decimals : lines;
+      if (oldLayout.isPresent()) {
+        KeyChanges old = oldLayout.get();
+        receiver = new LayoutBridge(old, changes, reader, tables, new Lines(old), receiver);
+        old.audit(store, old.read(files, tables, /* wasUnique= */ false, receiver));
+      }
+      changes.audit(store, changes.read(files, tables, /* wasUnique= */ false, receiver));
+      decimals.flush();
     }
-    changes.audit(store, changes.read(files, tables, /* wasUnique= */ false, writer));
   }
 
-  @Override
-  public void upsert(byte[] row) throws IOException {
-    if (writesUpserts) {
+  private final class Lines implements Receiver<IOException> {
+    private final RowJson rowJson;
+    private final RowJson keyJson;
+
+    Lines(KeyChanges changes) {
+      rowJson = new RowJson(changes.shape());
+      keyJson = new RowJson(changes.keyShape());
+    }
+
+    @Override
+    public void upsert(byte[] row) throws IOException {
       out.writeRaw("{\"op\":\"upsert\",\"row\":");
       rowJson.write(row, out);
       out.writeRaw("}\n");
     }
-  }
 
-  @Override
-  public void delete(byte[] row) throws IOException {
-    if (writesDeletes) {
+    @Override
+    public void delete(byte[] row) throws IOException {
       out.writeRaw("{\"op\":\"delete\",\"key\":");
       keyJson.write(row, out);
       out.writeRaw("}\n");
