@@ -3,8 +3,10 @@ import dataclasses
 import functools
 import gzip
 import io
+import json
 import os
 import random
+import re
 import shutil
 import socket
 import ssl
@@ -17,8 +19,8 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import IO, Any, NamedTuple, Union
 
-from ._files import UnchangingFile
-from ._lines import Row, line_of, parse, text_of
+from ._files import UnchangingFile, check_no_table_log_above
+from ._lines import Place, Row, has_float_at, line_of, parse, text_of
 from ._servers import DeltaForgeError, Failover, NoVerdict, Request, Server
 
 Content = Union[str, "os.PathLike[str]", Iterable[Mapping[str, Any]]]
@@ -29,6 +31,11 @@ INGEST_LIST_SECONDS = 10
 # So many at once go to the ingest process on the client's own machine, if there is one.
 MOST_LOCAL_UPLOADS = 4
 ROWS_IN_A_SPLIT = 250_000
+MOST_STAGINGS = 3
+# How servers of all releases refuse receipts that have become obsolete.
+STAGE_AGAIN = "Send its files again"
+# In an optional field of a key, such a text takes one more pair of quotes.
+NULL_WORD = re.compile(r'("*)null\1')
 
 
 class Position(NamedTuple):
@@ -87,34 +94,50 @@ class Client:
         snapshot: bool = False,
         confirm: bool = False,
         skip_revisits: bool = False,
+        ignore_table_log: bool = False,
     ) -> Row:
-        """Sends records, or the file at a path, as one batch. Returns its `input_version`, among other things."""
-        with _opened(content) as (body, name):
+        """Sends records, or the file at a path, as one batch. Returns its `input_version`, among other things.
+
+        A file of a Delta Lake, Hudi or Iceberg table may be dead, and is refused without `ignore_table_log`.
+        """
+        with self._opened(content, input, ignore_table_log) as (body, name):
             target = _target(
                 "inputs", input, "batches", uuid.uuid4().hex if id is None else id,
                 name=name, snapshot=snapshot, confirm=confirm, skip_revisits=skip_revisits)
-            return self._upload(Request("PUT", target, body))
+            return self._upload(Request("PUT", target, "input_version", body))
 
-    def submit_all(self, contents: Mapping[str, Content], *, id: str | None = None) -> Row:
+    def submit_all(
+        self, contents: Mapping[str, Content], *, id: str | None = None, ignore_table_log: bool = False
+    ) -> Row:
         """Sends changes of several inputs as one batch, so that no version has only some of them."""
         id = uuid.uuid4().hex if id is None else id
         # So the files of a repeat are read under the rules that first accepted them.
         batch = {"DeltaForge-Batch": urllib.parse.quote(id, safe="")}
-        receipts = []
-        for input, content in contents.items():
-            with _opened(content) as (body, name):
-                staged = self._upload(Request("POST", _target("inputs", input, "files", name=name), body, batch))
-                receipts.append(staged["receipt"])
-        target = _target("batches", id)
-        return self._ask(Request("POST", target, io.BytesIO(line_of({"receipts": receipts}))))
+        with contextlib.closing(contextlib.ExitStack()) as files:
+            uploads: list[Request] = []
+            for input, content in contents.items():
+                body, name = files.enter_context(self._opened(content, input, ignore_table_log))
+                uploads.append(Request("POST", _target("inputs", input, "files", name=name), "receipt", body, batch))
+
+            def stage_and_accept() -> Row:
+                receipts = json.dumps({"receipts": [self._upload(it)["receipt"] for it in uploads]}).encode()
+                return self._ask(Request("POST", _target("batches", id), "input_version", io.BytesIO(receipts)))
+
+            for _ in range(MOST_STAGINGS - 1):
+                try:
+                    return stage_and_accept()
+                except DeltaForgeError as refusal:
+                    if STAGE_AGAIN not in refusal.detail:
+                        raise
+            return stage_and_accept()
 
     def run(self, mode: str = "auto") -> Row:
         """Returns the report of a run, once all batches accepted so far are published."""
-        return self._ask(Request("POST", _target("runs", mode=mode)))
+        return self._ask(Request("POST", _target("runs", mode=mode), "version"))
 
     def status(self, after: int | None = None) -> Row:
         """With `after`, it first waits up to ten seconds for a later version than that."""
-        return self._ask(Request("GET", _target("status", after=after)))
+        return self._ask(Request("GET", _target("status", after=after), "accepted"))
 
     def wait_for(self, input_version: int, timeout_seconds: float | None = None) -> int:
         """Returns a version that has a batch, or raises TimeoutError. It starts no run."""
@@ -134,10 +157,20 @@ class Client:
         `at_least` is faster. It takes any recent version from that one on, and none older than this client has seen.
         """
         least = None if at_least is None else max(at_least, self._highest_seen)
-        page = self._ask(Request("GET", _target("tables", table, "rows", key=key, version=version, at_least=least)))
+        texts = tuple(map(text_of, key))
+        page = self._page(table, key=texts, version=version, at_least=least)
+        if any(map(NULL_WORD.fullmatch, texts)):
+            schema = self._ask(Request("GET", _target("tables", table, "schema", version=page["version"]), "fields"))
+            fields = list(zip(key, texts, (it["optional"] for it in schema["fields"])))
+            if any(value is None and not is_optional for value, _, is_optional in fields):
+                return Page(Position(page["version"], page["version_id"]), [])
+            texts = tuple(
+                f'"{text}"' if is_optional and value is not None and NULL_WORD.fullmatch(text) else text
+                for value, text, is_optional in fields)
+            page = self._page(table, key=texts, version=page["version"])
         whole = Page(Position(page["version"], page["version_id"]), page["rows"])
         while page["next"]:
-            page = self._ask(Request("GET", _target("tables", table, "rows", key=key, after=page["next"], limit=10**4)))
+            page = self._page(table, key=texts, after=page["next"], limit=10**4)
             whole.rows.extend(page["rows"])
         return whole
 
@@ -146,14 +179,18 @@ class Client:
     ) -> Iterator[Step]:
         """Yields for ever the changes up to each newest version. A step is fetched whole before it is yielded.
 
-        A `consumer` is noted in the store after each step, which then keeps the versions that it needs.
+        A `consumer` is noted in the store before the first step and after each, so that its versions are kept.
         """
         at = Position(*since)
+        if consumer and at.version:
+            self._save(consumer, at)
         while True:
             status = self.status(after=at.version)
             head = Position(status["version"], status["version_id"])
             if head == at or head.version == at.version == 0:
                 continue
+            if consumer and not at.version:
+                self._save(consumer, head)
             with contextlib.ExitStack() as files:
                 changes: dict[str, Iterator[Row]] = {}
                 for table in tables:
@@ -171,12 +208,12 @@ class Client:
         import pyarrow.parquet  # type: ignore[import]
 
         number = self.status()["version"] if version is None else version
-        described = self._ask(Request("GET", _target("versions", number)))
+        described = self._ask(Request("GET", _target("versions", number), "tables"))
         rows = sum(it["rows"] for it in described["tables"] if it["name"] == table)
         splits = min(2000, 1 + rows // ROWS_IN_A_SPLIT)
 
         def load(split: int) -> Any:
-            self._ask(Request("POST", _target("versions", number, "pins")))
+            self._ask(Request("POST", _target("versions", number, "pins"), "until"))
             target = _target("tables", table, "splits", split, of=splits, version=number, format="parquet")
             with self._download(target, Position(number, described["id"])) as file:
                 return pyarrow.parquet.ParquetFile(pyarrow.BufferReader(file.read())).read()
@@ -184,32 +221,59 @@ class Client:
         with ThreadPoolExecutor(4) as threads:
             return pyarrow.concat_tables(threads.map(load, range(splits)))
 
+    def _page(self, table: str, **query: object) -> Row:
+        return self._ask(Request("GET", _target("tables", table, "rows", **query), "rows"))
+
     def _save(self, consumer: str, at: Position) -> None:
-        request = Request("PUT", _target("consumers", consumer, **at._asdict()))
+        request = Request("PUT", _target("consumers", consumer, **at._asdict()), "version")
         try:
             self._ask(request)
         except DeltaForgeError as refusal:
             if refusal.code != "OUTDATED":
                 raise
             # Only a step forward needs no revision.
-            revision = self._ask(Request("GET", _target("consumers")))["revision"]
+            revision = self._ask(Request("GET", _target("consumers"), "revision"))["revision"]
             self._ask(dataclasses.replace(request, headers={"DeltaForge-Up-To": str(revision)}))
 
     def _ask(self, request: Request, was_sent: bool = False) -> Row:
-        body = io.BytesIO()
-        self._servers.send(request, body, was_sent)
-        answer = parse(body.read())
+        answer = self._servers.send(request, io.BytesIO(), was_sent).json
         with self._highest_seen_lock:
             self._highest_seen = max(self._highest_seen, answer.get("version", 0))
-        return _checked(request, answer)
+        return answer
 
     @contextlib.contextmanager
     def _download(self, target: str, of: Position) -> Iterator[IO[bytes] | gzip.GzipFile]:
         with tempfile.SpooledTemporaryFile(MOST_BYTES_IN_MEMORY) as file:
-            headers = self._servers.send(Request("GET", target, headers={"Accept-Encoding": "gzip"}), file)
+            request = Request("GET", target, None, headers={"Accept-Encoding": "gzip"})
+            headers = self._servers.send(request, file).headers
             if headers["DeltaForge-Version-Id"] != of.version_id:
                 raise DeltaForgeError("EXPIRED", f"The store now has another version {of.version}. Start again from 0.")
             yield gzip.GzipFile(fileobj=file, mode="rb") if headers["Content-Encoding"] == "gzip" else file
+
+    @contextlib.contextmanager
+    def _opened(self, content: Content, input: str, ignore_table_log: bool) -> Iterator[tuple[IO[bytes], str | None]]:
+        """Yields bytes that can be sent again, and the name that tells their format."""
+        @functools.cache
+        def schemas() -> list[Row]:
+            inputs = self._ask(Request("GET", _target("inputs"), "inputs"))["inputs"]
+            return [{"type": "record", **it} for it in inputs if input in ("-", it["name"])]
+
+        def is_float(place: Place) -> bool:
+            return any(has_float_at(it, place) for it in schemas())
+
+        with tempfile.SpooledTemporaryFile(MOST_BYTES_IN_MEMORY) as copy:
+            if isinstance(content, (str, os.PathLike)):
+                if not ignore_table_log:
+                    check_no_table_log_above(content)
+                with UnchangingFile(content) as file:
+                    file.check_closed()
+                    if not file.seekable():
+                        shutil.copyfileobj(file, copy)
+                    yield file if file.seekable() else copy, _name_of(content)
+            else:
+                for record in content:
+                    copy.write(line_of(record, is_float))
+                yield copy, None
 
     def _upload(self, request: Request) -> Row:
         """Offers a large upload to one of the workers' ingest processes, and falls back on the servers."""
@@ -223,12 +287,10 @@ class Client:
         # Of two random processes, the one that was quicker last time. So a slow machine gets less.
         url = min(random.choices(local if stays else listed["urls"], k=2), key=lambda it: self._seconds.get(it, 0))
         begun = time.monotonic()
-        body = io.BytesIO()
         try:
             with contextlib.closing(Server(url, self._token, self._tls)) as worker:
                 headers = {**request.headers, "DeltaForge-Store": listed["store"]}
-                worker.send(dataclasses.replace(request, headers=headers), body)
-            return _checked(request, parse(body.read()))
+                return worker.send(dataclasses.replace(request, headers=headers), io.BytesIO()).json
         except NoVerdict:
             pass
         except DeltaForgeError as refusal:
@@ -243,7 +305,7 @@ class Client:
 
     def _ingest_processes(self) -> Row:
         if time.monotonic() >= self._ingest_due:
-            listed = self._ask(Request("GET", _target("ingest")))
+            listed = self._ask(Request("GET", _target("ingest"), "urls"))
             # A token that is meant for TLS must not travel without it.
             if any(server.url.strip().lower().startswith("https:") for server in self._servers.servers):
                 listed["urls"] = [url for url in listed["urls"] if url.startswith("https:")]
@@ -257,12 +319,6 @@ def _own_names() -> set[str]:
     with contextlib.suppress(OSError):
         names.add(socket.gethostbyname(socket.gethostname()))
     return names
-
-
-def _checked(request: Request, answer: Row) -> Row:
-    if request.body is not None and "input_version" not in answer and "receipt" not in answer:
-        raise DeltaForgeError("UNAVAILABLE", f"The answer to {request.target} is not DeltaForge's. Repeat the batch.")
-    return answer
 
 
 def _target(*path: object, **query: object) -> str:
@@ -280,19 +336,3 @@ def _name_of(path: "str | os.PathLike[str]") -> str:
     """Keeps the folders that may stand for a column, such as day=1, also behind links."""
     folders = [it for full in (os.path.abspath(path), os.path.realpath(path)) for it in full.split(os.sep)[:-1]]
     return "/".join([*dict.fromkeys(it for it in folders if "=" in it), os.path.basename(path)])
-
-
-@contextlib.contextmanager
-def _opened(content: Content) -> Iterator[tuple[IO[bytes], str | None]]:
-    """Yields bytes that can be sent again, and the name that tells their format."""
-    with tempfile.SpooledTemporaryFile(MOST_BYTES_IN_MEMORY) as copy:
-        if isinstance(content, (str, os.PathLike)):
-            with UnchangingFile(content) as file:
-                file.check_closed()
-                if not file.seekable():
-                    shutil.copyfileobj(file, copy)
-                yield file if file.seekable() else copy, _name_of(content)
-        else:
-            for record in content:
-                copy.write(line_of(record))
-            yield copy, None

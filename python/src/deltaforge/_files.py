@@ -3,13 +3,36 @@ import contextlib
 import glob
 import io
 import os
+import re
 import stat
 import time
+from pathlib import Path
 
 from ._servers import DeltaForgeError
 
 # A process that is being started holds its parent's descriptors for a moment.
 GRACE_SECONDS = 0.5
+
+TABLE_LOGS = (
+    "_delta_log", "_spark_metadata", ".hoodie", ".hoodie_partition_metadata", ".hoodie_partition_metadata.parquet")
+ICEBERG_METADATA = re.compile(
+    r"(v[0-9]+|[0-9]{5,}-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})(\.gz)?\.metadata\.json(\.gz)?")
+
+
+def check_no_table_log_above(file: "str | os.PathLike[str]") -> None:
+    """Refuses a file of a table that keeps superseded files beside its live ones, as Java's TableLogs does."""
+    for folder in dict.fromkeys([*Path(os.path.abspath(file)).parents, *Path(os.path.realpath(file)).parents]):
+        logs = [folder / name for name in TABLE_LOGS if os.path.exists(folder / name)]
+        if folder.name == "data":
+            with contextlib.suppress(OSError):
+                logs += [it for it in folder.with_name("metadata").iterdir() if ICEBERG_METADATA.fullmatch(it.name)]
+        if logs and folder.name:
+            raise DeltaForgeError(
+                "BAD_USAGE",
+                f"{os.fspath(file)} belongs to a table whose log says which of its files count, as {logs[0]} shows. "
+                "That log is not read, so deleted, replaced or uncommitted rows could come back. "
+                "None of the batch was accepted. Write the table's rows to a plain folder, "
+                "or submit only the files that count, with ignore_table_log=True.")
 
 
 class UnchangingFile(io.FileIO):

@@ -2,20 +2,29 @@
 import contextlib
 import dataclasses
 import http.client
-import json
 import random
-import shutil
+import selectors
 import socket
 import ssl
 import threading
 import time
 import urllib.parse
-from collections.abc import Iterator, Mapping, Sequence
-from typing import IO
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import IO, NamedTuple
+
+from ._delivery import MOST_SECONDS_OF_SILENCE, Delivery
+from ._lines import Row, parse
 
 PROBE_SECONDS = 2.5
-# Ends the wait on a connection that a firewall has forgotten. Every request is safe to repeat.
-SILENT_SECONDS = 600
+KEEPALIVE_SECONDS = 60
+BLOCK_BYTES = 64 << 10
+# How often a long request gets all its time for retries anew, after it was worked on.
+MOST_OUTAGES = 5
+SILENT = "no sign of life"
+# The codes of the errors that another try would not change.
+VERDICTS = frozenset({
+    "BAD_USAGE", "BAD_INPUT", "ID_REUSED", "OUTDATED", "NOT_FOUND", "EXPIRED", "USER_CODE", "NON_DETERMINISTIC",
+    "CHECK_FAILED", "DAMAGED_FILE", "AUDIT_FAILED", "CANCELLED"})
 
 
 class DeltaForgeError(Exception):
@@ -41,10 +50,17 @@ class NoVerdict(Exception):
 
 @dataclasses.dataclass(frozen=True)
 class Request:
+    """Every server answers it with a JSON object that has `field`, or if that is None, with a stream."""
     method: str
     target: str
+    field: str | None
     body: IO[bytes] | None = None
     headers: Mapping[str, str] = dataclasses.field(default_factory=dict)
+
+
+class Answer(NamedTuple):
+    headers: http.client.HTTPMessage
+    json: Row
 
 
 class Server:
@@ -59,80 +75,85 @@ class Server:
         self._tls = tls
         self._idle: list[http.client.HTTPConnection] = []
 
-    def send(self, request: Request, into: IO[bytes]) -> http.client.HTTPMessage:
-        """Replaces the content of `into` with the whole answer, and returns its headers."""
-        connection = self._take_connection()
+    def send(self, request: Request, into: IO[bytes], patience: float = PROBE_SECONDS) -> Answer:
+        """Replaces the content of `into` with the whole answer. A sign of life may take `patience` seconds."""
+        connection = self._take_connection(patience)
+        delivery = Delivery()
         try:
-            with self._watching(connection.sock):
-                answer = self._exchange(connection, request, into)
+            with self._watching(connection.sock, delivery, patience):
+                answer = self._exchange(connection, request, into, delivery)
         except BaseException as failure:
             connection.close()
             if isinstance(failure, (OSError, http.client.HTTPException)):
                 self.close()
-                raise NoVerdict(repr(failure)) from failure
+                raise NoVerdict(delivery.given_up or repr(failure)) from failure
             raise
         if not answer.will_close:
             self._idle.append(connection)
-
-        kind = answer.headers.get_content_type()
-        if answer.status == 200 and (kind == "application/json" or "DeltaForge-Version-Id" in answer.headers):
-            return answer.headers
-        if kind != "application/problem+json":
-            raise NoVerdict(f"an answer of {answer.status} in {kind}, which is not DeltaForge's")
-        problem = json.load(into)
-        if answer.status in (429, 503):
-            raise NoVerdict(problem["detail"], float(answer.headers.get("Retry-After", 0)))
-        code = "FORBIDDEN" if answer.status in (401, 403) else problem.get("code") or "FAILED"
-        raise DeltaForgeError(code.upper(), problem["detail"])
+        return _verdict(request, answer, into)
 
     def close(self) -> None:
         with contextlib.suppress(IndexError):
             while True:
                 self._idle.pop().close()
 
-    def _take_connection(self) -> http.client.HTTPConnection:
+    def _take_connection(self, patience: float) -> http.client.HTTPConnection:
         with contextlib.suppress(IndexError):
-            return self._idle.pop()
-        connection = self._new_connection()
+            while _has_ended(connection := self._idle.pop()):
+                connection.close()
+            return connection
+        connection = self._new_connection(patience)
         try:
             connection.connect()
         except OSError as failure:
-            raise NoVerdict(f"cannot connect ({failure})", may_have_arrived=False) from failure
-        connection.sock.settimeout(SILENT_SECONDS)
+            reason = SILENT if isinstance(failure, TimeoutError) else f"cannot connect ({failure})"
+            raise NoVerdict(reason, may_have_arrived=False) from failure
+        connection.sock.settimeout(None)
+        # Ends the wait on a connection that a firewall or a restarted machine has forgotten.
+        connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        if hasattr(socket, "TCP_KEEPIDLE"):
+            connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
         return connection
 
-    def _new_connection(self) -> http.client.HTTPConnection:
-        host = self._parts.netloc
+    def _new_connection(self, timeout: float) -> http.client.HTTPConnection:
         if self._parts.scheme == "https":
-            return http.client.HTTPSConnection(host, timeout=PROBE_SECONDS, blocksize=1 << 18, context=self._tls)
-        return http.client.HTTPConnection(host, timeout=PROBE_SECONDS, blocksize=1 << 18)
+            return http.client.HTTPSConnection(self._parts.netloc, timeout=timeout, context=self._tls)
+        return http.client.HTTPConnection(self._parts.netloc, timeout=timeout)
 
     def _exchange(
-        self, connection: http.client.HTTPConnection, request: Request, into: IO[bytes]
+        self, connection: http.client.HTTPConnection, request: Request, into: IO[bytes], delivery: Delivery
     ) -> http.client.HTTPResponse:
-        headers = {**self._headers, **request.headers}
+        headers = {**self._headers, **request.headers, **delivery.header}
+        blocks = None
         if request.body is not None:
             headers["Content-Length"] = str(request.body.seek(0, 2))
             request.body.seek(0)
-        connection.request(request.method, self._parts.path + request.target, request.body, headers)
+            blocks = _blocks(request.body.read, delivery)
+        connection.request(request.method, self._parts.path + request.target, blocks, headers)
         answer = connection.getresponse()
 
         into.seek(0)
         into.truncate()
-        shutil.copyfileobj(answer, into)
+        for block in _blocks(answer.read1, delivery):
+            into.write(block)
         if answer.length:
             raise http.client.IncompleteRead(b"", answer.length)
+        answer.close()
         into.seek(0)
         return answer
 
     @contextlib.contextmanager
-    def _watching(self, link: socket.socket) -> Iterator[None]:
-        """Breaks the link once the server shows no sign of life, since a sound request may take any time."""
+    def _watching(self, link: socket.socket, delivery: Delivery, patience: float) -> Iterator[None]:
+        """Breaks the link once the server shows no sign of life, or no longer has the request."""
         done = threading.Event()
 
         def watch() -> None:
             while not done.wait(PROBE_SECONDS):
-                if not self._is_alive() and not done.is_set():
+                if not self._probe(delivery, patience) and not delivery.is_moving(patience):
+                    delivery.given_up = SILENT
+                elif delivery.is_lost():
+                    delivery.given_up = "the connection was lost, and the server no longer has the request"
+                if delivery.given_up and not done.is_set():
                     with contextlib.suppress(OSError):
                         link.shutdown(socket.SHUT_RDWR)
 
@@ -142,14 +163,52 @@ class Server:
         finally:
             done.set()
 
-    def _is_alive(self) -> bool:
-        with contextlib.closing(self._new_connection()) as probe:
+    def _probe(self, delivery: Delivery, timeout: float) -> bool:
+        with contextlib.closing(self._new_connection(timeout)) as probe:
             try:
-                probe.request("GET", self._parts.path + "/healthz")
-                probe.getresponse().read()
+                probe.request("GET", self._parts.path + "/healthz", headers=delivery.header)
+                with probe.getresponse() as answer:
+                    answer.read()
+                    delivery.note_probe(answer.headers)
             except (OSError, http.client.HTTPException):
                 return False
         return True
+
+
+def _has_ended(idle: http.client.HTTPConnection) -> bool:
+    with selectors.DefaultSelector() as selector:
+        selector.register(idle.sock, selectors.EVENT_READ)
+        return bool(selector.select(0))
+
+
+def _blocks(read: Callable[[int], bytes], delivery: Delivery) -> Iterator[bytes]:
+    delivery.begin_transfer()
+    while block := read(BLOCK_BYTES):
+        yield block
+        delivery.note_bytes()
+
+
+def _verdict(request: Request, answer: http.client.HTTPResponse, body: IO[bytes]) -> Answer:
+    """Returns or raises only what is shown to be whole, and a server's."""
+    if answer.status == 200 and request.field is None:
+        # Python takes the end of a connection for the end of the headers, or of a body without a length.
+        if "DeltaForge-Version-Id" in answer.headers and (answer.chunked or answer.length == 0):
+            return Answer(answer.headers, {})
+        raise NoVerdict("an answer without a version's id, or with neither a length nor chunks")
+    try:
+        json = {**parse(body.read())}
+    except (ValueError, TypeError):
+        json = {}
+    if answer.status == 200 and request.field in json:
+        return Answer(answer.headers, json)
+
+    code = str(json.get("code")).upper()
+    if answer.status != 200 and code in VERDICTS and "detail" in json:
+        raise DeltaForgeError("FORBIDDEN" if answer.status in (401, 403) else code, json["detail"])
+    pause = answer.headers.get("Retry-After", "")
+    raise NoVerdict(
+        json.get("detail", f"an answer of {answer.status} that is cut short, or is not DeltaForge's"),
+        min(int(pause), MOST_SECONDS_OF_SILENCE) if pause.isdecimal() else 0)
 
 
 class Failover:
@@ -159,20 +218,26 @@ class Failover:
         self.servers = list(servers)
         self._retry_seconds = retry_seconds
 
-    def send(self, request: Request, into: IO[bytes], was_sent: bool = False) -> http.client.HTTPMessage:
-        deadline = None
+    def send(self, request: Request, into: IO[bytes], was_sent: bool = False) -> Answer:
+        deadline = 0.0
+        outages = 0
+        patience = PROBE_SECONDS
         backoff = 0.05
         while True:
             problems = []
             pause = backoff
             servers = self.servers
+            was_worked_on = False
             for index, server in enumerate(servers):
+                sent = time.monotonic()
                 try:
-                    headers = server.send(request, into)
+                    answer = server.send(request, into, patience)
                 except NoVerdict as failure:
                     problems.append(f"\n  {server.url}: {failure}")
                     pause = max(pause, failure.pause)
                     was_sent |= failure.may_have_arrived
+                    # Only a server that showed signs of life can have held the request for so long.
+                    was_worked_on |= time.monotonic() - sent > 6 * patience
                 except DeltaForgeError as refusal:
                     # Another server may know this token, and have accepted the batch.
                     if refusal.code == "FORBIDDEN" and was_sent and request.method != "GET":
@@ -180,9 +245,14 @@ class Failover:
                     raise
                 else:
                     self.servers = servers[index:] + servers[:index]
-                    return headers
+                    return answer
 
-            deadline = deadline or time.monotonic() + self._retry_seconds
+            if not outages or (was_worked_on and outages < MOST_OUTAGES):
+                deadline = time.monotonic() + self._retry_seconds
+                outages += 1
+            # If all are silent, the client's own link may be slow.
+            if all(problem.endswith(SILENT) for problem in problems):
+                patience = min(2 * patience, MOST_SECONDS_OF_SILENCE)
             if time.monotonic() >= deadline:
                 raise _unavailable(request, problems)
             time.sleep(pause * random.uniform(1, 1.5))

@@ -46,12 +46,21 @@ final class Answers {
     return answer;
   }
 
-  /** A stream may rightly be empty, so only its headers tell. */
+  /**
+   * A stream may rightly be empty, so only its headers tell. Without a length or chunks, a cut
+   * would pass for its end.
+   */
   static boolean isStream(ResponseInfo response) {
     String type = response.headers().firstValue("Content-Type").orElse("");
     return (type.startsWith("application/x-ndjson")
             || type.startsWith("application/vnd.apache.parquet"))
-        && response.headers().firstValue(Headers.VERSION_ID).isPresent();
+        && response.headers().firstValue(Headers.VERSION_ID).isPresent()
+        && (response.headers().firstValue("Content-Length").isPresent()
+            || response
+                .headers()
+                .firstValue("Transfer-Encoding")
+                .orElse("")
+                .equalsIgnoreCase("chunked"));
   }
 
   static DeltaForgeException foreign(Request request, Exception cause) {

@@ -7,6 +7,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.protocol.BatchList;
+import dev.deltaforge.protocol.BatchSummary;
 import dev.deltaforge.protocol.CleanUp;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConnectorStatus;
@@ -201,7 +202,8 @@ public final class Client implements Service {
   @Override
   public QuarantineList quarantined(Optional<String> input, int limit) {
     var request = new Request("GET", "/v1/quarantined").with("input", input.orElse(null));
-    return servers.ask(request.with("limit", limit), QuarantineList.class);
+    return seen(
+        servers.ask(request.with("limit", limit), QuarantineList.class), QuarantineList::version);
   }
 
   @Override
@@ -255,19 +257,24 @@ public final class Client implements Service {
 
   @Override
   public JsonNode version(long number) {
-    return servers.askFor("tables", new Request("GET", "/v1/versions/%s", number));
+    return seen(
+        servers.askFor("tables", new Request("GET", "/v1/versions/%s", number)), it -> number);
   }
 
   @Override
   public JsonNode history(int limit) {
-    return servers.askFor("versions", new Request("GET", "/v1/versions").with("limit", limit));
+    return seen(
+        servers.askFor("versions", new Request("GET", "/v1/versions").with("limit", limit)),
+        it -> it.at("/versions/0/version").asLong());
   }
 
   @Override
   public BatchList batches(long before, int limit) {
-    return servers.ask(
-        new Request("GET", "/v1/batches").with("before", before).with("limit", limit),
-        BatchList.class);
+    return seen(
+        servers.ask(
+            new Request("GET", "/v1/batches").with("before", before).with("limit", limit),
+            BatchList.class),
+        list -> highestOf(list.batches(), BatchSummary::version));
   }
 
   @Override
@@ -289,7 +296,9 @@ public final class Client implements Service {
 
   /** Lists the job's inputs under {@code inputs}, with how many records a version keeps of each. */
   public JsonNode keptInputs(long version) {
-    return servers.askFor("inputs", new Request("GET", "/v1/versions/%s/inputs", version));
+    return seen(
+        servers.askFor("inputs", new Request("GET", "/v1/versions/%s/inputs", version)),
+        it -> version);
   }
 
   /** Returns the names of the job's inputs. */
@@ -299,16 +308,20 @@ public final class Client implements Service {
 
   @Override
   public Explanation explain() {
-    return servers.ask(new Request("GET", "/v1/explanation"), Explanation.class);
+    return seen(
+        servers.ask(new Request("GET", "/v1/explanation"), Explanation.class),
+        Explanation::version);
   }
 
   @Override
   public Verification verify(long version, Progress progress) {
     var request = new Request("POST", "/v1/versions/%s/verifications", version);
-    return ProgressPoller.during(
-        () -> servers.ask(request, Verification.class),
-        () -> activeWork().verificationOf(version),
-        progress);
+    return seen(
+        ProgressPoller.during(
+            () -> servers.ask(request, Verification.class),
+            () -> activeWork().verificationOf(version),
+            progress),
+        Verification::version);
   }
 
   @Override
@@ -370,6 +383,10 @@ public final class Client implements Service {
         .with("after", query.after());
   }
 
+  private static <T> long highestOf(List<T> items, Function<T, Long> version) {
+    return items.stream().map(version).filter(Objects::nonNull).reduce(0L, Math::max);
+  }
+
   private <T> T seen(T answer, ToLongFunction<T> version) {
     highestSeen.accumulateAndGet(version.applyAsLong(answer), Math::max);
     return answer;
@@ -378,8 +395,10 @@ public final class Client implements Service {
   @Override
   public Page inputRecord(Query query) {
     var request = new Request("GET", "/v1/inputs/%s/records", query.table());
-    return servers.ask(
-        request.withEach("key", query.key()).with("version", query.version()), Page.class);
+    return seen(
+        servers.ask(
+            request.withEach("key", query.key()).with("version", query.version()), Page.class),
+        Page::version);
   }
 
   /** Reads every page, all of one version. */
@@ -399,28 +418,31 @@ public final class Client implements Service {
    * @param fromId the id of version {@code from}, as the caller read it; may be null for version 0
    */
   public InputStream changes(String table, long from, String fromId, long to) throws IOException {
-    return new ChangeFeed(servers, table).between(from, fromId, to).lines();
+    return seen(new ChangeFeed(servers, table).between(from, fromId, to).lines(), it -> to);
   }
 
   @Override
   public String changes(
       String table, List<String> key, long from, String fromId, long to, OutputStream out)
       throws IOException {
-    return new ChangeFeed(servers, table).under(key, from, fromId, to).copyTo(out);
+    return seen(new ChangeFeed(servers, table).under(key, from, fromId, to).copyTo(out), it -> to);
   }
 
   @Override
   public String upserts(
       String table, List<String> fields, long from, String fromId, long to, OutputStream out)
       throws IOException {
-    return new ChangeFeed(servers, table).upserts(fields, from, fromId, to).copyTo(out);
+    return seen(
+        new ChangeFeed(servers, table).upserts(fields, from, fromId, to).copyTo(out), it -> to);
   }
 
   @Override
   public TableSchema schema(String table, long version) {
-    return servers.ask(
-        new Request("GET", "/v1/tables/%s/schema", table).with("version", version),
-        TableSchema.class);
+    return seen(
+        servers.ask(
+            new Request("GET", "/v1/tables/%s/schema", table).with("version", version),
+            TableSchema.class),
+        TableSchema::version);
   }
 
   /** As the other {@code follow}, without an id, and so only from version 0. */
@@ -460,7 +482,9 @@ public final class Client implements Service {
   public String downloadSplit(
       String table, long version, String format, int split, int splits, Path file) {
     var request = new Request("GET", "/v1/tables/%s/splits/%s", table, split).with("of", splits);
-    return servers.download(request.with("version", version).with("format", format), file, split);
+    return seen(
+        servers.download(request.with("version", version).with("format", format), file, split),
+        id -> version);
   }
 
   /** As the other {@code downloadInputSplit}, for an input that has no quarantined records. */
@@ -477,22 +501,27 @@ public final class Client implements Service {
   public String downloadInputSplit(
       String input, long version, int split, int splits, Path file, boolean confirmed) {
     var request = new Request("GET", "/v1/inputs/%s/splits/%s", input, split).with("of", splits);
-    return servers.download(
-        request.with("version", version).with("confirm", confirmed), file, split);
+    return seen(
+        servers.download(request.with("version", version).with("confirm", confirmed), file, split),
+        id -> version);
   }
 
   /** Has the cluster write the inputs, to a folder that the servers allow. */
   @Override
   public Export exportInputs(long version, List<String> inputs, String out) {
     var request = new Request("POST", "/v1/versions/%s/exports", version);
-    return servers.ask(request.withEach("input", inputs).with("out", out), Export.class);
+    return seen(
+        servers.ask(request.withEach("input", inputs).with("out", out), Export.class),
+        Export::version);
   }
 
   /** Has the cluster write the tables, to a folder that the servers allow. */
   @Override
   public Export export(long version, List<String> tables, Format format, String out) {
     var request = new Request("POST", "/v1/versions/%s/exports", version).withEach("table", tables);
-    return servers.ask(request.with("format", format).with("out", out), Export.class);
+    return seen(
+        servers.ask(request.with("format", format).with("out", out), Export.class),
+        Export::version);
   }
 
   @Override
@@ -536,7 +565,9 @@ public final class Client implements Service {
   @Override
   public List<ConsumerStatus> consumers() {
     JsonNode answer = servers.askFor("consumers", new Request("GET", "/v1/consumers"));
-    return List.of(WIRE.read(answer.get("consumers"), ConsumerStatus[].class));
+    return seen(
+        List.of(WIRE.read(answer.get("consumers"), ConsumerStatus[].class)),
+        all -> highestOf(all, ConsumerStatus::version));
   }
 
   @Override

@@ -28,10 +28,14 @@ final class Delivery {
   /** Behind a load balancer, other processes than the one that holds it are asked too. */
   private static final int DENIALS_BY_ANYONE = 18;
 
+  private static final long LONGEST_QUEUE_NANOS = Duration.ofSeconds(30).toNanos();
+
   private final String id =
       new UUID(ThreadLocalRandom.current().nextLong(), System.nanoTime()).toString();
   private final long quietNanos;
   private long quietSinceNanos = System.nanoTime();
+  private long transferBeganNanos = quietSinceNanos;
+  private long movedNanos = quietSinceNanos;
   private String holder;
   private int denials;
 
@@ -65,6 +69,12 @@ final class Delivery {
     }
   }
 
+  /** A link that took long has a queue, whose bytes move unseen. So it gets as long again. */
+  synchronized boolean hasMovedWithin(Duration silence) {
+    long queueNanos = Math.min(movedNanos - transferBeganNanos, LONGEST_QUEUE_NANOS);
+    return System.nanoTime() - movedNanos < silence.toNanos() + queueNanos;
+  }
+
   synchronized boolean isLost() {
     return denials >= (holder == null ? DENIALS_BY_ANYONE : DENIALS_BY_THE_HOLDER);
   }
@@ -82,7 +92,7 @@ final class Delivery {
 
   /** A response may go on arriving long after the server has written it. */
   <T> BodySubscriber<T> watch(BodySubscriber<T> body) {
-    moved();
+    beginTransfer();
     class Body extends Watched<List<ByteBuffer>> implements BodySubscriber<T> {
       Body() {
         super(body);
@@ -96,8 +106,14 @@ final class Delivery {
     return new Body();
   }
 
+  private synchronized void beginTransfer() {
+    moved();
+    transferBeganNanos = movedNanos;
+  }
+
   private synchronized void moved() {
-    quietSinceNanos = System.nanoTime();
+    movedNanos = System.nanoTime();
+    quietSinceNanos = movedNanos;
     denials = 0;
   }
 

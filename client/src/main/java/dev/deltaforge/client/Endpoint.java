@@ -11,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -27,9 +28,9 @@ import java.util.regex.Pattern;
  * One server. A request has no time limit, since a run or an upload may rightly take an hour.
  * Instead, while a response is late, the server must keep showing that it is alive.
  *
- * <p>It shows that on another connection. A machine that loses power closes none, so the process
- * that answers may be a later one, which never had the request. Each says who it is, and how old. A
- * connection may also be lost alone, which {@link Delivery} finds out.
+ * <p>It shows that by moving bytes, or on another connection. A machine that loses power closes
+ * none, so the process that answers may be a later one, which never had the request. Each says who
+ * it is, and how old. A connection may also be lost alone, which {@link Delivery} finds out.
  */
 final class Endpoint {
   private static final long CHECK_EVERY_MILLIS = 500;
@@ -147,8 +148,13 @@ final class Endpoint {
       while (!finishes(response, CHECK_EVERY_MILLIS)) {
         CompletableFuture<Life> check = healthCheck();
         first = first == null ? check : first;
-        if (!finishes(CompletableFuture.anyOf(response, check), silence.toMillis())) {
-          throw new IOException("no sign of life for %d ms".formatted(silence.toMillis()));
+        CompletableFuture<?> sign = CompletableFuture.anyOf(response, check);
+        while (!finishes(sign, silence.toMillis())) {
+          if (!delivery.hasMovedWithin(silence)) {
+            throw new HttpTimeoutException(
+                "no sign of life for %d ms".formatted(silence.toMillis()));
+          }
+          sign = CompletableFuture.anyOf(sign, healthCheck());
         }
         Life life = check.getNow(Life.UNKNOWN);
         if (!response.isDone()

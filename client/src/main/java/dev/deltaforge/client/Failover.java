@@ -17,11 +17,13 @@ import java.net.http.HttpHeaders;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
@@ -209,6 +211,7 @@ final class Failover {
     for (int round = 0; ; round++) {
       var problems = new StringBuilder();
       boolean wasWorkedOn = false;
+      int silent = 0;
       long pauseMillis = 50L << Math.min(round, 5);
       for (int i = 0; i < servers.size(); i++) {
         int index = (first + i) % servers.size();
@@ -242,12 +245,17 @@ final class Failover {
           isWorthWaitingFor |= !isOfACertificate(e);
           problems.append("\n  %s: cannot connect (%s)".formatted(server, e));
         } catch (IOException e) {
+          silent += e instanceof HttpTimeoutException ? 1 : 0;
           isWorthWaitingFor = true;
           mayHaveArrived = true;
           problems.append("\n  %s: %s".formatted(server, e.getMessage()));
         }
         // Only a server that showed signs of life can have held the request for so long.
         wasWorkedOn |= System.nanoTime() - sentNanos > 3 * silence.toNanos();
+      }
+      if (silent == servers.size()) {
+        // The client's own link may be slow.
+        silence = Collections.min(List.of(silence.multipliedBy(2), LONE_SILENCE));
       }
       if (round == 0 || (wasWorkedOn && outages < MOST_OUTAGES)) {
         firstFailureNanos = System.nanoTime();

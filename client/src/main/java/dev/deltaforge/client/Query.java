@@ -5,6 +5,8 @@ import java.util.List;
 /**
  * Asks for the rows under a key, or under its leading fields.
  *
+ * @param key each field as text. In an optional one, {@code null} means none, and that word, in any
+ *     number of quotes, takes one more pair
  * @param version null for the latest
  * @param after null for the first page
  */

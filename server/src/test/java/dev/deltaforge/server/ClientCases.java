@@ -269,7 +269,8 @@ abstract class ClientCases extends ServerCase {
       file(table + "/metadata/notes.json", "{}");
       submit(part, table);
       file(table + "/" + log, "{}");
-      for (Path named : List.of(part, Files.createSymbolicLink(folder.resolve(table + ".jsonl"), part))) {
+      for (Path named :
+          List.of(part, Files.createSymbolicLink(folder.resolve(table + ".jsonl"), part))) {
         assertRefused(ErrorCode.BAD_USAGE, () -> submit(named, "a"))
             .hasMessageContaining("whose log says");
       }

@@ -115,7 +115,9 @@ class FeedTest extends ServerCase {
     publishNotes("1.50", "2.50", "3.50", "4.50");
     publishNotes("2.50");
 
-    assertThat(upserts("prices", 1, 2)).hasSize(4).allMatch(line -> line.matches(".*upsert.*\\.50.*"));
+    assertThat(upserts("prices", 1, 2))
+        .hasSize(4)
+        .allMatch(line -> line.matches(".*upsert.*\\.50.*"));
     assertRefused(ErrorCode.BAD_USAGE, () -> upserts("prices", 2, 3))
         .hasMessageContaining("2 rows have the key {\"price\":2.50}");
   }

@@ -54,16 +54,8 @@ final class Relay implements AutoCloseable {
         String closing = head.replaceFirst("\r\n", "\r\nConnection: close\r\n");
         link.getOutputStream().write(closing.getBytes(ISO_8859_1));
         link.getOutputStream().write(body);
-        return framed(new String(link.getInputStream().readAllBytes(), ISO_8859_1));
+        return new String(link.getInputStream().readAllBytes(), ISO_8859_1);
       }
-    }
-
-    /** Before it closes a connection, a server sends a stream without chunks. */
-    private static String framed(String answer) {
-      String[] parts = answer.split("\r\n\r\n", 2);
-      return LENGTH.matcher(parts[0]).find() || parts[0].contains("chunked")
-          ? answer
-          : "%s\r\nContent-Length: %d\r\n\r\n%s".formatted(parts[0], parts[1].length(), parts[1]);
     }
 
     void send(String bytes) throws IOException {

@@ -7,6 +7,9 @@ import static io.javalin.http.HandlerType.GET;
 import static io.javalin.http.HandlerType.POST;
 import static io.javalin.http.HandlerType.PUT;
 
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -23,6 +26,7 @@ import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.read.TableSchemas;
 import io.javalin.http.BadRequestResponse;
 import io.javalin.http.Context;
 import io.javalin.http.Header;
@@ -87,10 +91,14 @@ public final class BatchRoutes {
         READ,
         limiters.reads(),
         request -> {
-          var inputs =
-              job.get().graph().inputs().stream().map(input -> Map.of("name", input.name()));
+          var inputs = job.get().graph().inputs().stream().map(BatchRoutes::describe);
           Responses.json(request, Map.of("inputs", inputs.toList()));
         });
+  }
+
+  private static Map<String, Object> describe(Input<?> input) {
+    var shape = (Shape.Struct) Codec.of(input.type()).shape();
+    return Map.of("name", input.name(), "fields", TableSchemas.fieldsOf(shape));
   }
 
   private void submit(Context request) throws IOException {

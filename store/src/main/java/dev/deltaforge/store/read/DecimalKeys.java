@@ -1,35 +1,26 @@
 package dev.deltaforge.store.read;
 
-import static dev.deltaforge.protocol.json.Json.WIRE;
-
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.store.Store;
 import dev.deltaforge.store.read.KeyChanges.Receiver;
-import dev.deltaforge.store.text.FieldText;
-import dev.deltaforge.store.text.RowJson;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.SignedSegments;
-import dev.deltaforge.zset.io.FileIO;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.ArrayList;
-import java.util.function.LongFunction;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /**
  * Takes changes in which 1.5 and 1.50 are two keys, and passes on changes in which they are one.
@@ -153,7 +144,9 @@ final class DecimalKeys implements Receiver<IOException> {
     return scales == null
         || !decimalsIn(row).stream()
             .allMatch(
-                it -> Set.of(it.value().scale()).containsAll(scales.getOrDefault(Kind.of(it), Set.of())));
+                it ->
+                    Set.of(it.value().scale())
+                        .containsAll(scales.getOrDefault(Kind.of(it), Set.of())));
   }
 
   private void countRows() {

@@ -1,19 +1,12 @@
 package dev.deltaforge.store.read;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.core.JsonGenerator;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.model.Table;
-import dev.deltaforge.store.text.RowJson;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Partitions;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 

@@ -2,12 +2,12 @@ package dev.deltaforge.store.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.store.text.RowJson;
-import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.text.RowJson;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SegmentReader;
@@ -16,7 +16,6 @@ import dev.deltaforge.zset.io.FileIO;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 
 /**
  * The keys of a table whose rows differ between two versions, in some consecutive partitions. Each

@@ -22,7 +22,8 @@ public final class TableSchemas {
         fieldsOf(table.shape()));
   }
 
-  private static List<TableSchema.Field> fieldsOf(Shape.Struct struct) {
+  /** Describes the fields of a row or a record. */
+  public static List<TableSchema.Field> fieldsOf(Shape.Struct struct) {
     return struct.fields().stream().map(it -> field(it.name(), it.shape(), false)).toList();
   }
 
