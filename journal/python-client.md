@@ -9,7 +9,7 @@ repeat a batch under its id, leave a frozen server, and tell a version from the 
 
 ## What was decided
 
-The client has about 500 lines on the standard library, and needs `pyarrow` only for `arrow`.
+The client has about 750 lines on the standard library, and needs `pyarrow` only for `arrow`.
 
 | option | why not |
 | --- | --- |
@@ -23,4 +23,4 @@ The client has about 500 lines on the standard library, and needs `pyarrow` only
 ## What went wrong
 
 Of two threads, the one with the older answer could save its version last, so a later read could go back in time (`f831cca0`).
-The lasting cost is that rules of failover are written twice, in Java and in Python. `PythonClientIT` runs the client's tests against real servers.
+The lasting cost is that rules of failover are written twice, in Java and in Python. The two drifted apart, so `ClientCases` now runs one suite against both, through a relay that cuts, delays and replaces answers.
