@@ -26,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -558,6 +559,44 @@ class RestoreTest {
     }
 
     assertThat(colours()).contains("z=");
+  }
+
+  @Test
+  void aFullRunOfACopyWithoutStateRepairsTheVersionThatAConsumerHas() throws IOException {
+    json("consumers", shop.old, "--save", "follower=1");
+    shop.publish("lag", "a d");
+    List<JsonNode> expected = run("changes", shop.old, "large", "--from=1", "--to=2").lines();
+    try (Store store = Store.open(new LocalStorage(shop.old))) {
+      store.storage().delete(List.of("state"));
+    }
+
+    json("run", shop.old, "--mode=full");
+
+    assertThat(run("changes", shop.old, "large", "--from=1", "--to=3").succeeded().lines())
+        .isNotEmpty()
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void withoutItsNewerIdsTheOldStoreGivesTheBatchesInItsLog() throws IOException {
+    Path feed = Files.createDirectory(folder.resolve("feed"));
+    json("source", "add", shop.old, "feed", "--from", feed);
+    shop.backUp();
+    Path fed = Files.writeString(feed.resolve("a.jsonl"), "{\"id\": \"fed\", \"size\": 9}\n");
+    Files.setLastModifiedTime(fed, FileTime.fromMillis(1_000_000));
+    json("source", "sync", shop.old, "feed");
+    for (int i = 0; i < 40; i++) {
+      shop.submit(shop.old, "archived-" + i, "d");
+    }
+    json("run", shop.old);
+    shop.submit(shop.old, "pending", "e");
+    Folders.damage(shop.old.resolve("ids"));
+
+    shop.catchUp("--batches", shop.batches).failed(2, "--skip-lost-ids");
+    shop.catchUp("--batches", shop.batches, "--skip-lost-ids", "--take-over").succeeded();
+
+    assertThat(colours()).contains(" e=").doesNotContain("fed=");
+    assertThat(run("source", "sync", shop.restored, "feed").err()).contains("lost its position");
   }
 
   private void goOnInEveryWay() throws IOException {

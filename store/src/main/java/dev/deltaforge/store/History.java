@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Folders;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** A store's log of batches, as a restore compares it with another store's and continues it. */
 public final class History {
@@ -36,8 +38,10 @@ public final class History {
 
   private final Store store;
   private final StoreLogs logs;
+  private final Optional<Store> backupOfIds;
 
-  History(Store store, StoreLogs logs) {
+  History(Store store, StoreLogs logs, Optional<Store> backupOfIds) {
+    this.backupOfIds = backupOfIds;
     this.store = store;
     this.logs = logs;
   }
@@ -50,7 +54,7 @@ public final class History {
   public List<Receipt> notSharedWith(Store other) {
     Deque<Receipt> own = new ArrayDeque<>();
     long ofOther = other.accepted();
-    long archived = logs.batches().entries().firstEntry().getValue().acceptedBefore();
+    long archived = lastArchived();
     for (long upTo = store.accepted(); upTo > 0; ) {
       // The archived ids may be damaged, so they are read only if the log's entries do not suffice.
       long after = Math.max(upTo > archived ? archived : 0, upTo - RECEIPTS_AT_ONCE);
@@ -73,6 +77,19 @@ public final class History {
    */
   public Optional<List<Receipt>> knownAfter(long inputVersion) {
     return logs.batches().knownReceiptsAfter(inputVersion);
+  }
+
+  /** Returns the input version after which the log's entries begin. */
+  public long lastArchived() {
+    return logs.batches().entries().firstEntry().getValue().acceptedBefore();
+  }
+
+  /**
+   * Reads the archived ids that a catch-up of this backup needs, and throws if some are damaged.
+   */
+  public void checkIdsSince(Store backup) {
+    notSharedWith(backup);
+    refusals();
   }
 
   /** Returns the batches whose entries clean-up has left, oldest first. */
@@ -194,12 +211,23 @@ public final class History {
   private Set<Refusal> refusals() {
     Set<Refusal> refusals = new LinkedHashSet<>();
     logs.batches().entries().values().forEach(entry -> refusals.addAll(entry.refused()));
-    refusals.addAll(logs.retentionState().get().ids().allRefusals(store.storage()));
+    refusals.addAll(
+        orOfBackup(
+            it ->
+                new BatchHistory(it.store, it.logs)
+                    .archived(ids -> ids.allRefusals(it.store.storage()))));
     return refusals;
   }
 
   private NavigableMap<Long, Receipt> receipts(long after, long upTo) {
-    return new BatchHistory(store, logs).receipts(after, upTo);
+    return orOfBackup(it -> new BatchHistory(it.store, it.logs).receipts(after, upTo));
+  }
+
+  private <T> T orOfBackup(Function<History, T> read) {
+    return backupOfIds.isEmpty()
+        ? read.apply(this)
+        : Damage.unlessDamaged(() -> read.apply(this))
+            .orElseGet(() -> read.apply(backupOfIds.get().history()));
   }
 
   /** A file from the inbox gets a plain name, or clean-up would return it as never accepted. */

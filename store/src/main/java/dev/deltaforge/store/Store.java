@@ -62,6 +62,9 @@ public final class Store implements AutoCloseable {
   private final PackWriter packs;
   private volatile boolean isPastRestores;
 
+  /** Null except in a view {@link #doingWithoutLostIds}. */
+  private Store backupOfIds;
+
   Store(Storage storage, StoreLogs logs, Clock clock) {
     this(storage, logs, clock, Limits.ofThisProcess());
   }
@@ -362,7 +365,7 @@ public final class Store implements AutoCloseable {
 
   /** Returns the way to compare this store's batches with another's, and to copy them. */
   public History history() {
-    return new History(this, logs);
+    return new History(this, logs, Optional.ofNullable(backupOfIds));
   }
 
   /** A clock that is behind must not put every upload behind the fence. */
@@ -666,7 +669,19 @@ public final class Store implements AutoCloseable {
   /** Returns this store as an {@link OverlayStorage} shows it. Close this store, not the view. */
   public Store withFilesFrom(Store backup, Collection<String> needed, Predicate<String> hidden) {
     Storage overlay = new OverlayStorage(storage, backup.storage, needed, hidden);
-    return new Store(overlay, StoreLogs.open(overlay), clock);
+    Store view = new Store(overlay, StoreLogs.open(overlay), clock);
+    view.backupOfIds = backupOfIds;
+    return view;
+  }
+
+  /**
+   * Returns a view whose {@link #history} has only the backup's ids where its own archive is
+   * damaged. Close this store, not the view.
+   */
+  public Store doingWithoutLostIds(Store backup) {
+    Store view = new Store(storage, logs, clock);
+    view.backupOfIds = backup;
+    return view;
   }
 
   Backup backupTo(Storage target) {

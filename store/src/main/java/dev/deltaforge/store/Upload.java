@@ -130,11 +130,18 @@ public final class Upload implements AutoCloseable {
   }
 
   /**
-   * Returns whether what it took may go back to the inbox: one of its conditions has kept it out of
-   * the log, and no other try can name those files any more.
+   * Returns whether what it took may go back to the inbox: a seal or one of its conditions has kept
+   * it out of the log, and no other try can name those files any more.
    */
   public synchronized boolean release() {
-    return isRefused && Fate.RELEASED.choose(storage, folder);
+    return (isRefused
+            || (hasMetSeal() && (offeredId == null || batches.receipt(offeredId).isEmpty())))
+        && Fate.RELEASED.choose(storage, folder);
+  }
+
+  /** Returns whether this process knows that the log accepts nothing more. */
+  public boolean hasMetSeal() {
+    return batches.gate().sealIn(batches.known()).isPresent();
   }
 
   /**

@@ -71,9 +71,13 @@ public final class VersionRepairer {
     int repaired = 0;
     for (Version version : older) {
       // A whole folder is gone if clean-up came between, or a plain copy left derived state out.
+      // There each version would cost a full run, so only those that consumers need are repaired.
       Optional<DamagedFileException> damage =
           damageIn(List.of(version))
-              .filter(it -> store.storage().status(Folders.parentOf(it.path())).isPresent());
+              .filter(
+                  it ->
+                      isConsumed(version)
+                          || store.storage().status(Folders.parentOf(it.path())).isPresent());
       if (damage.isEmpty()) {
         continue;
       }
@@ -95,6 +99,11 @@ public final class VersionRepairer {
           damage.get().getMessage());
       store.kept().mended().save(version.number(), folder -> tablesOf(version, maker, folder));
     }
+  }
+
+  private boolean isConsumed(Version version) {
+    return store.consumers().registry().consumers().values().stream()
+        .anyMatch(it -> it.version() == version.number());
   }
 
   /** Reads the segments of these versions' tables that have not been read yet. */

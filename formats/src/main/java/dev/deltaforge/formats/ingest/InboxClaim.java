@@ -287,6 +287,7 @@ final class InboxClaim {
     if (taken.isEmpty()) {
       return upload.accept(batch);
     }
+    store.backlog().admit(id);
     Map<String, FileStatus> read = new HashMap<>();
     for (ClaimedPath claim : taken) {
       if (!claim.isToBeMoved() && !upload.holdInPlace(claim.found())) {
@@ -300,7 +301,7 @@ final class InboxClaim {
       return upload.accept(batch);
     } catch (DeltaForgeException e) {
       boolean isRefusal = Attempt.isRefusal(e);
-      if (isRefusal && giveBack(taken)) {
+      if ((isRefusal || upload.hasMetSeal()) && giveBack(taken)) {
         throw e;
       }
       String message =
@@ -321,7 +322,8 @@ final class InboxClaim {
   }
 
   /**
-   * Undoes the moves of a batch that a guard refused at its commit. Returns whether all are back.
+   * Undoes the moves of a batch that a guard or a seal kept out at its commit. Returns whether all
+   * are back.
    */
   private boolean giveBack(List<ClaimedPath> taken) {
     try {

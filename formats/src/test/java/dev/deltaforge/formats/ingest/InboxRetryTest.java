@@ -13,9 +13,11 @@ import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.store.Limits;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -53,6 +55,37 @@ class InboxRetryTest extends SiteTest {
   /** The death of a process: no handler sees it. */
   private static final class Death extends Error {
     private static final long serialVersionUID = 1;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSealedStoreLeavesTheFilesInTheInbox(int moves) throws IOException {
+    Path file = site.file("store/inbox/late", Site.page(1, "late"));
+    Runnable seal = () -> site.store.succession().sealFor("elsewhere");
+    if (moves == 0) {
+      seal.run();
+    }
+
+    try (Store store = pausing(Set.of("move"), moves, seal);
+        Ingest ingest = new Ingest(store, site.job, 1)) {
+      assertThatThrownBy(() -> ingest.submit(MONDAY, List.of(file))).hasMessageContaining("sealed");
+    }
+    assertThat(file).exists();
+  }
+
+  @Test
+  void soDoesAFullBacklog() throws IOException {
+    site.file("first", Site.page(1, "first"));
+    site.submit("first");
+    Path file = site.file("store/inbox/late", Site.page(1, "late"));
+
+    Limits limits = Limits.ofThisProcess().withBacklog(1);
+    try (Store store = Store.open(new LocalStorage(site.folder.resolve("store")), limits);
+        Ingest ingest = new Ingest(store, site.job, 1)) {
+      assertThatThrownBy(() -> ingest.submit(MONDAY, List.of(file)))
+          .hasMessageContaining("pending");
+    }
+    assertThat(file).exists();
   }
 
   @ParameterizedTest

@@ -148,20 +148,25 @@ public record Restore(Store backup, String location) {
         restored.sources().beginReplayOf(old);
       }
       new Replay(backup, old, published, restored, options).run(steps);
-      takeOverConnectors(old, restored);
+      takePositions(old, restored);
+      takeConnectors(old.consumers().registry(), restored);
       restored.history().copyRetentionFrom(old);
     }
   }
 
-  private void takeOverConnectors(Store old, Store restored) {
+  private void takePositions(Store old, Store restored) {
     long accepted = old.accepted();
+    if (old.history().notSharedWith(backup).size() < accepted - backup.accepted()) {
+      // Any source that has moved may have had batches among those whose ids are lost.
+      restored.sources().beginReplayOf(old);
+      return;
+    }
     Divergence divergence = Divergence.between(old, restored);
     long replayed =
         divergence.missing().stream().mapToLong(it -> it.number() - 1).min().orElse(accepted);
     List<String> skipped =
         divergence.ofRestored().stream().filter(Divergence::isSkipped).map(it -> it.id()).toList();
     restored.sources().endReplayOf(old, replayed, skipped);
-    takeConnectors(old.consumers().registry(), restored);
   }
 
   private void takeConnectors(Registry after, Store restored) {
@@ -176,6 +181,7 @@ public record Restore(Store backup, String location) {
     if (!old.id().equals(backup.id())) {
       throw refusal("%s is no backup of %s.".formatted(backup.storage().location(), oldLocation));
     }
+    checkIds(old);
     Divergence later = Divergence.between(old, backup);
     if (!later.ofRestored().isEmpty()) {
       throw refusal(
@@ -186,6 +192,22 @@ public record Restore(Store backup, String location) {
       if (later.ofOld().stream().noneMatch(receipt -> receipt.id().equals(id))) {
         throw refusal("%s has accepted no batch '%s' since the backup.".formatted(oldLocation, id));
       }
+    }
+  }
+
+  private void checkIds(Store old) {
+    try {
+      old.history().checkIdsSince(backup);
+    } catch (DamagedFileException e) {
+      if (!e.path().startsWith(Folders.IDS + "/") || backup.storage().size(e.path()).isPresent()) {
+        throw e;
+      }
+      throw refusal(
+          """
+          %s It had ids of batches that followed the backup, up to input version %d. Copy it to %s \
+          from a newer backup. Or add --skip-lost-ids, which leaves those batches out and replays the \
+          later ones. Producers must then send all since the backup again, in order and under new ids."""
+              .formatted(e.getMessage(), old.history().lastArchived(), old.storage().location()));
     }
   }
 

@@ -65,6 +65,11 @@ public final class RestoreCommand extends Subcommand {
       description = "Leave out this batch. May be repeated.")
   List<String> skipped = new ArrayList<>();
 
+  @Option(
+      names = "--skip-lost-ids",
+      description = "Leave out the published batches of which OLD has lost even the ids.")
+  boolean skipsLostIds;
+
   @Mixin RecordBudgetOption recordBudget;
 
   /** The result, where {@code catchUp} is {@code copy}, {@code replay} or {@code none}. */
@@ -82,15 +87,16 @@ public final class RestoreCommand extends Subcommand {
         noCatchUp == (oldLocation == null),
         "Name the old store with --catch-up-from. If nothing of it is left or wanted, use --no-catch-up instead.");
     require(
-        !noCatchUp || (batches == null && skipped.isEmpty() && !takesOver),
-        "--batches, --skip and --take-over need --catch-up-from.");
+        !noCatchUp || (batches == null && skipped.isEmpty() && !takesOver && !skipsLostIds),
+        "--batches, --skip, --skip-lost-ids and --take-over need --catch-up-from.");
     try (Store backup = Store.open(Storage.at(backupLocation))) {
       Restore restore = new Restore(backup, location);
       String method = "none";
       if (noCatchUp) {
         restore.withoutCatchUp();
       } else {
-        try (Store old = openOld()) {
+        try (Store opened = openOld()) {
+          Store old = skipsLostIds ? opened.doingWithoutLostIds(backup) : opened;
           var options =
               new Restore.Options(filesById(), Set.copyOf(skipped), recordBudget.budget());
           var takeover = new Takeover(restore, old, options);
