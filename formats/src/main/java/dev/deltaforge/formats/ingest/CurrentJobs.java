@@ -29,6 +29,9 @@ record CurrentJobs(JobCode newest, Optional<JobCode> outgoing, boolean isOutgoin
 
   /** A producer that names no input may mean the live job's, or that of the one being built. */
   private String onlyInput() {
+    if (isOutgoingLive && newest.graph().inputs().size() > 1) {
+      return outgoing.orElseThrow().input(Optional.empty()).name();
+    }
     String only = newest.input(Optional.empty()).name();
     if (isOutgoingLive && !outgoing.orElseThrow().hasInput(only)) {
       throw new BatchRefusedException(

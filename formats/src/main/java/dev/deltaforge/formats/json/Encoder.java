@@ -191,7 +191,7 @@ interface Encoder {
     out.writeBoolean(value);
   }
 
-  private static <N extends Number> N floating(JsonScanner in, Function<String, N> parser) {
+  static <N extends Number> N floating(JsonScanner in, Function<String, N> parser) {
     String text;
     if (in.peek() == '"') {
       text = text(in);

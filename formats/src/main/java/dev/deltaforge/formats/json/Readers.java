@@ -41,6 +41,7 @@ record Readers(List<Shape> shapes) {
     if (others.isEmpty()) {
       return encoder;
     }
+    boolean isRoundedTwice = kept == Shape.Scalar.DOUBLE && shapes.contains(Shape.Scalar.FLOAT);
     return (in, out) -> {
       int start = in.position;
       int length = out.length();
@@ -49,8 +50,24 @@ record Readers(List<Shape> shapes) {
         in.position = start;
         out.truncate(length);
       }
+      if (isRoundedTwice && in.strictness != Strictness.ACCEPTED) {
+        checkRoundsAlike(in);
+      }
       encoder.encode(in, out);
     };
+  }
+
+  /** The nearest float to a number need not be the nearest float to its nearest double. */
+  private static void checkRoundsAlike(JsonScanner in) {
+    int start = in.position;
+    float once = Encoder.floating(in, Float::valueOf);
+    in.position = start;
+    float twice = Encoder.floating(in, Double::valueOf).floatValue();
+    in.position = start;
+    if (Float.compare(once, twice) != 0) {
+      throw new TypeMismatchException(
+          "is so near halfway between two floats that the job with a float would get the wrong one. Round it, or wait for the cutover");
+    }
   }
 
   private List<Shape.Struct> records() {

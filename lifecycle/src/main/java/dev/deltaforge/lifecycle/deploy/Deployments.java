@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -116,8 +117,25 @@ public record Deployments(Store store) {
         : Jobs.live(store).filter(live -> input.map(live::hasInput).orElse(true)).orElse(newest);
   }
 
-  /** Returns {@code newest} or, if that lacks the input, the latest remembered job that has it. */
+  /**
+   * Returns {@code newest} or, if that lacks the input, the latest remembered job that has it. The
+   * live job comes first if it has another order, since the kept values are of that.
+   */
   public JobCode declaring(String input, JobCode newest) {
+    Optional<JobCode> ordering =
+        Deployment.known(store)
+            .flatMap(
+                last ->
+                    live(last)
+                        .filter(
+                            it ->
+                                !Objects.equals(
+                                    it.orderFields().get(input), last.orderFields().get(input))))
+            .flatMap(this::jobOf)
+            .filter(job -> job.hasInput(input));
+    if (ordering.isPresent()) {
+      return ordering.get();
+    }
     return newest.hasInput(input)
         ? newest
         : Deployment.of(store).stream()

@@ -155,7 +155,14 @@ final class ChangingStore implements AutoCloseable {
 
   /** Returns what {@code export --input} would write. */
   List<String> keptInput() {
-    return linesOf(Split.ofInput(store, store.head().number(), Jobs.current(store), "rows", 0, 1));
+    return linesOf(
+        Split.ofInput(
+            store,
+            store.head().number(),
+            new Deployments(store).declaring("rows", Jobs.current(store)),
+            "rows",
+            0,
+            1));
   }
 
   Quarantines quarantines() {

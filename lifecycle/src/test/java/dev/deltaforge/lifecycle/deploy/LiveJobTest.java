@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.store.Store;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -103,6 +105,17 @@ class LiveJobTest {
 
       assertThat(one.words()).contains("first-owl");
       assertThat(one.states()).containsExactly("building", "live");
+    }
+  }
+
+  @Test
+  void aProducerNeedNotNameTheLiveJobsOnlyInput(@TempDir Path jars) throws IOException {
+    try (WordStore one = create();
+        Ingest ingest = Jobs.ingest(one.store, 1)) {
+      one.tick();
+      one.deploy(WordStore.jar(jars, "both", "others"));
+
+      assertThat(ingest.jobsOf(Optional.empty()).name()).isEqualTo("notes");
     }
   }
 

@@ -105,6 +105,26 @@ class WaitingJobTest {
     assertThat(liveTable()).containsExactly("{'id':'a','n':100.0}");
   }
 
+  @Test
+  void anExportHasTheLiveJobsOrderValues() {
+    site.deployOrdered(ZIP, "seen");
+    site.submit("{'id':'a','seen':30}");
+    site.run();
+    List<String> alone = site.keptInput();
+    site.deployOrdered(ZIP, "sequence");
+
+    assertThat(site.keptInput()).isEqualTo(alone);
+  }
+
+  @Test
+  void aFloatIsNotRoundedTwiceForAJobThatWidensIt() {
+    start("record Row(String id, float n) {}", "{'id':'a','n':1}");
+    site.deploy("record Row(String id, double n) {}");
+
+    assertThatThrownBy(() -> site.submit("{'id':'a','n':1.0000000596046448}"))
+        .hasMessageContaining("halfway");
+  }
+
   private void start(String types, String... lines) {
     site.deploy(types);
     site.submit(lines);
