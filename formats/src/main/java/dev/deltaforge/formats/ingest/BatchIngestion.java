@@ -13,6 +13,7 @@ import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.formats.ingest.FileKeys.FileKey;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.parse.ParsedFile;
+import dev.deltaforge.formats.parse.Parser.OtherJob;
 import dev.deltaforge.formats.parse.Parser.ParseConfig;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.Reading;
@@ -49,7 +50,7 @@ import java.util.stream.Stream;
 record BatchIngestion(
     Store store,
     JobCode job,
-    Optional<JobName> other,
+    Optional<OtherJob> other,
     Optional<Supplier<JobCode>> later,
     Submission submission,
     Input<?> input,
@@ -74,7 +75,7 @@ record BatchIngestion(
     return new BatchIngestion(
         store,
         jobs.reader(),
-        jobs.otherChecker().map(JobName::of),
+        jobs.otherForParser(),
         later,
         submission,
         input,
@@ -173,7 +174,9 @@ record BatchIngestion(
         input.orderField().orElse(null),
         lines,
         isRepeat(),
-        Stream.concat(Stream.of(job.identity()), other.stream().map(JobName::identity))
+        Stream.concat(
+                Stream.of(job.identity()),
+                other.map(OtherJob::checker).stream().map(JobName::identity))
             .map(LateChecks::nameOf)
             .toList(),
         partialExport,

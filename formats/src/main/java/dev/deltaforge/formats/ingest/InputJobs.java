@@ -2,9 +2,11 @@ package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.schema.BatchSchema;
 import dev.deltaforge.formats.json.InputChecks;
 import dev.deltaforge.formats.json.UnknownCheck;
+import dev.deltaforge.formats.parse.Parser.OtherJob;
 import dev.deltaforge.store.Store;
 import java.util.Optional;
 
@@ -30,8 +32,9 @@ public record InputJobs(String name, JobCode reader, Optional<JobCode> other, Jo
     return new BatchSchema(store, newest.identity(), inputOf(newest));
   }
 
-  Optional<JobCode> otherChecker() {
-    return other.filter(job -> InputChecks.existFor(inputOf(job)));
+  Optional<OtherJob> otherForParser() {
+    return other.map(
+        job -> new OtherJob(InputChecks.existFor(inputOf(job)) ? JobName.of(job) : null));
   }
 
   void requireKnownChecks() {

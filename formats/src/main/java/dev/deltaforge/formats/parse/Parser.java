@@ -90,7 +90,10 @@ public final class Parser {
     this.files = files;
     this.buffers = buffers;
     this.threads = threads;
-    other = Optional.ofNullable(config.other()).map(job -> job.findOrLoad(files));
+    other =
+        Optional.ofNullable(config.other())
+            .map(OtherJob::checker)
+            .map(job -> job.findOrLoad(files));
   }
 
   /** Has it write markers in place of the bodies that the store has. */
@@ -168,6 +171,13 @@ public final class Parser {
   }
 
   /**
+   * A second job that lines must suit.
+   *
+   * @param checker null if it has no check, and so need not be loaded
+   */
+  public record OtherJob(JobName checker) implements Serializable {}
+
+  /**
    * All that a process must know to parse files of one batch.
    *
    * @param other a second job, such as one that is being built, whose checks lines must pass too;
@@ -178,7 +188,7 @@ public final class Parser {
    * @param reading the rules for its lines
    */
   public record ParseConfig(
-      JobName other,
+      OtherJob other,
       InputSchema schema,
       byte[] secret,
       String folder,
@@ -187,7 +197,7 @@ public final class Parser {
       Reading reading)
       implements Serializable {
     public ParseConfig(
-        JobName other,
+        OtherJob other,
         InputSchema schema,
         byte[] secret,
         String folder,
