@@ -27,6 +27,17 @@ These were reasoned about, and not built.
 | Reload a compacted topic as a snapshot | The input may also have records from `submit`. |
 | Stop at every gap in a compacted topic | Each transaction leaves one. |
 
+## Flattened events are not read
+
+At first they got a format of their own, and shared the envelope's checks. That was a wrong guess: the checks rest on what the flattening drops. An independent trial found [four bugs](bugs/flattened-debezium-events-keep-deleted-rows.md) at once.
+
+| option | verdict |
+| --- | --- |
+| Patch the four | The hidden `TRUNCATE` could only be vouched for, snapshots and deferrable keys would need added fields, and the transformation can also drop deletes and rename its fields. |
+| Stop at them | Chosen. The guide of 0.3.0 already asked for the envelope. |
+| Stop at any record with an object as its key, or in a topic named like `a.b.c` | Many plain topics have those, so they count only beside a null that may be false. |
+| Let `format=json` vouch for plain records | A source of 0.3.0 may have that option on flattened events. |
+
 ## What leaves no trace
 
 In each row, both causes send the same bytes. The guide states these as requirements.
@@ -36,6 +47,8 @@ In each row, both causes send the same bytes. The guide states these as requirem
 | Under another index as the identity, a delete whose indexed value is zero, or a change of the key alone | a delete of row 0, or a plain update |
 | Under a deferrable key, a new row takes a key and leaves it, while the old row stays | an insert and a delete |
 | A default in place of a null, without schemas | that value |
-| A flattened event without headers, `__op` or `__deleted`, whose topic or key was also rewritten | a plain record |
+| A flattened event without headers, `__op` or `__deleted` | a plain record |
+| A connector that took no snapshot | a table that began empty |
+| A retention that is lowered and raised again between two reads | a gap of overwritten values |
 | A `TRUNCATE` under the default `skipped.operations` | nothing |
 | A `numeric` NaN, or an array of two dimensions, as one trial saw | a null |

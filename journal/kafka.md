@@ -28,7 +28,7 @@ At first the docs only warned of that null. Now a null in a declared array, map 
 | Spare the arrays that have a placeholder | Debezium picks it by the type's name in PostgreSQL, and the schema of `text[]` is also that of `citext[]`. |
 | Let `--skip-changed` pass these events | It would also skip real nulls that come after the snapshot. |
 
-A flattened event is known by Debezium's header, `__op` or `__deleted`. With none of those it is a plain record.
+A flattened event is known by Debezium's header, `__op` or `__deleted`. [Those now stop the source](kafka-evidence.md#flattened-events-are-not-read).
 
 An independent review found the same null in three scalars: `varbit`, a long `numeric`, and `bytea` under `binary.handling.mode=base64`. They now stop the source too, unless the schema declares at most 38 digits or 128 bits.
 Base64 has the schema of text, so that list could never be complete. [It was turned round](kafka-evidence.md).

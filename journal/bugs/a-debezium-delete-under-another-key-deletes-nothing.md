@@ -6,7 +6,7 @@
 
 **Cause.** An event's key was read, but never compared with its row.
 
-**Fix.** The two must agree after conversion, also in a flattened delete.
+**Fix.** The two must agree after conversion.
 
 **Test.** `TopicHistoryTest.anEventMustHaveItsRowsKey`.
 

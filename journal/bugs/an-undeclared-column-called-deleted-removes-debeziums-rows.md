@@ -6,7 +6,7 @@
 
 **Cause.** The default delete marker was one of the columns to copy.
 
-**Fix.** A column deletes only if the job has chosen its name with `deletedWhen`. A flattened event without an operation stops the source, since the field may be Debezium's renamed mark.
+**Fix.** A column deletes only if the job has chosen its name with `deletedWhen`.
 
 **Test.** `TopicHistoryTest.aColumnDeletesOnlyIfTheJobHasChosenIt`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Only the types that were known to lack a placeholder were doubted.
 
-**Fix.** Every null of such an update is doubted, unless its type is known to be small or to have a placeholder. An unmarked flattened event equals a plain record, so it needs `format=debezium-flattened`. Without any `format`, a doubtful null stops the source if the topic's name and the key have Debezium's form.
+**Fix.** Every null of such an update is doubted, unless its type is known to be small or to have a placeholder. An unmarked flattened event equals a plain record, so its doubtful null stops the source if the topic's name or the key has Debezium's form. At first both had to, which missed a rewritten topic or key.
 
 **Test.** `MessageConverterTest.aNullIsDoubtedInWhatLooksLikeAFlattenedEvent`, `aNullInPlaceOfUnchangedBase64IsNotTakenForAString`, `aNullTextOrDoubleIsTakenOnceTheConnectorsModesAreNamed` and `aNullThatMayMeanUnchangedIsNeitherTakenNorSkippedUnasked`.
 
-**Cost.** Without the full identity, a null text needs two options that name the connector's modes. A plain topic of that form needs `format=json`.
+**Cost.** Without the full identity, a null text needs two options that name the connector's modes. A plain topic of that form needs `flattened=false`.

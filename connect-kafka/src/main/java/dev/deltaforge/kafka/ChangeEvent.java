@@ -1,7 +1,5 @@
 package dev.deltaforge.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.deltaforge.kafka.PayloadReader.Payload;
 import java.io.IOException;
 import java.util.List;
@@ -9,10 +7,9 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.header.Header;
 
 /**
- * One of Debezium's events, in its envelope or flattened. Each of its three objects may be null.
+ * One of Debezium's events, in its envelope. Each of its three objects may be null.
  *
  * @param changesKey whether it is one half of an update of the key, which arrives as a delete and a
  *     create
@@ -24,9 +21,6 @@ record ChangeEvent(
     JsonSpan source,
     boolean mayBePostgres,
     boolean changesKey) {
-  /** The field by which Debezium can mark a flattened event as a delete. */
-  static final String DELETED = "__deleted";
-
   private static final String POSTGRES = "postgresql";
 
   /** The fields in which connectors give a place in their database's log. */
@@ -43,27 +37,13 @@ record ChangeEvent(
         hasOtherKey(message));
   }
 
-  /** Returns null for a plain record: one that neither Debezium nor the operator calls an event. */
-  static ChangeEvent ofFlattened(ConsumerRecord<?, ?> message, Payload row, MessageFormat format)
-      throws IOException {
-    Header connector = message.headers().lastHeader("__debezium.context.connectorName");
-    JsonSpan record = row.value();
-    String operation = record.text(DELETED).equals("true") ? "d" : record.text("__op");
-    if (operation.isEmpty() && record.fields().containsKey(DELETED)) {
-      operation = "u";
-    } else if (operation.isEmpty() && connector == null && !format.isFlattened()) {
-      return null;
-    }
-    boolean isDelete = operation.equals("d");
-    return new ChangeEvent(
-        operation,
-        isDelete ? row : null,
-        isDelete ? null : row,
-        null,
-        connector == null
-            || connector.value() == null
-            || new String(connector.value(), UTF_8).equals(POSTGRES),
-        hasOtherKey(message));
+  /** A table's own row may have a column "op" too. */
+  static boolean isEnvelope(JsonSpan value) {
+    Map<String, JsonSpan> fields = value.fields();
+    return fields.containsKey("op")
+        && (fields.containsKey("before")
+            || fields.containsKey("after")
+            || (fields.containsKey("source") && fields.get("source").startsWith('{')));
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -22,7 +23,12 @@ import org.apache.kafka.common.errors.AuthorizationException;
  */
 final class Compaction {
   /** The part of a position that says when the source last lacked no tombstone, in milliseconds. */
-  static final String CAUGHT_UP = "caught_up";
+  private static final String CAUGHT_UP = "caught_up";
+
+  /** The least retention that it has seen since then, if the topic was compacted. */
+  private static final String RETENTION = "retention_ms";
+
+  private static final long FOREVER = Long.MAX_VALUE;
 
   private static final Duration USUAL_RETENTION = Duration.ofDays(1);
 
@@ -34,14 +40,43 @@ final class Compaction {
   private final Admin admin;
   private final ConfigResource topic;
   private long lastAskedMillis;
+  private OptionalLong lastAnswer = OptionalLong.empty();
+
+  /**
+   * When a source last lacked no tombstone, and the least retention that it has seen since. A
+   * setting that is raised later brings back no tombstone.
+   */
+  record CaughtUp(long millis, long retentionMillis) {
+    static CaughtUp in(Map<String, String> position, long otherwiseMillis) {
+      return new CaughtUp(
+          Long.parseLong(position.getOrDefault(CAUGHT_UP, "" + otherwiseMillis)),
+          Long.parseLong(position.getOrDefault(RETENTION, "" + FOREVER)));
+    }
+
+    CaughtUp havingSeen(CaughtUp later) {
+      return new CaughtUp(millis, Math.min(retentionMillis, later.retentionMillis));
+    }
+
+    Map<String, String> addedTo(Map<String, String> position) {
+      Map<String, String> all = new HashMap<>(position);
+      all.put(CAUGHT_UP, Long.toString(millis));
+      all.remove(RETENTION);
+      if (retentionMillis != FOREVER) {
+        all.put(RETENTION, Long.toString(retentionMillis));
+      }
+      return all;
+    }
+  }
 
   Compaction(Admin admin, String topic) {
     this.admin = admin;
     this.topic = new ConfigResource(ConfigResource.Type.TOPIC, topic);
   }
 
-  static long caughtUpMillis(Map<String, String> position, long otherwise) {
-    return position.containsKey(CAUGHT_UP) ? Long.parseLong(position.get(CAUGHT_UP)) : otherwise;
+  /** Returns what holds once a read that starts at that time has reached the topic's end. */
+  CaughtUp at(long startMillis) throws InterruptedException, ExecutionException {
+    boolean isRecent = Math.abs(startMillis - lastAskedMillis) < SHORTEST_RENEWAL.toMillis();
+    return new CaughtUp(startMillis, (isRecent ? lastAnswer : retentionMillis()).orElse(FOREVER));
   }
 
   /**
@@ -71,7 +106,8 @@ final class Compaction {
   }
 
   /** Returns whether a tombstone that was written at that time may be gone. */
-  boolean mayHaveRemoved(long writtenMillis) throws InterruptedException, ExecutionException {
+  boolean mayHaveRemoved(long writtenMillis, CaughtUp since)
+      throws InterruptedException, ExecutionException {
     long ageMillis = System.currentTimeMillis() - writtenMillis;
     OptionalLong retention = retentionMillis();
     if (retention.isEmpty() && ageMillis >= USUAL_RETENTION.toMillis()) {
@@ -80,26 +116,29 @@ final class Compaction {
           "The source is over a day behind, and cannot tell whether compaction has removed tombstones of the topic '%s'. Nothing was skipped. Give its user the right DescribeConfigs on the topic."
               .formatted(topic.name()));
     }
-    return ageMillis >= retention.orElse(Long.MAX_VALUE);
+    return ageMillis >= Math.min(since.retentionMillis, retention.orElse(FOREVER));
   }
 
   /**
    * Returns whether a source that lacks nothing should save that, so that the next process does not
    * take a quiet topic for one that nobody has read.
    */
-  boolean isStale(long savedMillis, long nowMillis)
-      throws InterruptedException, ExecutionException {
-    if (nowMillis - Math.max(savedMillis, lastAskedMillis) < SHORTEST_RENEWAL.toMillis()) {
-      return false;
-    }
-    lastAskedMillis = nowMillis;
-    long retention = retentionMillis().orElse(USUAL_RETENTION.toMillis());
-    return retention > SHORTEST_RENEWAL.toMillis()
-        && nowMillis - savedMillis >= retention / RENEWALS;
+  boolean isStale(CaughtUp saved, CaughtUp now) {
+    long retention = lastAnswer.orElse(USUAL_RETENTION.toMillis());
+    return saved.retentionMillis != now.retentionMillis
+        || (retention > SHORTEST_RENEWAL.toMillis()
+            && now.millis - saved.millis
+                >= Math.max(SHORTEST_RENEWAL.toMillis(), retention / RENEWALS));
+  }
+
+  private OptionalLong retentionMillis() throws InterruptedException, ExecutionException {
+    lastAnswer = askRetentionMillis();
+    lastAskedMillis = System.currentTimeMillis();
+    return lastAnswer;
   }
 
   /** Returns how long the topic keeps tombstones, unless the user may not ask. */
-  private OptionalLong retentionMillis() throws InterruptedException, ExecutionException {
+  private OptionalLong askRetentionMillis() throws InterruptedException, ExecutionException {
     Config config;
     try {
       config = admin.describeConfigs(List.of(topic)).all().get().get(topic);
@@ -112,6 +151,6 @@ final class Compaction {
     return OptionalLong.of(
         config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value().contains("compact")
             ? Long.parseLong(config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value())
-            : Long.MAX_VALUE);
+            : FOREVER);
   }
 }

@@ -37,6 +37,9 @@ record ConnectorSettings(
   static final Set<String> OPTIONS =
       Set.of(NULLS, REPLACE_NULL, DEFERRABLE, BINARY, DECIMAL, ABSENT, SNAPSHOTS);
 
+  /** Debezium's default modes. */
+  static final ConnectorSettings USUAL = of(Map.of(BINARY, "bytes", DECIMAL, "precise"));
+
   static ConnectorSettings of(Map<String, String> options) {
     return new ConnectorSettings(
         choice(options, NULLS, "check", "take").equals("take"),

@@ -12,10 +12,6 @@ import java.util.Map;
 
 /** Converts those of Debezium's events that show a whole row and its key. For one thread. */
 final class EventConverter {
-  private static final ConnectorSettings USUAL =
-      ConnectorSettings.of(
-          Map.of(ConnectorSettings.BINARY, "bytes", ConnectorSettings.DECIMAL, "precise"));
-
   private final List<String> fields;
   private final InputLines lines;
   private final MessageKeys keys;
@@ -46,22 +42,6 @@ final class EventConverter {
       }
     }
     change.line = lines.upsertOf(row);
-  }
-
-  /** Throws if a record would lose a value by being a flattened update. */
-  void checkUnmarked(Payload row) throws DoubtException {
-    for (Map.Entry<String, JsonSpan> column : row.value().fields().entrySet()) {
-      Shape shape = column.getValue().isNull() ? lines.shapeOf(column.getKey()) : null;
-      if (shape != null
-          && !settings.takesNulls()
-          && !ConnectType.UNKNOWN.hasOnlyTrueNulls(shape, USUAL)) {
-        throw new DoubtException(
-            "may be a flattened event of Debezium, whose null in '%s' can stand for a large value that an update left alone"
-                .formatted(column.getKey()),
-            "If Debezium does not write the topic, %s, and otherwise with format=debezium-flattened"
-                .formatted(addAgainWith("format=json")));
-      }
-    }
   }
 
   void delete(ChangeEvent event, Change change) throws IOException {
@@ -132,7 +112,7 @@ final class EventConverter {
             .formatted(column),
         "Unless the table had REPLICA IDENTITY FULL by then, set that, and have Debezium snapshot the table again. Then "
             + addAgainWith("nulls=take")
-            + (type.hasOnlyTrueNulls(shape, USUAL)
+            + (type.hasOnlyTrueNulls(shape, ConnectorSettings.USUAL)
                 ? ". If the connector has the defaults %s=bytes and %s=precise, it is enough to give the source those two options"
                     .formatted(ConnectorSettings.BINARY, ConnectorSettings.DECIMAL)
                 : ""));

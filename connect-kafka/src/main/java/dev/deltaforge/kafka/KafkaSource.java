@@ -5,9 +5,10 @@ import dev.deltaforge.connect.source.Source;
 import dev.deltaforge.connect.source.SourceBatch;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.kafka.Compaction.CaughtUp;
+import dev.deltaforge.kafka.MessageFormat.Range;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -111,17 +112,15 @@ final class KafkaSource implements Source {
                 .formatted(replaced.getAsInt()));
       }
     }
+    CaughtUp now = compaction.at(startMillis);
     // A new leader epoch is a reason to read too, since the offsets may have been used again.
     if (intake.position().isEmpty() || !reader.isAt(from) || !ends.equals(lastEnds)) {
-      take(intake, from, ends, startMillis);
+      take(intake, from, ends, now);
       lastEnds = ends;
     }
-    if (Offsets.hasBegun(intake.position())
-        && compaction.isStale(
-            Compaction.caughtUpMillis(intake.position(), startMillis), startMillis)) {
-      Map<String, String> renewed = new HashMap<>(intake.position());
-      renewed.put(Compaction.CAUGHT_UP, Long.toString(startMillis));
-      intake.accept(SourceBatch.ofFiles(renewed, List.of(), checksums -> Map.of()));
+    if (compaction.isStale(CaughtUp.in(intake.position(), startMillis), now)) {
+      intake.accept(
+          SourceBatch.ofFiles(now.addedTo(intake.position()), List.of(), checksums -> Map.of()));
     }
     lastPosition = intake.position();
     lastStartMillis = startMillis;
@@ -131,20 +130,29 @@ final class KafkaSource implements Source {
   private void reportCompacted(Intake intake, Offsets ends, long nowMillis)
       throws InterruptedException, ExecutionException {
     Map<String, String> reflected = intake.rewind().map(Intake.Rewind::reflected).orElse(Map.of());
-    if (!ends.isInTopicOf(reflected) || !Offsets.hasBegun(reflected)) {
+    if (!ends.isInTopicOf(reflected) || !mayNeedTombstones(intake, reflected)) {
       return;
     }
+    CaughtUp since =
+        caughtUp(reflected, nowMillis)
+            .havingSeen(CaughtUp.in(intake.rewind().orElseThrow().left(), nowMillis));
     if (Offsets.of(reflected).sum() < ends.sum()
-        && compaction.mayHaveRemoved(caughtUpMillis(reflected, nowMillis))) {
+        && compaction.mayHaveRemoved(since.millis(), since)) {
       intake.missing(
           "Compaction may have removed tombstones that the input lacks. To be rid of their keys, first empty the input with a snapshot, and then use --reload-remaining");
     }
   }
 
-  private long caughtUpMillis(Map<String, String> position, long otherwise) {
+  /** A source owes the input every tombstone since its first read, whoever sent the record. */
+  private static boolean mayNeedTombstones(Intake intake, Map<String, String> position) {
+    return Offsets.hasBegun(position) || (!position.isEmpty() && intake.mayHaveRecords());
+  }
+
+  private CaughtUp caughtUp(Map<String, String> position, long otherwiseMillis) {
+    CaughtUp saved = CaughtUp.in(position, otherwiseMillis);
     return !position.isEmpty() && position.equals(lastPosition)
-        ? lastStartMillis
-        : Compaction.caughtUpMillis(position, otherwise);
+        ? new CaughtUp(lastStartMillis, saved.retentionMillis())
+        : saved;
   }
 
   private Offsets startOf(Intake intake, TopicDescription topic)
@@ -153,6 +161,9 @@ final class KafkaSource implements Source {
     if (intake.position().isEmpty()) {
       Offsets earliest = earliest(topic);
       Optional<Intake.Rewind> rewind = intake.rewind().filter(it -> !it.left().isEmpty());
+      if (format.isDebezium() && rewind.filter(it -> earliest.isInTopicOf(it.left())).isEmpty()) {
+        requireStart(intake, earliest);
+      }
       if (rewind.isPresent()) {
         startOver(intake, rewind.get(), earliest);
       }
@@ -174,6 +185,29 @@ final class KafkaSource implements Source {
     Offsets earliest = earliest(topic);
     reportExpired(intake, from, earliest);
     return from.notBefore(earliest);
+  }
+
+  /** A table is the sum of all its events, so each must be read, or left out by the operator. */
+  private void requireStart(Intake intake, Offsets earliest) {
+    String gone =
+        Range.join(
+            new Offsets(earliest.topicId(), List.of())
+                .withPartitions(earliest.next().size())
+                .rangesUpTo(earliest)
+                .flatMap(range -> format.unskippedPartOf(range).stream()));
+    if (gone.isEmpty()) {
+      return;
+    }
+    String problem =
+        "Kafka has deleted the messages of the topic '%s' at the offsets %s, so the topic may lack rows that have not changed since"
+            .formatted(settings.topic(), gone);
+    if (intake.rewind().isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.EXPIRED,
+          "%s. The source has taken nothing. If the input has those rows, or a later snapshot by Debezium brings them, use `source sync --reload-remaining`. Otherwise %s."
+              .formatted(problem, Stops.START_FROM_TABLE));
+    }
+    intake.missing(problem);
   }
 
   private void startOver(Intake intake, Intake.Rewind rewind, Offsets earliest) throws IOException {
@@ -209,9 +243,9 @@ final class KafkaSource implements Source {
   }
 
   private static void reportExpired(Intake intake, Offsets from, Offsets earliest) {
-    List<String> ranges = from.rangesUpTo(earliest);
+    String ranges = Range.join(from.rangesUpTo(earliest));
     if (!ranges.isEmpty()) {
-      intake.missing("Kafka has deleted the messages at the offsets " + String.join(",", ranges));
+      intake.missing("Kafka has deleted the messages at the offsets " + ranges);
     }
   }
 
@@ -223,10 +257,13 @@ final class KafkaSource implements Source {
             .toList());
   }
 
-  private void take(Intake intake, Offsets from, List<OffsetAndMetadata> ends, long startMillis)
+  private void take(Intake intake, Offsets from, List<OffsetAndMetadata> ends, CaughtUp now)
       throws IOException, InterruptedException, ExecutionException {
-    long caughtUpMillis =
-        intake.rewind().isPresent() ? startMillis : caughtUpMillis(intake.position(), startMillis);
+    boolean needsTombstones = mayNeedTombstones(intake, intake.position());
+    CaughtUp since =
+        needsTombstones && intake.rewind().isEmpty()
+            ? caughtUp(intake.position(), now.millis()).havingSeen(now)
+            : now;
     Offsets at = from;
     reader.begin(from, ends);
     for (boolean isLast = false; !isLast; ) {
@@ -235,19 +272,18 @@ final class KafkaSource implements Source {
       if (!describe().topicId().toString().equals(from.topicId())) {
         throw intake.mismatch("the topic was made anew while it was read");
       }
-      OptionalLong gapMillis = Compaction.oldestGapMillis(at, batch, caughtUpMillis);
-      if (!Offsets.hasBegun(intake.position())) {
-        // No record has been taken that a tombstone could be missing for.
-        caughtUpMillis = startMillis;
-      } else if (gapMillis.isPresent() && compaction.mayHaveRemoved(gapMillis.getAsLong())) {
+      OptionalLong gapMillis = Compaction.oldestGapMillis(at, batch, since.millis());
+      if ((needsTombstones || Offsets.hasBegun(intake.position()))
+          && gapMillis.isPresent()
+          && compaction.mayHaveRemoved(gapMillis.getAsLong(), since)) {
         throw intake.lost(
-            "it is further behind than the topic's delete.retention.ms, so compaction may have removed tombstones that it has not read");
+            "it is further behind than the topic's delete.retention.ms is or was, so compaction may have removed tombstones that it has not read");
       }
       // Even an empty topic gets a position, so that the expiry of its first messages would show.
       if (!intake.position().entrySet().containsAll(batch.to().position().entrySet())) {
         Map<String, String> position =
-            new HashMap<>(Witnesses.positionAfter(intake.position(), batch));
-        position.put(Compaction.CAUGHT_UP, "" + (batch.isLast() ? startMillis : caughtUpMillis));
+            (batch.isLast() ? now : since)
+                .addedTo(Witnesses.positionAfter(intake.position(), batch));
         MessageLines.accept(intake, format, batch.messages(), position);
       }
       at = batch.to();

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.time.DateTimeException;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,24 +20,23 @@ import org.slf4j.LoggerFactory;
 /** Finds what each message says by itself. For one thread. */
 final class MessageConverter {
   private static final Logger LOG = LoggerFactory.getLogger(MessageConverter.class);
-  private static final Pattern TOPIC_OF_A_TABLE = Pattern.compile(".+\\.[^.]+\\.[^.]+");
 
   private final MessageFormat format;
   private final boolean skipsPartialUpdates;
-  private final String deleteMarker;
   private final PayloadReader values = new PayloadReader();
   private final InputLines lines;
   private final MessageKeys keys;
   private final EventConverter events;
+  private final FlattenedEvents flattened;
 
   /** {@code fields} are those that a batch of the input keeps. */
   MessageConverter(Input<?> input, Shape.Struct fields, MessageFormat format, Resume choice) {
     this.format = format;
     skipsPartialUpdates = format.skipsPartialUpdates() || choice == Resume.SKIP_CHANGED;
-    deleteMarker = input.deleteMarker();
     lines = new InputLines(input, fields, format.connector());
     keys = new MessageKeys(input, lines, format);
     events = new EventConverter(fields, lines, keys, format.connector());
+    flattened = new FlattenedEvents(format, lines);
   }
 
   Change convert(ConsumerRecord<byte[], byte[]> message) {
@@ -93,7 +91,14 @@ final class MessageConverter {
   }
 
   private void envelope(Change change) throws IOException {
-    ChangeEvent event = ChangeEvent.of(change.message, values.read(change.message.value()));
+    Payload value = values.read(change.message.value());
+    ChangeEvent event = ChangeEvent.of(change.message, value);
+    if (!ChangeEvent.isEnvelope(value.value())) {
+      flattened.checkMarks(change.message, value);
+      if (keys.areAllIn(value)) {
+        throw flattened.stop(", since it is a row without an envelope");
+      }
+    }
     switch (event.operation()) {
       case "c", "r", "u" -> {
         if (event.after() == null) {
@@ -124,59 +129,25 @@ final class MessageConverter {
     }
   }
 
-  /** A record may be a flattened event of Debezium. */
   private void record(Change change) throws IOException {
     byte[] json = change.message.value();
-    requireObject(json);
-    Payload row;
+    JsonSpan row;
     try {
-      row = new Payload(JsonSpan.of(json), ConnectType.UNKNOWN);
+      row = JsonSpan.of(json);
     } catch (JsonProcessingException e) {
+      requireObject(json);
       // The batch's parser decides what is JSON, and words the refusal.
       change.line = json;
       return;
     }
-    ChangeEvent event = ChangeEvent.ofFlattened(change.message, row, format);
-    boolean isDelete = event != null && event.after() == null;
-    if (isDelete && (!readsDeletesItself(row.value()) || lines.lacksOrder(row))) {
-      delete(event, change);
-      return;
-    }
-    change.keyForm = change.message.key() == null ? null : formOfKey(change, row);
-    if (!isComplete(change, row.value())) {
-      return;
-    } else if (event == null || isDelete || !keys.areAllIn(row)) {
-      if (event == null && mayBeUnmarkedEvent(change)) {
-        events.checkUnmarked(row);
-      }
+    var record = new Payload(row, ConnectType.UNKNOWN);
+    flattened.checkMarks(change.message, keys.areAllIn(record) ? record : values.read(json));
+    requireObject(json);
+    change.keyForm = change.message.key() == null ? null : formOfKey(change, record);
+    if (isComplete(change, row)) {
+      flattened.checkNulls(change, row);
       change.line = json;
-      return;
     }
-    if (event.operation().isEmpty() && hasUnchosenMarker(row.value())) {
-      throw new DoubtException(
-          "has '%s', which may be a column or the mark of a delete".formatted(deleteMarker),
-          "Have Debezium's transformation add the operation, with add.fields=op. Then "
-              + Stops.START_FROM_TABLE);
-    }
-    events.upsert(event, change);
-  }
-
-  /** The topic's name and the key's form are all that Debezium leaves on such an event. */
-  private boolean mayBeUnmarkedEvent(Change change) {
-    return !format.isPlain()
-        && change.keyForm == Form.OBJECT
-        && TOPIC_OF_A_TABLE.matcher(change.message.topic()).matches();
-  }
-
-  /** An input that declares Debezium's mark gets a delete as it is. */
-  private boolean readsDeletesItself(JsonSpan row) {
-    String mark = row.fields().containsKey(ChangeEvent.DELETED) ? ChangeEvent.DELETED : "__op";
-    return lines.shapeOf(mark) != null;
-  }
-
-  private boolean hasUnchosenMarker(JsonSpan row) throws IOException {
-    String column = row.nameInAnyCase(deleteMarker);
-    return column != null && lines.shapeOf(column) == null && row.text(column).equals("true");
   }
 
   private Form formOfKey(Change change, Payload row) {

@@ -6,10 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.protocol.json.Json;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -22,8 +24,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 /**
  * The options that say how messages become records.
  *
- * @param isFlattened whether records are Debezium's flattened events, even without its marks
- * @param isPlain whether the operator has said that records without those marks are no events
+ * @param isNeverFlattened whether the operator has said that no record is a flattened event
  * @param keys "text" or "json" if the operator has said how keys are written, and otherwise empty
  * @param skipsPartialUpdates whether every read does what {@code --skip-changed} does. A replay or
  *     reload can pass such an update in no other way
@@ -32,14 +33,14 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  */
 record MessageFormat(
     boolean isDebezium,
-    boolean isFlattened,
-    boolean isPlain,
+    boolean isNeverFlattened,
     Tombstones tombstones,
     String keys,
     ConnectorSettings connector,
     boolean skipsPartialUpdates,
     List<byte[]> placeholders,
     List<Range> skipped) {
+  private static final String FLATTENED = "flattened";
   private static final String FORMAT = "format";
   private static final String KEYS = "keys";
   private static final String PARTIAL_UPDATES = "partial_updates";
@@ -49,7 +50,7 @@ record MessageFormat(
   private static final Pattern RANGE = Pattern.compile("(\\d{1,9}):(\\d{1,18})(?:-(\\d{1,18}))?");
 
   static final Set<String> OPTIONS =
-      Set.of(FORMAT, KEYS, PARTIAL_UPDATES, PLACEHOLDER, SKIP, TOMBSTONES);
+      Set.of(FLATTENED, FORMAT, KEYS, PARTIAL_UPDATES, PLACEHOLDER, SKIP, TOMBSTONES);
 
   /** What a tombstone does. */
   enum Tombstones {
@@ -60,6 +61,11 @@ record MessageFormat(
   }
 
   record Range(int partition, long first, long last) {
+    /** Writes ranges as the option {@code skip} takes them. */
+    static String join(Stream<Range> ranges) {
+      return ranges.map(Range::toString).collect(Collectors.joining(","));
+    }
+
     @Override
     public String toString() {
       return partition + ":" + first + (first == last ? "" : "-" + last);
@@ -67,12 +73,11 @@ record MessageFormat(
   }
 
   static MessageFormat of(Map<String, String> options) {
-    String format = choice(options, FORMAT, "json", "debezium", "debezium-flattened");
+    String format = choice(options, FORMAT, "json", "debezium");
     String tombstones = choice(options, TOMBSTONES, "check", "delete", "skip");
     return new MessageFormat(
         format.equals("debezium"),
-        format.equals("debezium-flattened"),
-        format.equals("json"),
+        choice(options, FLATTENED, "false").equals("false"),
         tombstones.isEmpty()
             ? Tombstones.CHECK
             : Tombstones.valueOf(tombstones.toUpperCase(Locale.ROOT)),
@@ -97,6 +102,18 @@ record MessageFormat(
     return false;
   }
 
+  /** Returns the range from its first message that is not skipped, if it has one. */
+  Optional<Range> unskippedPartOf(Range range) {
+    long first = range.first;
+    for (Range skip : skipped.stream().sorted(Comparator.comparingLong(Range::first)).toList()) {
+      if (skip.partition == range.partition && skip.first <= first) {
+        first = Math.max(first, skip.last + 1);
+      }
+    }
+    return Optional.of(new Range(range.partition, first, range.last))
+        .filter(it -> it.first <= it.last);
+  }
+
   /** Returns the failure at a bad message. */
   DeltaForgeException refusal(ConsumerRecord<byte[], byte[]> message, String problem) {
     boolean seemsDebezium =
@@ -114,9 +131,7 @@ record MessageFormat(
   /** Returns the value of the option that skips this message too. */
   private String skipAlso(ConsumerRecord<?, ?> message) {
     var range = new Range(message.partition(), message.offset(), message.offset());
-    return Stream.concat(skipped.stream(), Stream.of(range))
-        .map(Range::toString)
-        .collect(Collectors.joining(","));
+    return Range.join(Stream.concat(skipped.stream(), Stream.of(range)));
   }
 
   boolean isPlaceholder(JsonSpan value) {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /**
@@ -57,15 +58,12 @@ record Offsets(String topicId, List<OffsetAndMetadata> next) {
             .toList());
   }
 
-  /** Names the ranges of offsets from here up to later ones. */
-  List<String> rangesUpTo(Offsets later) {
+  /** Returns the ranges of offsets from here up to later ones. */
+  Stream<MessageFormat.Range> rangesUpTo(Offsets later) {
     return IntStream.range(0, next.size())
         .filter(i -> isBefore(later, i))
         .mapToObj(
-            i ->
-                new MessageFormat.Range(i, next.get(i).offset(), later.next.get(i).offset() - 1)
-                    .toString())
-        .toList();
+            i -> new MessageFormat.Range(i, next.get(i).offset(), later.next.get(i).offset() - 1));
   }
 
   /** A new partition is read from offset 0, so that the loss of its first messages shows. */

@@ -8,6 +8,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.protocol.Resume;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** JSON is written with single quotes here. */
 class MessageConverterTest {
   record Item(long id, String text, BigDecimal price, Map<String, String> tags, byte[] hash) {}
+
+  private static final Map<String, String> PLAIN = Map.of("flattened", "false");
 
   private MessageConverter converter = converter(Map.of("format", "debezium"), Resume.NONE);
 
@@ -81,9 +84,6 @@ class MessageConverterTest {
           """
           debezium | {'op':'u','before':null,'after':{'id':1,'tags':null}}
           debezium | {'op':'u','before':{'id':1,'text':''},'after':{'id':1,'tags':null}}
-          json     | {'id':1,'tags':null,'__deleted':'false'}
-          json     | {'id':1,'tags':null,'__op':'u'}
-          debezium-flattened | {'id':1,'tags':null}
           """)
   void aNullThatMayMeanUnchangedIsNeitherTakenNorSkippedUnasked(String format, String event) {
     converter = converter(Map.of("format", format), Resume.SKIP_CHANGED);
@@ -103,7 +103,6 @@ class MessageConverterTest {
           debezium | {'op':'u','after':{'id':1,'text':null},'source':{'connector':'mysql'}}
           debezium | {'op':'u','after':{'id':1,'tags':null},'source':{'connector':'mysql'}}
           json     | {'id':1,'tags':null}
-          json     | {'id':1,'tags':null,'__op':'r'}
           """)
   void aNullThatCannotMeanUnchangedIsTaken(String format, String event) {
     converter = converter(Map.of("format", format), Resume.NONE);
@@ -178,10 +177,9 @@ class MessageConverterTest {
         "",
         " ",
         "\0\0\0\0\1",
-        "null",
         "{'op':'u'",
         "{'op':'u','after':null}",
-        "{'id':1}",
+        "{'x':1}",
         "{'op':'d'} {}"
       })
   void whatIsNoChangeEventIsRefusedByItsOffset(String value) {
@@ -202,20 +200,77 @@ class MessageConverterTest {
       quoteCharacter = '`',
       textBlock =
           """
-          shop.public.items | {'id':1} | tags |      | true
-          shop.public.items | {'id':1} | tags | json | false
-          shop.public.items | {'id':1} | text |      | false
-          shop.public.items | 1        | tags |      | false
-          items             | {'id':1} | tags |      | false
+          shop.public.items | {'id':1} | tags | true
+          shop.public.items | 1        | tags | true
+          items             | {'id':1} | tags | true
+          shop.public.items | {'id':1} | text | false
+          items             | 1        | tags | false
           """)
   void aNullIsDoubtedInWhatLooksLikeAFlattenedEvent(
-      String topic, String key, String column, String format, boolean stops) {
+      String topic, String key, String column, boolean stops) {
     byte[] value = json("{'id':1,'%s':null}".formatted(column));
-    Change change =
-        converter(format == null ? Map.of() : Map.of("format", format), Resume.NONE)
-            .convert(new ConsumerRecord<>(topic, 0, 0, json(key), value));
-    assertThat(String.valueOf(change.refusal).contains("format=json")).isEqualTo(stops);
+    var message = new ConsumerRecord<>(topic, 0, 0, json(key), value);
+    Change change = converter(Map.of(), Resume.NONE).convert(message);
+    assertThat(String.valueOf(change.refusal).contains("flattened=false")).isEqualTo(stops);
     assertThat(change.refusal != null).isEqualTo(stops);
+    assertThat(converter(PLAIN, Resume.NONE).convert(message).line).isEqualTo(value);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'id':1,'__op':'r'}",
+        "{'id':1,'tags':null,'__op':'u'}",
+        "{'id':1,'__deleted':'false'}",
+        "{'id':1,'__deleted':'true'}",
+        "{'schema':{'type':'struct'},'payload':{'id':1,'__op':'c'}}",
+        "{'schema':{'type':'struct'},'payload':null}",
+        "null"
+      })
+  void aFlattenedEventStopsEitherFormatAndIsNotOfferedToBeSkipped(String event) {
+    for (String format : List.of("json", "debezium")) {
+      converter = converter(Map.of("format", format, "nulls", "take"), Resume.SKIP_CHANGED);
+      assertThatThrownBy(() -> line("{'id':1}", event))
+          .hasMessageContainingAll("offset 5 of partition 3", "ExtractNewRecordState")
+          .hasMessageNotContaining("skip=3:5");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'id':1}", "{'id':1,'op':'d'}"})
+  void aRowAmongEnvelopesIsFlattenedWhateverItsColumns(String row) {
+    assertThatThrownBy(() -> line("{'id':1}", row)).hasMessageContaining("ExtractNewRecordState");
+  }
+
+  /** Debezium's outbox router sends an application's own records with these headers. */
+  @Test
+  void aRecordWithDebeziumsHeaderIsTakenOnlyOnTheOperatorsWord() {
+    ConsumerRecord<byte[], byte[]> message = message("1", "{'id':1}");
+    message.headers().add("__debezium.context.connectorName", json("postgresql"));
+    assertThat(converter(Map.of(), Resume.NONE).convert(message).refusal)
+        .hasMessageContainingAll("ExtractNewRecordState", "flattened=false");
+    assertThat(converter(PLAIN, Resume.NONE).convert(message).line).isEqualTo(message.value());
+  }
+
+  @Test
+  void anEnvelopeAmongRecordsNeedsOnlyItsFormat() {
+    ConsumerRecord<byte[], byte[]> message =
+        message("1", "{'before':null,'after':{'id':1},'op':'c'}");
+    message.headers().add("__debezium.context.connectorName", json("postgresql"));
+    assertThat(converter(Map.of(), Resume.NONE).convert(message).refusal)
+        .hasMessageContaining("format=debezium")
+        .hasMessageNotContaining("ExtractNewRecordState");
+  }
+
+  @Test
+  void aPlainRecordsMarkOfADeleteIsNeverIgnored() {
+    String delete = "{'id':1,'__deleted':true}";
+    converter = converter(PLAIN, Resume.NONE);
+    assertThat(line("1", "{'id':1,'__op':'put'}")).isEqualTo("{'id':1,'__op':'put'}");
+    assertThatThrownBy(() -> line("1", delete)).hasMessageContaining("deletedWhen");
+    Input<Item> input = Input.of("items", Item.class, "id").deletedWhen("__deleted");
+    converter = new MessageConverter(input, input.shape(), MessageFormat.of(PLAIN), Resume.NONE);
+    assertThat(line("1", delete)).isEqualTo(delete);
   }
 
   /** The events here leave out the columns that do not matter to them. */

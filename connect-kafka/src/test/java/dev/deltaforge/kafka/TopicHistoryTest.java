@@ -61,9 +61,6 @@ class TopicHistoryTest {
         .hasMessageContaining("key.converter");
     assertThatThrownBy(() -> line(key, "{'op':'d','before':{'id':'a','n':1}}"))
         .hasMessageContaining("key.converter");
-    options.clear();
-    assertThatThrownBy(() -> line(key, "{'id':'a','__deleted':'true'}"))
-        .hasMessageContaining("key.converter");
   }
 
   @Test
@@ -137,12 +134,6 @@ class TopicHistoryTest {
   void aColumnDeletesOnlyIfTheJobHasChosenIt() {
     String event = "{'op':'c','after':{'id':'a','n':1,'deleted':true,'gone':true}}";
     assertThat(line("a", event)).isEqualTo("{'id':'a','n':1}");
-    options.put("format", "debezium-flattened");
-    assertThat(line("a", "{'id':'a','n':1,'deleted':true,'__op':'c'}"))
-        .isEqualTo("{'id':'a','n':1}");
-    assertThatThrownBy(() -> line("a", "{'id':'a','n':1,'deleted':true}"))
-        .hasMessageContaining("add.fields=op");
-    options.put("format", "debezium");
     input = input.deletedWhen("gone");
     assertThat(line("a", event)).isEqualTo("{'id':'a','n':1,'gone':true}");
   }

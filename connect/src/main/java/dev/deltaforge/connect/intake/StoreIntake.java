@@ -170,6 +170,11 @@ final class StoreIntake implements Intake, AutoCloseable {
   }
 
   @Override
+  public boolean mayHaveRecords() {
+    return sources.ingest().get().mayHaveRecords(input);
+  }
+
+  @Override
   public Map<String, String> position() {
     return Map.copyOf(start.position());
   }

@@ -19,6 +19,9 @@ public interface Intake {
   /** Returns the fields that the next batch keeps: during a deployment, those of both jobs. */
   Shape.Struct fields();
 
+  /** Returns false only if the input has no record, from this source or from anyone else. */
+  boolean mayHaveRecords();
+
   /** Returns where the last accepted batch ended, which at the start is an empty map. */
   Map<String, String> position();
 

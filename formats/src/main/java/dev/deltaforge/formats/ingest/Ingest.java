@@ -1,6 +1,7 @@
 package dev.deltaforge.formats.ingest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.BatchRefusedException;
@@ -27,6 +28,7 @@ import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.store.PendingReader;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.UploadFile;
 import dev.deltaforge.store.metadata.Attempt;
@@ -107,6 +109,13 @@ public final class Ingest implements AutoCloseable {
   /** Returns the jobs that have a say in the lines of this input, or else of the only one. */
   public InputJobs jobsOf(Optional<String> input) {
     return ingestions.jobsOf(input);
+  }
+
+  /** Returns false only if the input has no record after all accepted batches. */
+  public boolean mayHaveRecords(Input<?> input) {
+    try (var reader = new PendingReader(store)) {
+      return reader.read(new InputKeys(store, input.name(), input.keyShape())::mayHaveAny);
+    }
   }
 
   /** Returns what finds the records that need not be written. */

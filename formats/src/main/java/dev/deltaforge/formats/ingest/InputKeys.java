@@ -43,6 +43,13 @@ record InputKeys(Store store, String input, Shape.Struct shape) {
         pending.operations().getOrDefault(input, PendingInput.PendingOperations.EMPTY));
   }
 
+  /** A pending line counts as a record, though it may be a delete. */
+  boolean mayHaveAny(Version head, List<Batch> batches) {
+    Contents contents = after(head, batches);
+    return contents.lineCount() > 0
+        || new DeletionGuard(store, input, shape).recordsIn(contents.state()) > 0;
+  }
+
   /** Starts the order of each of these keys from what the state has for it. */
   <T> void start(
       State state, Map<ByteBuffer, T> keys, Function<T, KeyOrder> orderOf, KeptKeys.Owners owners) {

@@ -142,17 +142,10 @@ class DebeziumIT {
 
   /** Debezium makes up the old values of the required columns, unless the identity is full. */
   @ParameterizedTest
-  @CsvSource({
-    "FULL,true,debezium",
-    "FULL,false,debezium",
-    "DEFAULT,true,debezium",
-    "DEFAULT,false,debezium",
-    "FULL,false,debezium-flattened"
-  })
+  @CsvSource({"FULL,true", "FULL,false", "DEFAULT,true", "DEFAULT,false"})
   void ordinaryChangesNeverStopTheSource(
       String identity,
       boolean schemas,
-      String format,
       @TempDir Path databaseHome,
       @TempDir Path kafkaHome,
       @TempDir Path connectHome)
@@ -174,7 +167,7 @@ class DebeziumIT {
               identity.equals("FULL")
                   ? Map.of("nulls", "take")
                   : Map.of("binary.handling.mode", "bytes", "decimal.handling.mode", "precise"));
-      options.putAll(Map.of("format", format, "replace.null.with.default", "false"));
+      options.putAll(Map.of("format", "debezium", "replace.null.with.default", "false"));
       add(kafka.create(TOPIC, 3), options);
       // Without schemas or the full identity, a delete of row 0 cannot be trusted.
       int firstId = schemas || identity.equals("FULL") ? 0 : 1;
@@ -196,11 +189,7 @@ class DebeziumIT {
           "first",
           "value.converter=org.apache.kafka.connect.json.JsonConverter",
           "value.converter.replace.null.with.default=false",
-          "value.converter.schemas.enable=" + schemas,
-          "transforms=" + (format.equals("debezium") ? "" : "flat"),
-          "transforms.flat.type=io.debezium.transforms.ExtractNewRecordState",
-          "transforms.flat.replace.null.with.default=false",
-          "transforms.flat.delete.tombstone.handling.mode=rewrite");
+          "value.converter.schemas.enable=" + schemas);
       awaitTheTable();
 
       var random = new Random(1);
@@ -212,6 +201,55 @@ class DebeziumIT {
         database.sql(statements.toString());
       }
       database.sql("SELECT put(i) FROM generate_series(100, 120) i");
+      awaitTheTable();
+    }
+  }
+
+  /** The transformation drops a TRUNCATE, so no later event could be trusted. */
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void theFirstFlattenedEventStopsTheSourceUntilTheTransformationIsGone(
+      boolean schemas,
+      @TempDir Path databaseHome,
+      @TempDir Path kafkaHome,
+      @TempDir Path connectHome)
+      throws Exception {
+    try (var postgres = new PostgresServer(databaseHome);
+        var broker = new KafkaBroker(kafkaHome);
+        var store = new Library(folder);
+        var connect = new Connect(connectHome)) {
+      database = postgres;
+      kafka = broker;
+      library = store;
+      library.deploy(
+          "items",
+          (pipeline, books) ->
+              pipeline.output(
+                  "items", pipeline.input(Input.of("items", Counted.class, "id")), "id"));
+      String url = kafka.create(TOPIC, 1);
+      database.sql(
+          """
+          CREATE TABLE items (id bigint PRIMARY KEY, n bigint NOT NULL, note text);
+          INSERT INTO items VALUES (1, 1, 'new'), (2, 2, 'new')""");
+      connect.snapshot(
+          "first",
+          "value.converter=org.apache.kafka.connect.json.JsonConverter",
+          "value.converter.schemas.enable=" + schemas,
+          "transforms=flat",
+          "transforms.flat.type=io.debezium.transforms.ExtractNewRecordState");
+      for (String format : List.of("json", "debezium")) {
+        add(url, Map.of("format", format));
+        assertThatThrownBy(() -> syncAt(2, Resume.NONE))
+            .hasMessageContainingAll("offset 0", "ExtractNewRecordState")
+            .hasMessageNotContaining("skip=0:0");
+      }
+
+      connect.kill();
+      connect.snapshot("second");
+      add(url, Map.of("format", "debezium", "skip", "0:0-1"));
+      String snapshot = snapshotThatStops(4, Resume.NONE);
+      add(url, Map.of("format", "debezium", "skip", "0:0-1", "snapshots", snapshot));
+      database.sql("DELETE FROM items WHERE id = 1");
       awaitTheTable();
     }
   }

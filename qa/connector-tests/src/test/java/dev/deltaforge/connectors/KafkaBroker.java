@@ -9,11 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -85,6 +88,23 @@ final class KafkaBroker extends ServerProcess {
       awaitEnd(topic, partition, 0);
     }
     return "kafka://" + address() + "/" + topic;
+  }
+
+  /** Changes a topic's setting, and waits until the broker shows that. */
+  void configure(String topic, String name, String value) throws Exception {
+    var id = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    var change = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+    admin.incrementalAlterConfigs(Map.of(id, List.of(change))).all().get();
+    while (!admin
+        .describeConfigs(List.of(id))
+        .all()
+        .get()
+        .get(id)
+        .get(name)
+        .value()
+        .equals(value)) {
+      Thread.sleep(20);
+    }
   }
 
   /** Waits until a partition can be read up to an offset. A commit shows after it has returned. */

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source on a real broker. */
@@ -105,13 +106,43 @@ class KafkaSourceIT {
   }
 
   @Test
-  void flattenedEventsKeepTheirDeletesAndStoreNoPlaceholder() throws Exception {
+  void flattenedEventsLoseNoDeleteAndStoreNoPlaceholder() throws Exception {
+    put(0, "a", "1");
+    put(0, "a", "__debezium_unavailable_value");
+    stops("offset 1 of partition 0", "unchanged column 'text'");
+    assertThat(synced(Resume.SKIP_CHANGED)).isEqualTo("a=1");
+    send(0, "a", "{\"id\": \"a\", \"text\": \"\", \"__deleted\": \"true\"}");
+    stops("offset 2 of partition 0", "ExtractNewRecordState");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTablesTopicWithoutItsStartIsReadOnlyOnTheOperatorsWord(boolean skips) throws Exception {
+    for (String id : List.of("a", "b", "c")) {
+      send(1, id, "{\"op\": \"c\", \"after\": %s}".formatted(book(id, "1")));
+    }
+    expire(1, 2);
+    add(Map.of("format", "debezium"));
+    stops("offsets 1:0-1", "snapshot of the table", "--reload-remaining");
+    add(Map.of("format", "debezium", "skip", "0:0-9,1:0"));
+    stops("offsets 1:1,");
+    add(Map.of("format", "debezium"));
+    assertThatThrownBy(() -> synced(Resume.RELOAD))
+        .hasMessageContainingAll("offsets 1:0-1", "--reload-remaining");
+    if (skips) {
+      add(Map.of("format", "debezium", "skip", "1:1,1:0"));
+    }
+    assertThat(synced(skips ? Resume.NONE : Resume.RELOAD_REMAINING)).isEqualTo("c=1");
+    assertThat(synced(Resume.NONE)).isEqualTo("c=1");
+    assertThat(synced(Resume.RELOAD)).isEqualTo("c=1");
+  }
+
+  @Test
+  void aTopicOfRecordsIsReadFromWhereverItStarts() throws Exception {
     put(0, "a", "1");
     put(0, "b", "1");
-    send(0, "b", "{\"id\": \"b\", \"text\": \"\", \"__deleted\": \"true\"}");
-    put(0, "a", "__debezium_unavailable_value");
-    stops("offset 3 of partition 0", "unchanged column 'text'");
-    assertThat(synced(Resume.SKIP_CHANGED)).isEqualTo("a=1");
+    expire(0, 1);
+    assertThat(synced(Resume.NONE)).isEqualTo("b=1");
   }
 
   @Test
@@ -219,29 +250,70 @@ class KafkaSourceIT {
 
   @Test
   void aTombstoneThatIsCompactedAwayUnreadStopsTheSource() throws Exception {
-    topic += "-compacted";
-    Map<String, String> settings =
-        Map.of(
-            "cleanup.policy",
-            "compact",
-            "delete.retention.ms",
-            "100",
-            "segment.ms",
-            "100",
-            "min.cleanable.dirty.ratio",
-            "0");
-    url = kafka.create(topic, 1, settings);
-    add(Map.of());
+    followCompacted(100);
     put(0, "gone", "1");
     assertThat(synced(Resume.NONE)).isEqualTo("gone=1");
-    send(0, "gone", null);
-    do {
-      put(0, "a", "1");
-    } while (kafka.firstOffset(topic) < 2);
+    deleteAndCompact("gone");
     stops("lost its position", "delete.retention.ms");
     assertThatThrownBy(() -> synced(Resume.RELOAD))
         .hasMessageContainingAll("removed tombstones", "--reload-remaining");
     assertThat(synced(Resume.RELOAD_REMAINING)).isEqualTo("a=1 gone=1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTopicsFirstTombstonesAreMissedOnlyByAnInputThatHasRecords(boolean isLoaded)
+      throws Exception {
+    if (isLoaded) {
+      put(0, "gone", "1");
+      library.service.removeConnector(ConnectorSpec.Kind.SOURCE, "in");
+      library.service.addConnector(
+          new ConnectorSpec(ConnectorSpec.Kind.SOURCE, "load", url, List.of(), Map.of(), Map.of()),
+          null);
+      library.syncSource("load", null);
+    }
+    followCompacted(100);
+    library.syncSource("in", null);
+    put(0, "gone", "1");
+    deleteAndCompact("gone");
+    if (isLoaded) {
+      stops("lost its position", "delete.retention.ms");
+      assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("removed tombstones");
+    } else {
+      assertThat(synced(Resume.NONE)).isEqualTo("a=1");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "100,delete.retention.ms,604800000",
+    "100,cleanup.policy,delete",
+    "604800000,delete.retention.ms,604800000"
+  })
+  void aSettingThatIsChangedTooLateHidesNoCompaction(long firstMillis, String name, String value)
+      throws Exception {
+    followCompacted(firstMillis);
+    put(0, "gone", "1");
+    library.syncSource("in", null);
+    kafka.configure(topic, "delete.retention.ms", "100");
+    library.syncSource("in", null);
+    deleteAndCompact("gone");
+    kafka.configure(topic, name, value);
+    stops("lost its position", "delete.retention.ms");
+    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("removed tombstones");
+  }
+
+  @Test
+  void aRaisedRetentionCountsOnceTheSourceHasCaughtUpUnderIt() throws Exception {
+    followCompacted(1);
+    put(0, "a", "1");
+    library.syncSource("in", null);
+    kafka.configure(topic, "delete.retention.ms", "604800000");
+    library.syncSource("in", null);
+    do {
+      put(0, "a", "2");
+    } while (kafka.firstOffset(topic) < 2);
+    assertThat(synced(Resume.NONE)).isEqualTo("a=2");
   }
 
   @Test
@@ -411,6 +483,30 @@ class KafkaSourceIT {
     library.service.addConnector(
         new ConnectorSpec(ConnectorSpec.Kind.SOURCE, "in", url, List.of(), Map.of(), options),
         null);
+  }
+
+  private void followCompacted(long retentionMillis) throws Exception {
+    topic += "-compacted";
+    Map<String, String> settings =
+        Map.of(
+            "cleanup.policy",
+            "compact",
+            "delete.retention.ms",
+            "" + retentionMillis,
+            "segment.ms",
+            "100",
+            "min.cleanable.dirty.ratio",
+            "0");
+    url = kafka.create(topic, 1, settings);
+    add(Map.of());
+  }
+
+  /** Returns once the topic's only message and its tombstone are gone. */
+  private void deleteAndCompact(String id) throws Exception {
+    send(0, id, null);
+    do {
+      put(0, "a", "1");
+    } while (kafka.firstOffset(topic) < 2);
   }
 
   private static String book(String id, String text) {
