@@ -35,7 +35,7 @@ At first they got a format of their own, and shared the envelope's checks. That 
 | --- | --- |
 | Patch the four | The hidden `TRUNCATE` could only be vouched for, snapshots and deferrable keys would need added fields, and the transformation can also drop deletes and rename its fields. |
 | Stop at them | Chosen. The guide of 0.3.0 already asked for the envelope. |
-| Stop at any record with an object as its key, or in a topic named like `a.b.c` | Many plain topics have those, so they count only beside a null that may be false. |
+| Doubt an unmarked null if either the topic's name or the key has Debezium's form, and not only if both do | Built, and undone. It refused plain records just as the guide describes them, and still missed events with both rewritten. Those have the bytes of a plain record, so their false null stays a known issue. |
 | Let `format=json` vouch for plain records | A source of 0.3.0 may have that option on flattened events. |
 
 ## What leaves no trace

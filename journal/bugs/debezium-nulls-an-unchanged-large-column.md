@@ -6,7 +6,7 @@
 
 **Cause.** Only the types that were known to lack a placeholder were doubted.
 
-**Fix.** Every null of such an update is doubted, unless its type is known to be small or to have a placeholder. An unmarked flattened event equals a plain record, so its doubtful null stops the source if the topic's name or the key has Debezium's form. At first both had to, which missed a rewritten topic or key.
+**Fix.** Every null of such an update is doubted, unless its type is known to be small or to have a placeholder. An unmarked flattened event equals a plain record, so its doubtful null stops the source if the topic's name and the key have Debezium's form. Otherwise [the bug is open](../kafka-evidence.md#flattened-events-are-not-read).
 
 **Test.** `MessageConverterTest.aNullIsDoubtedInWhatLooksLikeAFlattenedEvent`, `aNullInPlaceOfUnchangedBase64IsNotTakenForAString`, `aNullTextOrDoubleIsTakenOnceTheConnectorsModesAreNamed` and `aNullThatMayMeanUnchangedIsNeitherTakenNorSkippedUnasked`.
 

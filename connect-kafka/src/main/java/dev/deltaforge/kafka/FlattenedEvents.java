@@ -49,19 +49,19 @@ final class FlattenedEvents {
   }
 
   /**
-   * Many plain topics have a name or keys like Debezium's. So those stop a source only where a
+   * Some plain topics have a name and keys like Debezium's. So those stop a source only where a
    * flattened update would lose a value.
    */
   void checkNulls(Change change, JsonSpan row) throws DoubtException {
-    if (format.isNeverFlattened() || format.connector().takesNulls()) {
+    if (format.isNeverFlattened()
+        || format.connector().takesNulls()
+        || change.keyForm != MessageKeys.Form.OBJECT
+        || !TOPIC_OF_A_TABLE.matcher(change.message.topic()).matches()) {
       return;
     }
     for (Map.Entry<String, JsonSpan> column : row.fields().entrySet()) {
       Shape shape = column.getValue().isNull() ? lines.shapeOf(column.getKey()) : null;
-      if (shape != null
-          && !ConnectType.UNKNOWN.hasOnlyTrueNulls(shape, ConnectorSettings.USUAL)
-          && (change.keyForm == MessageKeys.Form.OBJECT
-              || TOPIC_OF_A_TABLE.matcher(change.message.topic()).matches())) {
+      if (shape != null && !ConnectType.UNKNOWN.hasOnlyTrueNulls(shape, ConnectorSettings.USUAL)) {
         throw stop(
             ", whose null in '%s' can stand for a large value that an update left alone"
                 .formatted(column.getKey()));

@@ -201,8 +201,8 @@ class MessageConverterTest {
       textBlock =
           """
           shop.public.items | {'id':1} | tags | true
-          shop.public.items | 1        | tags | true
-          items             | {'id':1} | tags | true
+          shop.public.items | 1        | tags | false
+          items             | {'id':1} | tags | false
           shop.public.items | {'id':1} | text | false
           items             | 1        | tags | false
           """)
@@ -223,8 +223,8 @@ class MessageConverterTest {
         "{'id':1,'tags':null,'__op':'u'}",
         "{'id':1,'__deleted':'false'}",
         "{'id':1,'__deleted':'true'}",
-        "{'schema':{'type':'struct'},'payload':{'id':1,'__op':'c'}}",
-        "{'schema':{'type':'struct'},'payload':null}",
+        "{'schema':{'type':'struct','fields':[]},'payload':{'id':1,'__op':'c'}}",
+        "{'schema':{'type':'struct','fields':[]},'payload':null}",
         "null"
       })
   void aFlattenedEventStopsEitherFormatAndIsNotOfferedToBeSkipped(String event) {
