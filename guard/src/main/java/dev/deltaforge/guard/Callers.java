@@ -52,6 +52,9 @@ final class Callers {
     "sun.security.ssl.TrustStoreManager"
   };
 
+  /** The JDK's methods that work for no job. A file's mount is found by way of its parents. */
+  private static final Set<String> OWN_WORK = Set.of("<clinit>", "findMountEntry");
+
   /** The loaders that jobs have made. The key is a loader's unnamed module, a final class. */
   private static final Map<Module, WeakReference<GuardedLoader>> MADE_BY_JOBS =
       Collections.synchronizedMap(new WeakHashMap<>());
@@ -128,7 +131,7 @@ final class Callers {
         return ownerOf(loader);
       }
       if ((onlyRelays ? !isAmong(RELAYS, type) : isAmong(SET_UP, type))
-          || frame.getMethodName().equals("<clinit>")) {
+          || OWN_WORK.contains(frame.getMethodName())) {
         return null;
       }
     }

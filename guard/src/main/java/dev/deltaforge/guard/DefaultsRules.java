@@ -1,5 +1,6 @@
 package dev.deltaforge.guard;
 
+import java.time.ZoneId;
 import java.util.Locale;
 import java.util.TimeZone;
 
@@ -16,7 +17,7 @@ final class DefaultsRules {
   DefaultsRules(Guard guard) {
     this.guard = guard;
     Policy policy = guard.policy();
-    zone = policy.zone() == null ? TimeZone.getDefault() : TimeZone.getTimeZone(policy.zone());
+    zone = policy.zone() == null ? TimeZone.getDefault() : timeZoneOf(policy.zone());
     locale = policy.locale() == null ? Locale.getDefault() : policy.locale();
     if (!zone.equals(TimeZone.getDefault())) {
       anyZoneDiffers = true;
@@ -26,6 +27,11 @@ final class DefaultsRules {
         || !locale.equals(Locale.getDefault(Locale.Category.DISPLAY))) {
       anyLocaleDiffers = true;
     }
+  }
+
+  /** Java 17 takes an id such as {@code UTC+03:00} for GMT. */
+  private static TimeZone timeZoneOf(ZoneId id) {
+    return TimeZone.getTimeZone(id.getId().matches("UTC?[+-].*") ? id.normalized() : id);
   }
 
   static Object zone() {

@@ -2,6 +2,10 @@ package dev.deltaforge.guard;
 
 import java.io.File;
 import java.io.IOException;
+import java.net.JarURLConnection;
+import java.net.URL;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -78,22 +82,17 @@ final class FileRules {
             + " without the file, deploy with --absent %s.".formatted(path));
   }
 
-  /** Hears that the job itself deletes or renames a file. */
-  Object remove(Object file) {
-    Path path = pathOf(file);
-    if (path != null) {
-      scratch.forget(path);
+  /** The JDK keeps the jar of a URL open for all callers, so no later one would open its file. */
+  Object connect(JarURLConnection connection) {
+    URL jar = connection.getJarFileURL();
+    if (jar.getProtocol().equals("file")) {
+      Path path =
+          pathOf(URLDecoder.decode(jar.getPath().replace("+", "%2B"), StandardCharsets.UTF_8));
+      if (path != null) {
+        guard.jars.open(path);
+      }
     }
-    return file;
-  }
-
-  /** {@link File#mkdir} gives no reason when it fails, so the disk is tried first. */
-  Object makeFolder(Object file) {
-    Path path = pathOf(file);
-    if (path != null && scratch.contains(path)) {
-      scratch.problemWithNewFolder().ifPresent(guard::noteFault);
-    }
-    return file;
+    return Hook.PROCEED;
   }
 
   /** A link in the scratch folder may lead only to what the job can read without it. */
@@ -124,7 +123,7 @@ final class FileRules {
 
   /** Returns whether the job may find the path, or refuses it. */
   private boolean finds(Path path) {
-    if (isDeclared(path) || isWritable(path) || isUnder(READABLE, path)) {
+    if (isDeclared(path) || isWritable(path) || isUnder(READABLE, path) || guard.jars.open(path)) {
       return true;
     } else if (isUnder(absent, path) || !Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
       return false;
@@ -140,9 +139,7 @@ final class FileRules {
     if (!scratch.contains(path)) {
       return isUnder(WRITABLE, path);
     }
-    scratch
-        .lostOnTheWayTo(path)
-        .ifPresent(lost -> guard.noteFault("Something else has deleted " + lost));
+    guard.scratchFiles.beforeUse(path);
     return true;
   }
 
@@ -162,7 +159,7 @@ final class FileRules {
   }
 
   /** Returns null for a name that no file can have, which the JDK will reject. */
-  private static Path pathOf(Object file) {
+  static Path pathOf(Object file) {
     try {
       Path path = absolute(file);
       return path.startsWith(HOME) ? REAL_HOME.resolve(Path.of(HOME).relativize(path)) : path;
@@ -182,7 +179,7 @@ final class FileRules {
         .normalize();
   }
 
-  private static Path real(Path path) {
+  static Path real(Path path) {
     try {
       return path.toRealPath();
     } catch (IOException notThereYet) {

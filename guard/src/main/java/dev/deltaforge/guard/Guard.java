@@ -1,7 +1,6 @@
 package dev.deltaforge.guard;
 
 import dev.deltaforge.errors.DeltaForgeException;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +40,9 @@ public final class Guard {
   private final AtomicReference<String> refusal = new AtomicReference<>();
   private final Scratch scratch = new Scratch();
 
+  final Jars jars;
+  final ScratchRules scratchFiles;
+  final ContentTypes contentTypes = new ContentTypes();
   final FileRules files;
   final VariableRules variables;
   final PropertyRules properties;
@@ -50,10 +52,12 @@ public final class Guard {
   final PlugInRules plugIns = new PlugInRules();
 
   /** Makes a guard, after it has {@linkplain #install installed} the hooks. */
-  public Guard(Policy policy, Listener listener) {
+  public Guard(Policy policy, Jars jars, Listener listener) {
     install();
+    this.jars = jars;
     this.policy = policy;
     this.listener = listener;
+    scratchFiles = new ScratchRules(this, scratch);
     files = new FileRules(this, scratch);
     variables = new VariableRules(this);
     properties = new PropertyRules(this);
@@ -87,14 +91,11 @@ public final class Guard {
   }
 
   /**
-   * From now on, it is the machine's fault if anything that the scratch folder has now vanishes.
+   * Says that {@code define} has ended. From now on, it is the machine's fault if anything that it
+   * left in the scratch folder vanishes, and temporary files get random names.
    */
-  public void expectScratchToStay() {
-    try {
-      scratch.expectContents();
-    } catch (IOException changing) {
-      // A thread of the job's is at work there. What has been seen is expected all the same.
-    }
+  public void noteDefined() {
+    scratchFiles.noteDefined();
   }
 
   /**

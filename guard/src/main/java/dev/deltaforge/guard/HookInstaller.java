@@ -65,6 +65,8 @@ final class HookInstaller {
     MethodHandles.lookup().ensureInitialized(PlugInRules.class);
     MethodHandles.lookup().ensureInitialized(OwnPaths.class);
     MethodHandles.lookup().ensureInitialized(MachineFaults.class);
+    MethodHandles.lookup().ensureInitialized(Scratch.class);
+    open(jvm, Object.class.getModule(), "sun.nio.fs");
     ModuleLayer.boot()
         .findModule("java.desktop")
         .ifPresent(it -> open(jvm, it, "javax.imageio.spi"));

@@ -108,12 +108,10 @@ final class HookWriter implements Opcodes {
     public void visitCode() {
       super.visitCode();
       Hook hook = hooks.get(number);
-      visitFieldInsn(GETSTATIC, BRIDGE, RULES, RULE_ARRAY);
-      visitIntInsn(SIPUSH, number);
-      visitInsn(AALOAD);
-      load(hook.slots(), 0);
-      load(hook.slots(), 1);
-      visitMethodInsn(INVOKEINTERFACE, RULE, "apply", "(" + OBJECT + OBJECT + ")" + OBJECT, true);
+      if (hook.effect() == Hook.Effect.AFTERWARDS) {
+        return;
+      }
+      callRule(hook.slots());
 
       Label goOn = new Label();
       visitInsn(DUP);
@@ -134,6 +132,38 @@ final class HookWriter implements Opcodes {
       visitFrame(F_SAME1, 0, null, 1, new Object[] {"java/lang/Object"});
       visitInsn(POP);
       written[number] = true;
+    }
+
+    @Override
+    public void visitInsn(int opcode) {
+      Hook hook = hooks.get(number);
+      if (hook.effect() == Hook.Effect.AFTERWARDS && opcode >= IRETURN && opcode <= RETURN) {
+        callRule(hook.slots());
+        super.visitInsn(POP);
+        written[number] = true;
+      }
+      super.visitInsn(opcode);
+    }
+
+    private void callRule(List<Integer> slots) {
+      visitFieldInsn(GETSTATIC, BRIDGE, RULES, RULE_ARRAY);
+      visitIntInsn(SIPUSH, number);
+      visitInsn(AALOAD);
+      if (slots.size() <= 2) {
+        load(slots, 0);
+        load(slots, 1);
+      } else {
+        visitIntInsn(BIPUSH, slots.size());
+        visitTypeInsn(ANEWARRAY, "java/lang/Object");
+        for (int i = 0; i < slots.size(); i++) {
+          visitInsn(DUP);
+          visitIntInsn(BIPUSH, i);
+          load(slots, i);
+          visitInsn(AASTORE);
+        }
+        visitInsn(ACONST_NULL);
+      }
+      visitMethodInsn(INVOKEINTERFACE, RULE, "apply", "(" + OBJECT + OBJECT + ")" + OBJECT, true);
     }
 
     private void load(List<Integer> slots, int index) {

@@ -7,14 +7,16 @@ import dev.deltaforge.guard.Hook.Rule;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.net.InetAddress;
-import java.net.URLConnection;
+import java.net.JarURLConnection;
 import java.nio.file.DirectoryStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.TimeZone;
+import java.util.function.BiFunction;
 
 /**
  * The methods by which the JDK reaches outside the JVM, each with its rule. {@code SystemCallsTest}
@@ -47,6 +49,9 @@ final class Hooks {
     Hooks all = new Hooks();
     all.files();
     all.faults();
+    all.scratch();
+    all.disks();
+    all.jars();
     all.listings();
     all.variables();
     all.properties();
@@ -78,9 +83,7 @@ final class Hooks {
 
     // Every path that java.nio gives to the kernel passes through copyToNativeBuffer.
     replace(UNIX, "copyToNativeBuffer", "(", read, 0);
-    Rule openToWrite =
-        (file, flags) -> ((int) flags & UNIX_WRITES) == 0 ? PROCEED : write.apply(file, null);
-    replace(UNIX, "open", "(", openToWrite, 0, 1);
+    replace(UNIX, "open", "(", ifAny(UNIX_WRITES, write), 0, 1);
     replace(UNIX, "link unlink rename mknod mkdir rmdir chmod chown lchown", "(", write, 0);
     replace(UNIX, "link symlink rename", "(", write, 1);
     replace(
@@ -102,7 +105,12 @@ final class Hooks {
 
     // The JDK would answer from the machine's mime.types, which it caches for all callers.
     Rule type =
-        forJob((guard, file, unused) -> URLConnection.guessContentTypeFromName(file.toString()));
+        (file, unused) -> {
+          GuardedLoader job = Callers.job();
+          return job == null
+              ? PROCEED
+              : job.guard().contentTypes.of((Path) file, (ClassLoader) job);
+        };
     answer("java.nio.file.Files", "probeContentType", "(", type, 0);
   }
 
@@ -113,11 +121,71 @@ final class Hooks {
     replace("java.nio.file.FileSystemException", "<init>", STRING + "L", reason, 3);
     Rule write = (stream, unused) -> MachineFaults.onWrite((FileOutputStream) stream);
     replace("java.io.FileOutputStream", "write", "(", write, 0);
-    Rule removal = forJobsFile((guard, file, unused) -> guard.files.remove(file));
-    replace(FILE, "delete renameTo", "(", removal, 0);
-    replace(UNIX, "unlink rename rmdir", "(", removal, 0);
-    replace(
-        FILE, "mkdir", "(", forJobsFile((guard, file, unused) -> guard.files.makeFolder(file)), 0);
+  }
+
+  private void scratch() {
+    Rule delete = forScratch(ScratchRules::beforeDelete);
+    Rule move = forScratch(ScratchRules::beforeMove);
+    Rule list = forScratch(ScratchRules::beforeListing);
+    Rule moved = forScratch(ScratchRules::afterMove);
+    Rule changed = forScratch(ScratchRules::afterChange);
+    answer(FILE, "mkdir", "(", forScratch(ScratchRules::beforeNewFolder), 0);
+    answer(FILE, "delete", "(", delete, 0);
+    answer(FILE, "renameTo", "(", move, 0);
+    answer(FILE, "normalizedList", "()", list, 0);
+    afterwards(FILE, "createNewFile mkdir delete", "(", changed, 0);
+    afterwards(FILE, "renameTo", "(", moved, 0);
+    afterwards(FILE, "renameTo", "(", moved, 1);
+    afterwards("java.io.FileOutputStream", "open", STRING, changed, 1);
+    afterwards(
+        "java.io.RandomAccessFile", "open", STRING, ifAny(RANDOM_ACCESS_WRITES, changed), 1, 2);
+
+    answer(UNIX, "unlink rmdir", "(", delete, 0);
+    answer(UNIX, "rename", "(", move, 0);
+    answer("sun.nio.fs.UnixFileSystemProvider", "newDirectoryStream", "(", list, 1);
+    afterwards(UNIX, "open", "(", ifAny(UNIX_WRITES, changed), 0, 1);
+    afterwards(UNIX, "mkdir unlink rmdir rename", "(", changed, 0);
+    afterwards(UNIX, "link symlink rename", "(", moved, 1);
+
+    String secure = "sun.nio.fs.UnixSecureDirectoryStream";
+    String path = "(Ljava/nio/file/Path;";
+    answer(secure, "deleteFile deleteDirectory", path, inStream(delete), 0, 1);
+    answer(secure, "move", path, inStream(move), 0, 1);
+    afterwards(
+        secure, "deleteFile deleteDirectory move newByteChannel", path, inStream(changed), 0, 1);
+    afterwards(secure, "move", path, inStream(moved), 2, 3);
+
+    Rule name =
+        forJob(
+            (guard, slots, unused) -> {
+              Object[] given = (Object[]) slots;
+              return guard.scratchFiles.temporaryFile(
+                  (String) given[0], (String) given[1], given[2]);
+            });
+    answer("java.io.File$TempDirectory", "generateFile", STRING, name, 0, 1, 2);
+    answer("java.nio.file.TempFileHelper", "generatePath", STRING, name, 0, 1, 2);
+  }
+
+  /** Libraries look up the device under their files to tune themselves, and do without. */
+  private void disks() {
+    answer("sun.nio.fs.UnixFileSystem", "getFileStores", "()", forJob((guard, a, b) -> List.of()));
+    answer("sun.nio.fs.UnixFileStore", "name", "()", forJob((guard, a, b) -> "disk"));
+  }
+
+  private void jars() {
+    Rule connect = forJob((guard, to, unused) -> guard.files.connect((JarURLConnection) to));
+    answer("sun.net.www.protocol.jar.JarURLConnection", "connect", "()", connect, 0);
+    answer(
+        "java.lang.Package",
+        "getImplementationTitle getImplementationVendor getImplementationVersion"
+            + " getSpecificationTitle getSpecificationVendor getSpecificationVersion"
+            + " isCompatibleWith toString",
+        "(",
+        forJob(
+            (guard, a, b) -> {
+              guard.jars.noteUseOfManifest();
+              return PROCEED;
+            }));
   }
 
   /** Each machine's file system lists a folder in an order of its own, so a job gets it sorted. */
@@ -258,6 +326,11 @@ final class Hooks {
     // The process's class path is no part of a deployment.
     Rule system = (a, b) -> Objects.requireNonNullElse(Callers.jobItself(), PROCEED);
     answer("java.lang.ClassLoader", "getSystemClassLoader", "(", system);
+    // Some of the JDK's modules, such as jdk.random, offer their services through that loader.
+    ClassLoader application = ClassLoader.getSystemClassLoader();
+    Rule services = (loader, unused) -> loader instanceof GuardedLoader ? application : PROCEED;
+    replace(
+        "java.util.ServiceLoader$ModuleServicesLookupIterator", "iteratorFor", "(", services, 1);
   }
 
   private static Rule setter(String setting) {
@@ -276,6 +349,19 @@ final class Hooks {
     return (file, second) -> OwnPaths.isMarked(file) ? PROCEED : guarded.apply(file, second);
   }
 
+  private static Rule forScratch(BiFunction<ScratchRules, Object, Object> rule) {
+    Rule guarded = forJob((guard, file, unused) -> rule.apply(guard.scratchFiles, file));
+    return (file, unused) -> Scratch.mayContain(file) ? guarded.apply(file, null) : PROCEED;
+  }
+
+  private static Rule inStream(Rule rule) {
+    return (stream, name) -> rule.apply(ScratchRules.resolve(stream, name), null);
+  }
+
+  private static Rule ifAny(int mask, Rule rule) {
+    return (file, flags) -> ((int) flags & mask) == 0 ? PROCEED : rule.apply(file, null);
+  }
+
   private static Rule forJobItself(JobRule rule) {
     return (first, second) -> {
       GuardedLoader job = Callers.jobItself();
@@ -288,6 +374,18 @@ final class Hooks {
     hooks.add(
         new Hook(
             owner, List.of(methods.split(" ")), descriptor, Effect.ANSWER, List.of(slots), rule));
+  }
+
+  private void afterwards(
+      String owner, String methods, String descriptor, Rule rule, Integer... slots) {
+    hooks.add(
+        new Hook(
+            owner,
+            List.of(methods.split(" ")),
+            descriptor,
+            Effect.AFTERWARDS,
+            List.of(slots),
+            rule));
   }
 
   private void replace(

@@ -30,6 +30,7 @@ final class NativeRules {
   Object load(String library) {
     String name = nameOf(library);
     if (isAmong(policy.nativeLibraries(), library, name)) {
+      guard.scratchFiles.noteUnseenCode();
       return new File(library).isAbsolute()
           ? ownCopyOf((String) guard.files.read(library))
           : library;
@@ -80,6 +81,11 @@ final class NativeRules {
     String program = command[0];
     String name = new File(program).getName();
     if (policy.costly() && isAmong(policy.nativeLibraries(), program, name)) {
+      guard.scratchFiles.noteUnseenCode();
+      String line = String.join(" ", command);
+      guard.jars.paths().stream()
+          .filter(jar -> line.contains(jar.toString()))
+          .forEach(guard.jars::open);
       return Hook.PROCEED;
     } else if (name.equals(ABSENT_PROGRAM) || isAmong(policy.absent(), program, name)) {
       return new String[] {FileRules.NOWHERE};

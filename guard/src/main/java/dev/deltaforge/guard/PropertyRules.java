@@ -1,5 +1,7 @@
 package dev.deltaforge.guard;
 
+import java.io.File;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -8,6 +10,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * A job has system properties of its own: those that describe Java, the declared ones, and those
@@ -34,7 +37,6 @@ final class PropertyRules {
           "user.home", FileRules.HOME,
           "user.dir", ".",
           "user.name", "deltaforge",
-          "java.class.path", "",
           "java.library.path", "");
 
   private static final Pattern OF_THE_JDK =
@@ -63,6 +65,11 @@ final class PropertyRules {
       own.start(name, System.getProperty(name));
     }
     FIXED.forEach(own::start);
+    own.start(
+        "java.class.path",
+        guard.jars.paths().stream()
+            .map(Path::toString)
+            .collect(Collectors.joining(File.pathSeparator)));
     Policy policy = guard.policy();
     Locale locale = Objects.requireNonNullElse(policy.locale(), Locale.getDefault());
     own.start("user.language", locale.getLanguage());
@@ -93,6 +100,7 @@ final class PropertyRules {
 
   Properties all() {
     guard.noteUse(Declared.PROPERTY, Declared.ALL);
+    own.start(TEMPORARY_FOLDER, own.getProperty(TEMPORARY_FOLDER));
     return own;
   }
 

@@ -6,32 +6,30 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.Cleaner;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 
 /** A temporary folder that is made on first use, and deleted once unreachable or at exit. */
 public final class Scratch {
-  private volatile Path folder;
+  private static final String PREFIX = "deltaforge-scratch-";
 
-  /** The files and folders on which the job may count, since it has not removed them. */
-  private final NavigableSet<String> expected = new ConcurrentSkipListSet<>();
+  final ExpectedFiles expected = new ExpectedFiles();
+
+  private volatile Path folder;
 
   public synchronized Path folder() {
     if (folder == null) {
       try {
-        folder = Files.createTempDirectory("deltaforge-scratch-").toRealPath();
+        folder = Files.createTempDirectory(PREFIX).toRealPath();
       } catch (IOException e) {
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE, "Cannot make the job's scratch folder: " + e, e);
       }
-      expected.add(folder.toString());
+      expected.expectToStay(folder);
       Removal.register(this, folder);
     }
     return folder;
@@ -42,34 +40,21 @@ public final class Scratch {
   }
 
   /** Expects all that is there now to stay, until the job itself removes it. */
-  void expectContents() throws IOException {
-    if (folder != null && expected.contains(folder.toString())) {
-      try (Stream<Path> paths = Files.walk(folder)) {
-        paths.forEach(path -> expected.add(path.toString()));
-      } catch (UncheckedIOException e) {
-        throw e.getCause();
-      }
+  void expectContents() {
+    if (folder != null) {
+      expected.expectToStay(folder);
     }
   }
 
-  void forget(Path path) {
-    if (expected.remove(path.toString())) {
-      expected.subSet(path + "/", path + "/" + Character.MAX_VALUE).clear();
-    }
-  }
-
-  /** Returns the file, or the nearest folder above it, that is expected and gone. */
-  Optional<Path> lostOnTheWayTo(Path path) {
-    return Stream.iterate(path, this::contains, Path::getParent)
-        .filter(it -> expected.contains(it.toString()))
-        .findFirst()
-        .filter(it -> !Files.exists(it, LinkOption.NOFOLLOW_LINKS));
+  /** Tells by its name alone whether a file may be in any job's scratch folder. */
+  static boolean mayContain(Object file) {
+    return String.valueOf(file).contains(PREFIX);
   }
 
   /** Returns why no folder can be made now, if that is so. */
   Optional<String> problemWithNewFolder() {
     try {
-      if (expected.contains(folder.toString())) {
+      if (expected.contains(folder)) {
         // Beside the folder, so that no listing of the job's shows it.
         Files.delete(Files.createTempDirectory(folder.getParent(), "deltaforge-probe-"));
       }

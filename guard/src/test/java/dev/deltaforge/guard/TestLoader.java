@@ -16,7 +16,7 @@ final class TestLoader extends ClassLoader implements GuardedLoader {
 
   TestLoader(Policy policy, Guard.Listener listener) {
     super(getPlatformClassLoader());
-    guard = new Guard(policy, listener);
+    guard = new Guard(policy, Jars.NONE, listener);
   }
 
   TestLoader(Policy policy) {

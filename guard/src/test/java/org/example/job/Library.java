@@ -95,7 +95,8 @@ public enum Library implements Code {
   CONTENT_TYPE(
       unused ->
           Files.probeContentType(Path.of("a.html")).equals("text/html")
-              && Files.probeContentType(Path.of("a.deb")) == null),
+              && Files.probeContentType(Path.of("a.deb"))
+                  .equals("application/vnd.debian.binary-package")),
   IMAGES(
       unused ->
           ImageIO.write(

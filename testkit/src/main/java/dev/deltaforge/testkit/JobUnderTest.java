@@ -84,8 +84,8 @@ final class JobUnderTest {
     Map<String, String> stored = new TreeMap<>();
     setup.files().forEach((name, path) -> copies.put(name, LocalCopy.snapshot(name, path)));
     copies.forEach((name, copy) -> stored.put(name, copy.stored().path()));
-    JobLoader loader = new JobLoader(setup.bundle(stored), copies);
-    loader.addClassPathOf(job.getClass().getClassLoader());
+    var jars = new TestClassPath(job.getClass().getClassLoader());
+    JobLoader loader = new JobLoader(setup.bundle(stored), jars, copies);
     return loader.graphOf(job.getClass().getName(), setup.parameters());
   }
 

@@ -42,6 +42,13 @@ final class BundleIndex {
         .distinct()
         .forEach(
             name -> add(Kind.ENTRY, name, new Item(describe(name), out -> read(name, jars, out))));
+    List<String> names = new ArrayList<>();
+    for (String path : bundle.jars()) {
+      BundleFile jar = BundleFile.at(path);
+      add(Kind.JAR, "the jar ", jar.name(), names.size() + " " + jar.hash());
+      names.add(jar.name());
+    }
+    add(Kind.PROPERTY, "the list of jars in ", "java.class.path", names.toString());
     bundle
         .parameters()
         .forEach((name, value) -> add(Kind.PARAMETER, "the parameter ", name, value));

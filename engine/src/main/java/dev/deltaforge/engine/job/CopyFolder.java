@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.job;
 
+import dev.deltaforge.protocol.LocalPaths;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -19,14 +20,13 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The folder in which a machine keeps jobs' declared files, with one subfolder for each checksum.
- * All of a user's processes share it, so a command need not fetch what the last one did.
+ * The folder in which a machine keeps jobs' declared files and jars, with one subfolder for each
+ * checksum. All of a user's processes share it, so a command need not fetch what the last one did.
  *
  * <p>Each checksum has two bytes of one lock file. Every process that uses the copy shares a lock
  * on the first, and the process that checks or writes the copy locks the second. The system
@@ -41,6 +41,9 @@ final class CopyFolder {
   private static final Logger LOG = LoggerFactory.getLogger(CopyFolder.class);
   private static final Duration KEPT_UNUSED = Duration.ofHours(1);
   private static final long POLL_MILLIS = 20;
+
+  private static final Path PLACE =
+      rootIn(Path.of(System.getenv().getOrDefault(PARENT, System.getProperty("java.io.tmpdir"))));
 
   private static volatile CopyFolder ofThisMachine;
 
@@ -63,8 +66,7 @@ final class CopyFolder {
   }
 
   CopyFolder(Path parent) throws IOException {
-    String user = System.getProperty("user.name").replaceAll("\\W", "_");
-    root = Files.createDirectories(parent).toRealPath().resolve("deltaforge-files-" + user);
+    root = rootIn(Files.createDirectories(parent));
     makeRoot();
     locks =
         FileChannel.open(
@@ -76,16 +78,19 @@ final class CopyFolder {
 
   static synchronized CopyFolder ofThisMachine() throws IOException {
     if (ofThisMachine == null) {
-      ofThisMachine =
-          new CopyFolder(
-              Path.of(System.getenv().getOrDefault(PARENT, System.getProperty("java.io.tmpdir"))));
+      ofThisMachine = new CopyFolder(PLACE.getParent());
     }
     return ofThisMachine;
   }
 
-  /** Returns the folder, if this process has used it. */
-  static Optional<Path> place() {
-    return Optional.ofNullable(ofThisMachine).map(it -> it.root);
+  /** Returns the folder, which need not exist yet. */
+  static Path place() {
+    return PLACE;
+  }
+
+  private static Path rootIn(Path parent) {
+    String user = System.getProperty("user.name").replaceAll("\\W", "_");
+    return LocalPaths.real(parent.toAbsolutePath()).resolve("deltaforge-files-" + user);
   }
 
   /** Keeps a checksum's folder while {@code user} is reachable, and waits for a turn at it. */

@@ -3,9 +3,14 @@ package dev.deltaforge.engine.job;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.io.Serializable;
+import java.time.ZoneId;
 import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -56,6 +61,31 @@ public record Declarations(
         throw refusal("%s is both declared and --absent. Choose one.".formatted(name));
       }
     }
+  }
+
+  /** Returns the time zone that these settings would give a JVM, if they name one. */
+  public Optional<ZoneId> zone() {
+    String property = properties.getOrDefault("user.timezone", "");
+    String name = property.isEmpty() ? variables.getOrDefault("TZ", "") : property;
+    if (name.isEmpty()) {
+      return Optional.empty();
+    }
+    String id = name.replaceFirst("^:", "");
+    // Java and the C library give opposite signs to an offset in TZ.
+    boolean isOffset = !property.isEmpty() && !TimeZone.getTimeZone(id).getID().equals("GMT");
+    if (!isOffset && !List.of(TimeZone.getAvailableIDs()).contains(id)) {
+      throw refusal(
+          "%s=%s names no time zone such as Asia/Tokyo. Give the job's zone with --time-zone."
+              .formatted(property.isEmpty() ? "TZ" : "user.timezone", name));
+    }
+    return Optional.of(TimeZone.getTimeZone(id).toZoneId());
+  }
+
+  /** Returns the locale that these settings would give a JVM, if they name one. */
+  public Optional<Locale> locale() {
+    String country = properties.getOrDefault("user.country", "");
+    return Optional.ofNullable(properties.get("user.language"))
+        .map(language -> Locale.forLanguageTag(language.replace('_', '-') + "-" + country));
   }
 
   private static DeltaForgeException refusal(String message) {

@@ -8,6 +8,7 @@ import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.JobFiles;
 import dev.deltaforge.api.graph.ModuleHost;
 import dev.deltaforge.api.graph.Modules;
+import dev.deltaforge.engine.job.ClassPath.Resource;
 import dev.deltaforge.engine.watch.Heap;
 import dev.deltaforge.engine.watch.HoldingHooks;
 import dev.deltaforge.engine.watch.JobClasses;
@@ -26,18 +27,16 @@ import dev.deltaforge.guard.Policy;
 import dev.deltaforge.guard.RefusedException;
 import dev.deltaforge.zset.io.FileIO;
 import java.io.EOFException;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ref.SoftReference;
 import java.lang.reflect.InvocationTargetException;
-import java.net.MalformedURLException;
 import java.net.URL;
-import java.net.URLConnection;
-import java.net.URLStreamHandler;
 import java.nio.BufferUnderflowException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.CodeSigner;
+import java.security.CodeSource;
+import java.security.ProtectionDomain;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Enumeration;
@@ -49,13 +48,14 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.jar.JarEntry;
+import java.util.jar.Attributes;
 import java.util.jar.JarFile;
+import java.util.jar.Manifest;
 import java.util.zip.ZipException;
 
 /**
  * Loads a job from the bytes of its jars. Beyond them it sees only the JDK and our API, so a job's
- * libraries never meet ours or Spark's. It leaves no files behind, even after a crash.
+ * libraries never meet ours or Spark's.
  *
  * <p>Each module of a job has a loader of its own, with its own guard and {@link LoadRecord}. The
  * loader of the job's class is the <em>root</em>, which holds all that the loaders share.
@@ -72,6 +72,9 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
 
   private final Bundle bundle;
   private final Map<String, LocalCopy> files;
+  private final ClassPath classPath;
+  private final ModuleJars jars;
+  private final Map<Path, ProtectionDomain> domains = new ConcurrentHashMap<>();
   private final Guard guard;
   private final List<Class<?>> defined = Collections.synchronizedList(new ArrayList<>());
 
@@ -82,10 +85,8 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
   private final LoadRecord record = new LoadRecord();
 
   // Only the root's are used.
-  private final List<JarFile> jars = new ArrayList<>();
   private final Map<String, JobLoader> modules = new ConcurrentHashMap<>();
   private final JobPools pools = new JobPools();
-  private volatile ClassLoader classPath;
   private volatile Definition definition;
   private volatile boolean tainted;
   private final AtomicReference<Guard> refuser = new AtomicReference<>();
@@ -118,23 +119,29 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
     }
   }
 
-  /**
-   * Makes a loader that has these copies of the bundle's files, and is yet to be given its jars.
-   */
-  public JobLoader(Bundle bundle, Map<String, LocalCopy> files) {
-    this(bundle, files, null, null);
+  /** Makes a loader that has these copies of the bundle's jars and files. */
+  public JobLoader(Bundle bundle, ClassPath classPath, Map<String, LocalCopy> files) {
+    this(bundle, classPath, files, null, null);
   }
 
-  private JobLoader(Bundle bundle, Map<String, LocalCopy> files, JobLoader caller, JobLoader root) {
+  private JobLoader(
+      Bundle bundle,
+      ClassPath classPath,
+      Map<String, LocalCopy> files,
+      JobLoader caller,
+      JobLoader root) {
     super(NAME, getPlatformClassLoader());
     this.root = root == null ? this : root;
     this.bundle = bundle;
+    this.classPath = classPath;
+    jars = new ModuleJars(classPath, record, this);
     this.files = files;
     this.caller = caller;
     Policy policy = bundle.policy(pathsOfFiles());
     guard =
         new Guard(
             caller == null ? policy : policy.forCostlyMap(),
+            jars,
             new Guard.Listener() {
               @Override
               public void used(Declared kind, String name) {
@@ -181,7 +188,8 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
 
   @Override
   public ModuleHost forModule(String name) {
-    return root.modules.computeIfAbsent(name, first -> new JobLoader(bundle, files, caller, root));
+    return root.modules.computeIfAbsent(
+        name, first -> new JobLoader(bundle, classPath, files, caller, root));
   }
 
   private Map<String, Path> pathsOfFiles() {
@@ -192,10 +200,11 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
 
   /** Loads a job from its bundle in the store, and runs its {@code define}. */
   public static JobCode define(FileIO files, String className, Bundle bundle, JobBinding binding) {
-    JobLoader loader = new JobLoader(bundle, LocalCopy.fetch(bundle, files));
-    for (String jar : bundle.jars()) {
-      loader.add(jar, BundleFile.at(jar).read(files, InputStream::readAllBytes));
-    }
+    ClassPath jars =
+        new DeployedJars(
+            bundle.jars().stream().map(BundleFile::at).toList(),
+            jar -> jar.read(files, InputStream::readAllBytes));
+    JobLoader loader = new JobLoader(bundle, jars, LocalCopy.fetch(bundle, files));
     Map<String, String> parameters = bundle.parameters();
     // A task that loads its job may be interrupted in define.
     TaskMonitor.current().loads(loader);
@@ -233,9 +242,7 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
 
   /** Defines the job again, in classes that may use the network and the secrets. */
   Graph defineForCostlyMap() {
-    JobLoader copy = new JobLoader(bundle, files, running(), null);
-    copy.jars.addAll(jars());
-    copy.classPath = root.classPath;
+    JobLoader copy = new JobLoader(bundle, classPath, files, running(), null);
     return copy.graphOf(root.definition.className(), root.definition.parameters());
   }
 
@@ -257,14 +264,11 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
 
   /** Returns a loader of the same jars that has loaded nothing yet. */
   JobLoader copy() {
-    JobLoader copy = new JobLoader(bundle, files);
-    copy.jars.addAll(jars());
-    copy.classPath = root.classPath;
-    return copy;
+    return new JobLoader(bundle, classPath, files);
   }
 
   public List<JarFile> jars() {
-    return root.jars;
+    return classPath.jarFiles();
   }
 
   /** Returns what each of the job's modules has asked for so far, by the module's name. */
@@ -311,29 +315,6 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
     return caller == null ? root : caller;
   }
 
-  /** Adds a jar, to be searched after the others. */
-  public void add(String name, byte[] bytes) {
-    try {
-      File file = Files.write(Files.createTempFile("deltaforge-", ".jar"), bytes).toFile();
-      try {
-        int mode = JarFile.OPEN_READ | JarFile.OPEN_DELETE;
-        jars.add(new JarFile(file, false, mode, Runtime.version()));
-      } finally {
-        Files.deleteIfExists(file.toPath());
-      }
-    } catch (IOException e) {
-      String message = "Cannot open %s as a jar: %s.".formatted(name, e.getMessage());
-      throw e instanceof ZipException
-          ? new UnfitJobException(message, e)
-          : new DeltaForgeException(ErrorCode.UNAVAILABLE, message, e);
-    }
-  }
-
-  /** Adds all that another loader finds, to be searched last. A job under test has no jars. */
-  public void addClassPathOf(ClassLoader loader) {
-    classPath = loader;
-  }
-
   /** Runs a job's {@code define}. */
   public Graph graphOf(String className, Map<String, String> parameters) {
     definition = new Definition(className, parameters);
@@ -346,8 +327,8 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
           module.parameters().forEach(name -> own.note(LoadRecord.Kind.PARAMETER, name));
         }
         costlyCopies = new CostlyCopies(this, graph);
-        guard.expectScratchToStay();
-        modules.values().forEach(module -> module.guard.expectScratchToStay());
+        guard.noteDefined();
+        modules.values().forEach(module -> module.guard.noteDefined());
         isDefined = true;
         return graph;
       }
@@ -394,13 +375,16 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
     } else if (name.equals(HoldingHooks.class.getName())) {
       return HoldingHooks.class;
     }
-    URL resource = findResource(classFile(name));
-    if (resource == null) {
+    List<Resource> found = jars.find(classFile(name));
+    if (found.isEmpty()) {
       throw new ClassNotFoundException(name);
     }
-    try (InputStream in = resource.openStream()) {
+    Resource resource = found.get(0);
+    try (InputStream in = resource.open()) {
       byte[] bytes = LambdaLinking.redirect(JobRewriter.rewrite(in.readAllBytes()));
-      Class<?> type = defineClass(name, bytes, 0, bytes.length);
+      definePackageOf(name, resource);
+      ProtectionDomain domain = domains.computeIfAbsent(resource.jar(), this::domainOf);
+      Class<?> type = defineClass(name, bytes, 0, bytes.length, domain);
       defined.add(type);
       return type;
     } catch (IOException e) {
@@ -410,6 +394,33 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
       throw new ClassNotFoundException(name, e);
     } catch (BufferUnderflowException | IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new ClassFormatError("The class file of %s is cut short.".formatted(name));
+    }
+  }
+
+  private ProtectionDomain domainOf(Path jar) {
+    return new ProtectionDomain(
+        new CodeSource(ResourceUrls.of(jar), (CodeSigner[]) null), null, this, null);
+  }
+
+  private void definePackageOf(String className, Resource classFile) throws IOException {
+    String name = className.substring(0, Math.max(0, className.lastIndexOf('.')));
+    synchronized (domains) {
+      Manifest manifest =
+          name.isEmpty() || getDefinedPackage(name) != null ? null : classFile.manifest();
+      if (manifest != null) {
+        Attributes all = new Attributes(manifest.getMainAttributes());
+        Optional.ofNullable(manifest.getAttributes(name.replace('.', '/') + "/"))
+            .ifPresent(all::putAll);
+        definePackage(
+            name,
+            all.getValue(Attributes.Name.SPECIFICATION_TITLE),
+            all.getValue(Attributes.Name.SPECIFICATION_VERSION),
+            all.getValue(Attributes.Name.SPECIFICATION_VENDOR),
+            all.getValue(Attributes.Name.IMPLEMENTATION_TITLE),
+            all.getValue(Attributes.Name.IMPLEMENTATION_VERSION),
+            all.getValue(Attributes.Name.IMPLEMENTATION_VENDOR),
+            null);
+      }
     }
   }
 
@@ -466,49 +477,11 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
 
   @Override
   public Enumeration<URL> findResources(String name) {
-    record.note(LoadRecord.Kind.ENTRY, name);
-    List<URL> found = new ArrayList<>();
-    for (JarFile jar : jars()) {
-      JarEntry entry = jar.getJarEntry(name);
-      if (entry != null) {
-        found.add(url(jar.getName() + "/" + entry.getName(), () -> jar.getInputStream(entry)));
-      }
-    }
-    if (root.classPath != null) {
-      root.classPath.resources(name).forEach(it -> found.add(url(it.getPath(), it::openStream)));
-    }
-    return Collections.enumeration(found);
+    return Collections.enumeration(jars.urlsOf(name));
   }
 
   private static String classFile(String name) {
     return name.replace('.', '/') + ".class";
-  }
-
-  private interface Content {
-    InputStream open() throws IOException;
-  }
-
-  private static URL url(String path, Content content) {
-    URLStreamHandler handler =
-        new URLStreamHandler() {
-          @Override
-          protected URLConnection openConnection(URL url) {
-            return new URLConnection(url) {
-              @Override
-              public void connect() {}
-
-              @Override
-              public InputStream getInputStream() throws IOException {
-                return content.open();
-              }
-            };
-          }
-        };
-    try {
-      return new URL("job", null, -1, path, handler);
-    } catch (MalformedURLException e) {
-      throw new AssertionError("A URL that brings its handler is not parsed.", e);
-    }
   }
 
   private static DeltaForgeException unfit(String className, String problem, Throwable cause) {

@@ -21,6 +21,8 @@ final class LoadRecord {
   enum Kind {
     /** A class file or a resource, by its path in the jars. */
     ENTRY,
+    /** A whole jar, by its name, which the module has opened as a file. */
+    JAR,
     /** A parameter or a declared file. The two share their names. */
     PARAMETER,
     VARIABLE,

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  */
 public final class LocalCopy implements BundleFile.Content {
   /** A job may ask for a file's time, and must get the same one on every machine. */
-  private static final FileTime MODIFIED = FileTime.from(Instant.parse("2000-01-01T00:00:00Z"));
+  static final FileTime MODIFIED = FileTime.from(Instant.parse("2000-01-01T00:00:00Z"));
 
   private static final int LOOKS_PER_SECOND = 200;
 

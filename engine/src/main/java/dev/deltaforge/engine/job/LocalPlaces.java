@@ -20,9 +20,10 @@ public final class LocalPlaces {
     Path temporary =
         LocalPaths.real(Path.of(System.getProperty("java.io.tmpdir")).toAbsolutePath());
     String scratch = Pattern.quote(temporary.resolve("deltaforge-scratch-").toString()) + "[\\w-]+";
-    return CopyFolder.place()
-        .map(root -> text.replace(root.toString(), "(files)"))
-        .orElse(text)
+    Path files = CopyFolder.place();
+    String inUrls = files.toUri().getRawPath().replaceFirst("/$", "");
+    return text.replace(files.toString(), "(files)")
+        .replace(inUrls, "(files)")
         .replaceAll(scratch, "(scratch)");
   }
 }

@@ -294,7 +294,7 @@ final class CodeWalk {
     } else if (constant instanceof Type type) {
       addClassesIn(type.getDescriptor());
     }
-    gaveUp |= constant instanceof ConstantDynamic;
+    gaveUp |= constant instanceof ConstantDynamic || "java.class.path".equals(constant);
     return constant;
   }
 

@@ -3,6 +3,7 @@ package dev.deltaforge.lifecycle.deploy;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.job.Bundle;
 import dev.deltaforge.engine.job.BundleFile;
+import dev.deltaforge.engine.job.DeployedJars;
 import dev.deltaforge.engine.job.FunctionSignature;
 import dev.deltaforge.engine.job.JobBinding;
 import dev.deltaforge.engine.job.JobCode;
@@ -85,8 +86,7 @@ public final class CandidateJob {
             paths,
             origin.declarations(),
             region.orElseGet(Region::ofThisProcess));
-    loader = new JobLoader(bundle, files);
-    jars.forEach((jar, bytes) -> loader.add(jar.name(), bytes));
+    loader = new JobLoader(bundle, new DeployedJars(jars.keySet(), jars::get), files);
     try {
       className = classOf(origin.pipeline(), loader);
     } catch (IOException e) {

@@ -12,7 +12,8 @@ import java.util.Optional;
  * The bundle that a user asks for, with paths on this machine.
  *
  * @param jars the job's and its libraries'; none for a built-in job
- * @param zone if empty, that of the live job, or in a new store that of this process
+ * @param zone if empty, the one that the declarations name; or else that of the live job, or in a
+ *     new store that of this process
  * @param locale likewise
  */
 public record JobSpec(
@@ -22,6 +23,11 @@ public record JobSpec(
     Declarations declarations,
     Optional<ZoneId> zone,
     Optional<Locale> locale) {
+  public JobSpec {
+    zone = zone.or(declarations::zone);
+    locale = locale.or(declarations::locale);
+  }
+
   /** Returns a job that has only jars and parameters. */
   public static JobSpec of(List<Path> jars, Map<String, String> parameters) {
     return new JobSpec(

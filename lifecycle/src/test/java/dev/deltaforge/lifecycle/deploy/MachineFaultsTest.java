@@ -3,6 +3,7 @@ package dev.deltaforge.lifecycle.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.engine.job.Declarations;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.watch.JobClasses;
@@ -19,7 +20,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +31,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A machine's trouble is no verdict on a record, a request or a job. */
@@ -129,6 +133,86 @@ class MachineFaultsTest {
     words.tick("hen");
 
     assertThat(words.words()).contains("fox", "hen");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Files.createFile(model) | Files.size(model)",
+        "model.toFile().createNewFile() | new FileInputStream(model.toFile()).close()",
+        "new FileOutputStream(model.toFile()).close() | Files.size(model)",
+        "new RandomAccessFile(model.toFile(), \"rw\").close() | Files.size(model)",
+        "Files.move(Files.createTempFile(null, null), model) | Files.size(model)",
+        "Files.createFile(Files.createTempDirectory(null).resolve(\"model\")).getParent().toFile().renameTo(top.toFile()) | Files.size(model)",
+        "Files.createFile(model); top.toFile().delete() | Files.size(model)",
+        "Files.createFile(model) | top.toFile().list()[0].length()",
+        "Files.createFile(model) | try (var all = Files.list(top)) { all.findAny().get(); }"
+      })
+  void soIsOneThatUnpackedTheFileOnFirstUse(String unpack, String use) throws IOException {
+    deploy(
+        """
+        class Kept { static boolean isUnpacked; }
+        step = rows -> rows.tryMap(Note.class, note -> !note.text().startsWith("pdf") ? note : after(note, () -> {
+          Path top = Path.of(System.getProperty("java.io.tmpdir"), "top"), model = top.resolve("model");
+          if (!Kept.isUnpacked) { Files.createDirectory(top); %s; Kept.isUnpacked = true; }
+          if (note.text().equals("pdfs")) { %s; }
+        })).results()"""
+            .formatted(unpack, use));
+    words.submit("notes", "pdf");
+    words.run();
+    Path scratch = ((GuardedLoader) Jobs.current(words.store).graph().loader()).guard().scratch();
+    Files.delete(scratch.resolve("top/model"));
+
+    words.tick("pdfs");
+
+    assertThat(words.words()).contains("pdfs");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "secure.deleteFile(file.getFileName())",
+        "secure.move(file.getFileName(), secure, Path.of(\"other\"))",
+        "Files.newByteChannel(file, StandardOpenOption.DELETE_ON_CLOSE).close()",
+        "Files.delete(Files.createSymbolicLink(Files.createTempDirectory(null).resolve(\"link\"), file.getParent()).resolve(\"work\"))"
+      })
+  void aJobsOwnDeleteIsNoFault(String delete) throws IOException {
+    deploy(
+        """
+        Path file = job.scratch().resolve("work");
+        after(null, () -> Files.createFile(file));
+        step = rows -> rows.map(Note.class, note -> after(note, () -> {
+          try (var secure = (SecureDirectoryStream<Path>) Files.newDirectoryStream(file.getParent())) { %s; }
+          Files.createFile(file);
+        }))"""
+            .formatted(delete));
+    words.submit("notes", "fox");
+
+    words.run();
+
+    assertThat(words.words()).contains("fox");
+  }
+
+  @Test
+  void norIsThatOfAProgramWhichItStarts() throws IOException {
+    String code =
+        """
+        step = rows -> rows.costlyMap(dev.deltaforge.api.costly.CostlyMap.of("ask", Note.class, Note.class, note -> {
+          Path file = Files.createTempFile(null, null);
+          new ProcessBuilder("rm", file.toString()).start().waitFor();
+          return new Note(note.id(), "left " + Files.deleteIfExists(file));
+        }).version("1"), note -> note, Note.class, (note, answer) -> answer)""";
+    Path jar = JobJars.build(folder, folder.resolve("mine.jar"), SOURCE.formatted(broken, code));
+    var declared = new Declarations(Map.of(), Map.of(), Set.of(), Set.of(), Set.of("rm"));
+    var spec =
+        new JobSpec(List.of(jar), Map.of(), Map.of(), declared, Optional.empty(), Optional.empty());
+    new Deployer("Mine", spec).deployTo(words.store);
+    words.submit("notes", "fox");
+
+    words.run();
+
+    assertThat(words.words()).contains("left false");
   }
 
   @Test
