@@ -106,18 +106,18 @@ public final class JobSetup {
 
   /** Returns a bundle without jars, given the paths that a store would give the files. */
   Bundle bundle(Map<String, String> storedFiles) {
-    return new Bundle(
-        List.of(),
-        parameters(),
-        storedFiles,
+    var declared =
         new Declarations(
             all(Kind.ENV),
             all(Kind.PROPERTY),
             all(Kind.SECRET).keySet(),
             all(Kind.ABSENT).keySet(),
-            all(Kind.NATIVE).keySet()),
+            all(Kind.NATIVE).keySet());
+    Region region =
         Region.first(
-            only(Kind.ZONE).map(ZoneId::of), only(Kind.LOCALE).map(Locale::forLanguageTag)));
+            only(Kind.ZONE).map(ZoneId::of).or(declared::zone),
+            only(Kind.LOCALE).map(Locale::forLanguageTag).or(declared::locale));
+    return new Bundle(List.of(), parameters(), storedFiles, declared, region);
   }
 
   private JobSetup with(Kind kind, String name, String value) {

@@ -5,54 +5,65 @@ import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.JobFiles;
+import dev.deltaforge.engine.job.CostlyVersions;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobLoader;
 import dev.deltaforge.engine.job.LocalCopy;
 import dev.deltaforge.engine.job.PlanFingerprint;
 import dev.deltaforge.engine.watch.JobClasses;
+import dev.deltaforge.guard.Guard;
 import dev.deltaforge.guard.Scratch;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** Loads a test's job as a server would: in classes of its own, under the guard. */
 final class JobUnderTest {
   private final Job job;
   private final JobSetup setup;
-  private final boolean reloads;
+  private final Loading loading;
   private final Scratch scratch = new Scratch();
   private JobCode loaded;
 
-  private JobUnderTest(Job job, JobSetup setup, boolean reloads) {
+  private enum Loading {
+    GUARDED,
+    UNGUARDED,
+    /** The engine's own tests also run jobs that only earlier releases would deploy. */
+    UNCHECKED
+  }
+
+  private JobUnderTest(Job job, JobSetup setup, Loading loading) {
     this.job = job;
     this.setup = setup;
-    this.reloads = reloads;
+    this.loading = loading;
   }
 
   /** Loads the job again, unless the object may hold something that the test has given it. */
   static JobUnderTest of(Job job, JobSetup setup) {
-    return new JobUnderTest(job, setup, isAsDeployed(job.getClass()));
+    boolean reloads = JobObjects.isAsDeployed(job, () -> constructsUnderGuard(job, setup));
+    return new JobUnderTest(job, setup, reloads ? Loading.GUARDED : Loading.UNGUARDED);
   }
 
   /** Leaves the job in the test's classes, which the guard cannot tell from the engine's. */
   static JobUnderTest inPlace(Job job, JobSetup setup) {
-    return new JobUnderTest(job, setup, false);
+    return new JobUnderTest(job, setup, Loading.UNCHECKED);
   }
 
   /** Returns the job, which is loaded once more only after a failure. */
   JobCode load() {
+    boolean reloads = loading == Loading.GUARDED;
     if (loaded == null || !reloads || JobClasses.areTainted(loaded.graph().loader())) {
       Graph graph =
           reloads
-              ? reload()
+              ? loaderOf(job, setup).graphOf(job.getClass().getName(), setup.parameters())
               : Pipeline.graphOf(
                   job, setup.parameters(), new JobFiles(setup.files(), scratch::folder));
+      if (loading != Loading.UNCHECKED) {
+        CostlyVersions.checkLabels(graph);
+      }
       loaded =
           new JobCode(
               "under-test",
@@ -79,39 +90,26 @@ final class JobUnderTest {
     return row.bytes();
   }
 
-  private Graph reload() {
+  private static JobLoader loaderOf(Job job, JobSetup setup) {
     Map<String, LocalCopy> copies = new TreeMap<>();
     Map<String, String> stored = new TreeMap<>();
     setup.files().forEach((name, path) -> copies.put(name, LocalCopy.snapshot(name, path)));
     copies.forEach((name, copy) -> stored.put(name, copy.stored().path()));
     var jars = new TestClassPath(job.getClass().getClassLoader());
-    JobLoader loader = new JobLoader(setup.bundle(stored), jars, copies);
-    return loader.graphOf(job.getClass().getName(), setup.parameters());
+    return new JobLoader(setup.bundle(stored), jars, copies);
   }
 
-  private static boolean isAsDeployed(Class<?> type) {
-    Constructor<?>[] constructors = type.getDeclaredConstructors();
-    return Modifier.isPublic(type.getModifiers())
-        && constructors.length == 1
-        && Modifier.isPublic(constructors[0].getModifiers())
-        && constructors[0].getParameterCount() == 0
-        && Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
-            .flatMap(owner -> Stream.of(owner.getDeclaredFields()))
-            .allMatch(
-                field ->
-                    (field.getModifiers() & (Modifier.STATIC | Modifier.FINAL | Modifier.PRIVATE))
-                        != 0)
-        && hasNoSetter(type);
-  }
-
-  /** A private field is the job's own, unless a method besides {@code define} could have set it. */
-  private static boolean hasNoSetter(Class<?> type) {
-    return Stream.of(type.getDeclaredFields())
-            .allMatch(field -> (field.getModifiers() & (Modifier.STATIC | Modifier.FINAL)) != 0)
-        || Stream.of(type.getDeclaredMethods())
-            .filter(method -> (method.getModifiers() & (Modifier.STATIC | Modifier.PRIVATE)) == 0)
-            .filter(method -> method.getParameterCount() > 0 && !method.getName().equals("define"))
-            .noneMatch(
-                method -> method.getReturnType() == void.class || method.getReturnType() == type);
+  /** The constructor may set up a real service, so it is tried under the guard first. */
+  private static boolean constructsUnderGuard(Job job, JobSetup setup) {
+    JobLoader loader = loaderOf(job, setup);
+    try (var unused = ContextLoader.set(loader)) {
+      loader.loadClass(job.getClass().getName()).getConstructor().newInstance();
+      return loader.refusal().isEmpty();
+    } catch (ReflectiveOperationException | LinkageError e) {
+      return false;
+    } finally {
+      loader.pools().close();
+      var unused = Guard.takeRefusalOnThisThread();
+    }
   }
 }

@@ -102,9 +102,15 @@ record Laws<T>(Reducer<T, ?> reducer, Function<Random, T> generator) implements 
       for (int i = 0; i < DOUBLINGS && Rerun.encode(many, codec).length < MOST_BYTES; i++) {
         many = Rerun.readBack(function.apply(many, Rerun.readBack(many, codec)), codec);
       }
+    } catch (RuntimeException overflow) {
+      // No real group has so many rows, so the last value that the reducer took will do.
+    }
+    try {
       checkAnyOrder(name, function, List.of(many, values.get(1), values.get(2)), codec);
-    } catch (ArithmeticException overflow) {
-      // No real group has so many rows.
+    } catch (Broken law) {
+      throw law;
+    } catch (RuntimeException overflow) {
+      // Two more rows were too many.
     }
   }
 

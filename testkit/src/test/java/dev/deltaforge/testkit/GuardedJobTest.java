@@ -10,12 +10,19 @@ import dev.deltaforge.api.input.Input;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.JarURLConnection;
+import java.net.URI;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The test kit guards a job as a server does. */
 public class GuardedJobTest {
@@ -82,6 +89,76 @@ public class GuardedJobTest {
     }
   }
 
+  public static class Scanning extends Labels {
+    @Override
+    String label(Path file) throws IOException {
+      URL own = Scanning.class.getResource("GuardedJobTest.class");
+      var connection = (JarURLConnection) URI.create(own.toString()).toURL().openConnection();
+      return ""
+          + connection.getJarFile().stream()
+              .anyMatch(it -> it.getName().endsWith("$Scanning.class"));
+    }
+  }
+
+  public static class Zoned extends Labels {
+    @Override
+    String label(Path file) {
+      return ZoneId.systemDefault().getId();
+    }
+  }
+
+  public static class Injectable extends Labels {
+    private final Function<Path, String> service;
+
+    public Injectable() {
+      this(file -> "" + file.toFile().length());
+    }
+
+    Injectable(Function<Path, String> service) {
+      this.service = service;
+    }
+
+    @Override
+    String label(Path file) {
+      return service.apply(file);
+    }
+  }
+
+  public static class Counting extends Labels {
+    private final AtomicInteger calls;
+
+    public Counting() {
+      this(new AtomicInteger());
+    }
+
+    Counting(AtomicInteger calls) {
+      this.calls = calls;
+    }
+
+    @Override
+    String label(Path file) {
+      calls.incrementAndGet();
+      return "" + file.toFile().exists();
+    }
+  }
+
+  public static class Twins implements Job {
+    @Override
+    public void define(Pipeline pipeline) {
+      var rows = pipeline.input(Input.of("rows", Row.class, "id"));
+      for (String table : List.of("first", "out")) {
+        var ask = CostlyMap.of("ask", String.class, String.class, text -> table);
+        if (pipeline.parameters().flag("labelled", true)) {
+          ask = ask.version("1");
+        }
+        pipeline.output(
+            table,
+            rows.costlyMap(ask, Row::text, Row.class, (row, it) -> new Row(row.id(), it)),
+            "id");
+      }
+    }
+  }
+
   public static class Asking implements Job {
     @Override
     public void define(Pipeline pipeline) {
@@ -135,6 +212,46 @@ public class GuardedJobTest {
     job.set("fake");
 
     assertThat(labelOf(job, JobSetup.NONE)).isEqualTo("fake");
+  }
+
+  @Test
+  void aFolderOfClassesIsAJarAsInADeployment() {
+    assertThat(labelOf(new Scanning(), JobSetup.NONE)).isEqualTo("true");
+  }
+
+  @Test
+  void theVariableTzSetsTheZone() {
+    assertThat(labelOf(new Zoned(), JobSetup.NONE.env("TZ", "Asia/Kathmandu")))
+        .isEqualTo("Asia/Kathmandu");
+  }
+
+  @Test
+  void costlyMapsNeedLabelsOfTheirOwn() {
+    for (Job job : List.<Job>of(new Twins(), new Twins()::define)) {
+      assertThatThrownBy(() -> labelOf(job, JobSetup.NONE))
+          .hasMessageContaining("the other's answers");
+      assertThatThrownBy(() -> labelOf(job, JobSetup.of(Map.of("labelled", "false"))))
+          .hasMessageContaining("no version label");
+    }
+  }
+
+  @Test
+  void aConstructorForFakesTurnsOffTheGuardOnlyIfItIsUsed() {
+    assertThatThrownBy(() -> labelOf(new Injectable(), JobSetup.NONE))
+        .hasMessageContaining("--file NAME=");
+    assertThat(labelOf(new Injectable(file -> "fake"), JobSetup.NONE)).isEqualTo("fake");
+    AtomicInteger calls = new AtomicInteger();
+    assertThat(labelOf(new Counting(calls), JobSetup.NONE)).isEqualTo("true");
+    assertThat(calls).hasPositiveValue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the kit cannot tell the job's own mutable object from a test's",
+      withExceptions = AssertionError.class)
+  void soItIsForAJobThatHoldsAMutableObject() {
+    assertThatThrownBy(() -> labelOf(new Counting(), JobSetup.NONE))
+        .hasMessageContaining("--file NAME=");
   }
 
   private static String labelOf(Job job, JobSetup setup) {

@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleBinaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +28,28 @@ class ReducerCheckTest {
             Reducers.top(2, Row.class, row -> row),
             Reducers.merging(Long.class, Row::count, (a, b) -> a | b))
         .forEach(reducer -> ReducerCheck.of(reducer, Row.class).run());
+  }
+
+  record Counted(int count, double value) {
+    Counted {
+      if (count < 1) {
+        throw new IllegalArgumentException("no rows");
+      }
+    }
+  }
+
+  @Test
+  void aValueMayRefuseACountThatHasWrappedAround() {
+    ReducerCheck.of(counting(Math::max), Row.class).run();
+    assertThatThrownBy(ReducerCheck.of(counting(Double::sum), Row.class)::run)
+        .hasMessageContaining("merge(merge(a, b), c)");
+  }
+
+  private static Reducer<Row, ?> counting(DoubleBinaryOperator merge) {
+    return Reducers.merging(
+        Counted.class,
+        row -> new Counted(1, row.weight()),
+        (a, b) -> new Counted(a.count + b.count, merge.applyAsDouble(a.value, b.value)));
   }
 
   @Test

@@ -5,8 +5,12 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.engine.state.SetNames.AnswerSets;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -34,6 +38,32 @@ public final class CostlyVersions {
   /** Returns each of a job's costly maps once, in the order of the tables that need them. */
   public static List<CostlyMap<?, ?>> mapsOf(Graph graph) {
     return usesIn(graph).stream().distinct().toList();
+  }
+
+  /** Throws unless each costly map has a label, and shares its answers with no other function. */
+  public static void checkLabels(Graph graph) {
+    Map<String, Object> functions = new HashMap<>();
+    for (CostlyMap<?, ?> map : mapsOf(graph)) {
+      if (map.version().isEmpty()) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            """
+            The costly map '%s' has no version label, which says when its saved answers stop being \
+            right. Nothing was deployed. Add one, such as the model's name: .version("small-3"). \
+            If the live job has this map without a label, its first label keeps the saved answers."""
+                .formatted(map.name()));
+      }
+      String answers = AnswerSets.of(map.name(), of(map));
+      if (!functions.computeIfAbsent(answers, first -> map.function()).equals(map.function())) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            """
+            Two costly maps have the name '%s', the same types and the same label, so each would \
+            get the other's answers. Nothing was deployed. Give each a label of its own or, if \
+            they are the same function, use one CostlyMap object in both places, within one module."""
+                .formatted(map.name()));
+      }
+    }
   }
 
   /** Returns the map of each costly step, in the order in which the steps are planned. */

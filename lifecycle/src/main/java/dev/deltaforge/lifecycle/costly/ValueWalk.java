@@ -9,6 +9,8 @@ import java.lang.invoke.MethodHandleInfo;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.net.http.HttpClient;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -176,12 +178,25 @@ final class ValueWalk {
       return Optional.ofNullable(reference.get()).stream().toList();
     } else if (value instanceof Number || value instanceof AtomicBoolean) {
       return List.of(value.toString());
+    } else if (value instanceof HttpClient client) {
+      return settingsOf(client);
     } else if (value.getClass() == Object.class
-        || value.getClass().getSuperclass().getName().equals("java.net.http.HttpClient")
         || CARRIERS.stream().anyMatch(it -> it.isInstance(value))) {
       return List.of();
     }
     throw new OpaqueException(value.getClass());
+  }
+
+  /** Defaults are left out, since stores have recorded the hash of a client without settings. */
+  private static List<?> settingsOf(HttpClient client) throws OpaqueException {
+    if (client.proxy().isPresent()
+        || client.cookieHandler().isPresent()
+        || client.authenticator().isPresent()) {
+      throw new OpaqueException(client.getClass());
+    }
+    List<Object> settings = new ArrayList<>(List.of(client.followRedirects(), client.version()));
+    settings.removeAll(List.of(HttpClient.Redirect.NEVER, HttpClient.Version.HTTP_2));
+    return settings;
   }
 
   private long hashArray(Object array) throws OpaqueException {

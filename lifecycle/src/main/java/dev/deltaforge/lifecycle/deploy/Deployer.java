@@ -2,7 +2,6 @@ package dev.deltaforge.lifecycle.deploy;
 
 import static java.util.function.Predicate.not;
 
-import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.engine.job.BundleFile;
 import dev.deltaforge.engine.job.CostlyVersions;
 import dev.deltaforge.engine.job.Declarations;
@@ -11,7 +10,6 @@ import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.job.LocalCopy;
 import dev.deltaforge.engine.job.Region;
 import dev.deltaforge.engine.plan.Plan;
-import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Names;
@@ -25,7 +23,6 @@ import dev.deltaforge.store.model.Version;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -85,28 +82,7 @@ public final class Deployer {
     candidate = new CandidateJob(JobOrigin.of(pipeline, spec), files, region);
     List<String> names = candidate.jars().stream().map(BundleFile::name).toList();
     DuplicateBuilds.refuse(candidate.className(), candidate.jarFiles(), names);
-    Map<String, Object> functions = new HashMap<>();
-    for (CostlyMap<?, ?> map : CostlyVersions.mapsOf(candidate.graph())) {
-      if (map.version().isEmpty()) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE,
-            """
-            The costly map '%s' has no version label, which says when its saved answers stop being \
-            right. Nothing was deployed. Add one, such as the model's name: .version("small-3"). \
-            If the live job has this map without a label, its first label keeps the saved answers."""
-                .formatted(map.name()));
-      }
-      String answers = AnswerSets.of(map.name(), CostlyVersions.of(map));
-      if (!functions.computeIfAbsent(answers, first -> map.function()).equals(map.function())) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE,
-            """
-            Two costly maps have the name '%s', the same types and the same label, so each would \
-            get the other's answers. Nothing was deployed. Give each a label of its own or, if \
-            they are the same function, use one CostlyMap object in both places, within one module."""
-                .formatted(map.name()));
-      }
-    }
+    CostlyVersions.checkLabels(candidate.graph());
     Plan.check(candidate.graph());
   }
 
