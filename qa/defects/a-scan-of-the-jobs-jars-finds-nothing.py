@@ -65,6 +65,5 @@ def allowed(how):
 
 if (control := allowed("names")) != RIGHT:
     broken("the control gave", control)
-# A refusal is better than a wrong table.
-wrong = {how: got for how in ("spring", "classgraph") if (got := allowed(how)) != RIGHT and not isinstance(got, str)}
+wrong = {how: got for how in ("spring", "classgraph") if (got := allowed(how)) != RIGHT}
 verdict(wrong, f"tables with blocked hosts, by the library that scans the jar: {wrong}")

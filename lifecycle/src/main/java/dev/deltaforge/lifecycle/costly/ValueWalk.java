@@ -5,12 +5,11 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.engine.job.Lambdas;
 import dev.deltaforge.engine.job.LocalPlaces;
 import dev.deltaforge.engine.job.ObjectWalker;
+import dev.deltaforge.guard.HttpClients;
 import java.lang.invoke.MethodHandleInfo;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.net.http.HttpClient;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -178,25 +177,13 @@ final class ValueWalk {
       return Optional.ofNullable(reference.get()).stream().toList();
     } else if (value instanceof Number || value instanceof AtomicBoolean) {
       return List.of(value.toString());
-    } else if (value instanceof HttpClient client) {
-      return settingsOf(client);
+    } else if (isHttpClient(value)) {
+      return HttpClients.settingsOf(value).orElseThrow(() -> new OpaqueException(value.getClass()));
     } else if (value.getClass() == Object.class
         || CARRIERS.stream().anyMatch(it -> it.isInstance(value))) {
       return List.of();
     }
     throw new OpaqueException(value.getClass());
-  }
-
-  /** Defaults are left out, since stores have recorded the hash of a client without settings. */
-  private static List<?> settingsOf(HttpClient client) throws OpaqueException {
-    if (client.proxy().isPresent()
-        || client.cookieHandler().isPresent()
-        || client.authenticator().isPresent()) {
-      throw new OpaqueException(client.getClass());
-    }
-    List<Object> settings = new ArrayList<>(List.of(client.followRedirects(), client.version()));
-    settings.removeAll(List.of(HttpClient.Redirect.NEVER, HttpClient.Version.HTTP_2));
-    return settings;
   }
 
   private long hashArray(Object array) throws OpaqueException {
@@ -213,6 +200,11 @@ final class ValueWalk {
       }
     }
     return out.getAsLong();
+  }
+
+  private static boolean isHttpClient(Object value) {
+    Class<?> parent = value.getClass().getSuperclass();
+    return parent != null && parent.getName().equals("java.net.http.HttpClient");
   }
 
   private static boolean isJdk(Class<?> type) {

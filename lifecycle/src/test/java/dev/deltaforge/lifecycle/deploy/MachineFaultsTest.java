@@ -33,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine's trouble is no verdict on a record, a request or a job. */
 @EnabledOnOs(OS.LINUX)
@@ -196,23 +197,46 @@ class MachineFaultsTest {
 
   @Test
   void norIsThatOfAProgramWhichItStarts() throws IOException {
+    askWithAProgram(
+        """
+        Path file = Files.createTempFile(null, null);
+        new ProcessBuilder("rm", file.toString()).start().waitFor();
+        return new Note(note.id(), "left " + Files.deleteIfExists(file));""");
+
+    assertThat(words.words()).contains("left false");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the loss of a new file is taken for the program's doing",
+      withExceptions = AssertionError.class)
+  void aJobThatStartsProgramsIsLoadedAgainForANewFileToo() throws IOException {
+    askWithAProgram(
+        """
+        class Kept { static Path file; }
+        if (Kept.file == null) Kept.file = Files.createTempFile(null, null);
+        new ProcessBuilder("rm", "-f").start().waitFor();
+        return new Note(note.id(), Files.exists(Kept.file) ? "<" + Kept.file + ">" : "guess");""");
+    Files.delete(Path.of(words.words().split("[<>]", -1)[1]));
+
+    words.tick("hen");
+
+    assertThat(words.words()).doesNotContain("guess");
+  }
+
+  private void askWithAProgram(String function) throws IOException {
     String code =
         """
-        step = rows -> rows.costlyMap(dev.deltaforge.api.costly.CostlyMap.of("ask", Note.class, Note.class, note -> {
-          Path file = Files.createTempFile(null, null);
-          new ProcessBuilder("rm", file.toString()).start().waitFor();
-          return new Note(note.id(), "left " + Files.deleteIfExists(file));
-        }).version("1"), note -> note, Note.class, (note, answer) -> answer)""";
+        step = rows -> rows.costlyMap(dev.deltaforge.api.costly.CostlyMap.of("ask", Note.class, Note.class, note -> { %s })
+            .version("1"), note -> note, Note.class, (note, answer) -> answer)"""
+            .formatted(function);
     Path jar = JobJars.build(folder, folder.resolve("mine.jar"), SOURCE.formatted(broken, code));
     var declared = new Declarations(Map.of(), Map.of(), Set.of(), Set.of(), Set.of("rm"));
     var spec =
         new JobSpec(List.of(jar), Map.of(), Map.of(), declared, Optional.empty(), Optional.empty());
     new Deployer("Mine", spec).deployTo(words.store);
     words.submit("notes", "fox");
-
     words.run();
-
-    assertThat(words.words()).contains("left false");
   }
 
   @Test
