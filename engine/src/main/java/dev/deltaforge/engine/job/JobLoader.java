@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.job;
 
+import java.util.Objects;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.costly.CostlyMap;
@@ -405,9 +406,8 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
   private void definePackageOf(String className, Resource classFile) throws IOException {
     String name = className.substring(0, Math.max(0, className.lastIndexOf('.')));
     synchronized (domains) {
-      Manifest manifest =
-          name.isEmpty() || getDefinedPackage(name) != null ? null : classFile.manifest();
-      if (manifest != null) {
+      if (!name.isEmpty() && getDefinedPackage(name) == null) {
+        Manifest manifest = Objects.requireNonNullElseGet(classFile.manifest(), Manifest::new);
         Attributes all = new Attributes(manifest.getMainAttributes());
         Optional.ofNullable(manifest.getAttributes(name.replace('.', '/') + "/"))
             .ifPresent(all::putAll);

@@ -112,7 +112,15 @@ final class LocalJar {
 
     @Override
     public Manifest manifest() throws IOException {
-      return file.getManifest();
+      try {
+        return file.getManifest();
+      } catch (IOException e) {
+        // If its bytes can be read, the manifest is malformed, which must not stop a job.
+        try (InputStream in = file.getInputStream(file.getEntry(JarFile.MANIFEST_NAME))) {
+          in.transferTo(OutputStream.nullOutputStream());
+          return null;
+        }
+      }
     }
   }
 }

@@ -123,6 +123,13 @@ class PlainJavaTest {
   }
 
   @Test
+  void aMalformedManifestIsNoFaultOfTheMachine() throws IOException {
+    entries.put("Lib.java", "package lib; public class Lib {}");
+    version = "1.0\nno header";
+    assertPublishes("null", "lib.Lib.class.getPackage().getImplementationVersion()");
+  }
+
+  @Test
   void aJarThatACleanerTookIsWrittenAgain() throws Exception {
     entries.put("unlike-any-other-jar", folder.toString());
     assertPublishes("2", "lists(new JarFile(System.getProperty(\"java.class.path\")))");
