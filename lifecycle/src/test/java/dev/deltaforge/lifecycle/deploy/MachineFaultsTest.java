@@ -219,8 +219,9 @@ class MachineFaultsTest {
         return new Note(note.id(), Files.exists(Kept.file) ? "<" + Kept.file + ">" : "guess");""");
     Files.delete(Path.of(words.words().split("[<>]", -1)[1]));
 
-    words.tick("hen");
+    assertUnavailable(() -> words.tick("hen"), "Something else has deleted");
 
+    words.run();
     assertThat(words.words()).doesNotContain("guess");
   }
 
