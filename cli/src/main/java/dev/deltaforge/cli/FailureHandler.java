@@ -1,5 +1,7 @@
 package dev.deltaforge.cli;
 
+import dev.deltaforge.cli.terminal.Words;
+import java.io.StringWriter;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -48,16 +50,23 @@ final class FailureHandler {
 
   static int ofAny(Throwable failure, PrintWriter err, List<String> args) {
     if (args.contains("--stack-trace")) {
-      failure.printStackTrace(err);
+      var trace = new StringWriter();
+      failure.printStackTrace(new PrintWriter(trace));
+      printAsText(trace.toString(), err);
     }
     // Whoever closes a pipe, as head does, has seen enough.
     if (!(failure instanceof IOException && "Broken pipe".equals(failure.getMessage()))) {
-      err.println("deltaforge: " + explain(failure));
+      printAsText("deltaforge: " + explain(failure), err);
     }
     boolean callers =
         failure instanceof DeltaForgeException known
             && known.code().blame() == ErrorCode.Blame.CALLER;
     return callers ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+
+  /** A failure may quote a record. */
+  private static void printAsText(String text, PrintWriter err) {
+    text.replace("\t", "    ").lines().map(Words::sanitize).forEach(err::println);
   }
 
   static int ofOutput(PrintWriter err) {

@@ -1,5 +1,6 @@
 package dev.deltaforge.formats.ingest;
 
+import org.slf4j.LoggerFactory;
 import static dev.deltaforge.engine.batch.PartLayout.HEADER;
 
 import dev.deltaforge.api.codec.RowWriter;
@@ -229,17 +230,19 @@ final class NewerRecords {
         }
       }
       if (undone > 0) {
+        // The refusal goes to a writer, who may not see the kept input.
+        LoggerFactory.getLogger(NewerRecords.class)
+            .warn("A snapshot of '{}' would undo the key {}.", input.name(), example);
         throw new BatchRefusedException(
             ErrorCode.BAD_USAGE,
             String.format(
                 Locale.ROOT,
                 """
-            This snapshot would undo newer records or deletes of '%s': %,d of them, such as that \
-            of the key %s. None of it was accepted.
+            This snapshot would undo newer records or deletes of '%s': %,d of them. The log \
+            names one. None of it was accepted.
             If that is what you want, submit it again with --confirm.""",
                 input.name(),
-                undone,
-                example));
+                undone));
       }
     }
 

@@ -1,5 +1,8 @@
 package dev.deltaforge.server.http;
 
+import org.eclipse.jetty.server.NetworkConnector;
+import org.eclipse.jetty.server.ConnectionMetaData;
+import java.net.InetSocketAddress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.javalin.http.ForbiddenResponse;
@@ -15,17 +18,20 @@ import org.eclipse.jetty.server.Request;
 
 /**
  * Decides who may ask. With tokens, the token decides. Without, the server is on loopback and
- * trusts this machine's programs, but not the web pages that its browser has open.
+ * trusts its own user's programs, but not the web pages that a browser has open.
  */
 public final class AccessCheck {
   private static final String BEARER = "Bearer ";
+  private static final String OF_OWN_USER = "deltaforge.own-user";
   private static final Pattern LOOPBACK =
       Pattern.compile("(?i)(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?");
 
   private final Tokens tokens;
   private final String ownHost;
+  private final AnonymousConnections anonymous;
 
-  AccessCheck(Tokens tokens, String ownHost) {
+  AccessCheck(Tokens tokens, String ownHost, AnonymousConnections anonymous) {
+    this.anonymous = anonymous;
     this.tokens = tokens;
     this.ownHost = ownHost;
   }
@@ -34,9 +40,29 @@ public final class AccessCheck {
   AccessRole check(Request request, AccessRole needed) {
     if (tokens.isEmpty()) {
       refuseOtherSites(request);
-      return AccessRole.ADMIN;
     }
-    return needed == AccessRole.ANYONE ? needed : requireToken(request, needed);
+    AccessRole held = needed;
+    if (needed != AccessRole.ANYONE) {
+      held = tokens.isEmpty() ? requireOwnUser(request) : requireToken(request, needed);
+    }
+    anonymous.passed(request, held);
+    return held;
+  }
+
+  private static AccessRole requireOwnUser(Request request) {
+    ConnectionMetaData connection = request.getConnectionMetaData();
+    // The warm-up's requests come from this process, by no network.
+    if (connection.getConnector() instanceof NetworkConnector
+        && connection.getAttribute(OF_OWN_USER) == null) {
+      if (!SocketOwners.isOwnUser(
+          (InetSocketAddress) connection.getRemoteSocketAddress(),
+          (InetSocketAddress) connection.getLocalSocketAddress())) {
+        throw new ForbiddenResponse(
+            "A server without tokens answers only its own user. Start it with tokens for others.");
+      }
+      connection.setAttribute(OF_OWN_USER, true);
+    }
+    return AccessRole.ADMIN;
   }
 
   private AccessRole requireToken(Request request, AccessRole needed) {

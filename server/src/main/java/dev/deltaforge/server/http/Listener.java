@@ -62,12 +62,13 @@ public final class Listener implements AutoCloseable {
   private final Metrics metrics;
   private final GracefulHandler requests = new GracefulHandler();
   private final HeldRequests held = new HeldRequests();
+  private final AnonymousConnections anonymous = new AnonymousConnections();
   private final Javalin javalin;
 
   public Listener(ListenAddress address, List<Route> routes, Metrics metrics) {
     this.address = address;
     this.metrics = metrics;
-    access = new AccessCheck(address.tokens(), address.host());
+    access = new AccessCheck(address.tokens(), address.host(), anonymous);
     try {
       javalin = Javalin.start(config -> configure(config, routes));
     } catch (JavalinException e) {
@@ -197,6 +198,7 @@ public final class Listener implements AutoCloseable {
     } else {
       connector = new HealingConnector(server, plain);
     }
+    connector.addBean(anonymous);
     connector.setHost(address.host());
     connector.setPort(address.port());
     connector.setAcceptQueueSize(BACKLOG);
