@@ -1,5 +1,6 @@
 package dev.deltaforge.formats.ingest;
 
+import dev.deltaforge.errors.DeltaForgeException;
 import org.slf4j.LoggerFactory;
 import static dev.deltaforge.engine.batch.PartLayout.HEADER;
 
@@ -231,8 +232,8 @@ final class NewerRecords {
       }
       if (undone > 0) {
         // The refusal goes to a writer, who may not see the kept input.
-        LoggerFactory.getLogger(NewerRecords.class)
-            .warn("A snapshot of '{}' would undo the key {}.", input.name(), example);
+        String detail = "A snapshot of '%s' would undo the key %s.".formatted(input.name(), example);
+        LoggerFactory.getLogger(NewerRecords.class).warn("{}", detail);
         throw new BatchRefusedException(
             ErrorCode.BAD_USAGE,
             String.format(
@@ -242,7 +243,7 @@ final class NewerRecords {
             names one. None of it was accepted.
             If that is what you want, submit it again with --confirm.""",
                 input.name(),
-                undone));
+                undone), new DeltaForgeException(ErrorCode.BAD_USAGE, detail));
       }
     }
 
