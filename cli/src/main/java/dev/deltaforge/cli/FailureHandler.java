@@ -1,7 +1,6 @@
 package dev.deltaforge.cli;
 
 import dev.deltaforge.cli.terminal.Words;
-import java.io.StringWriter;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -9,6 +8,7 @@ import dev.deltaforge.errors.Names;
 import dev.deltaforge.store.io.Folders;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.List;
 import java.util.Set;
 import picocli.CommandLine;

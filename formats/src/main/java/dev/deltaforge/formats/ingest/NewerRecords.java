@@ -1,7 +1,5 @@
 package dev.deltaforge.formats.ingest;
 
-import dev.deltaforge.errors.DeltaForgeException;
-import org.slf4j.LoggerFactory;
 import static dev.deltaforge.engine.batch.PartLayout.HEADER;
 
 import dev.deltaforge.api.codec.RowWriter;
@@ -19,6 +17,7 @@ import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.shuffle.ExternalSort;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.BatchRefusedException;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Part;
@@ -34,6 +33,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds the records and deletes that a snapshot would undo, although they are newer than it.
@@ -232,7 +232,8 @@ final class NewerRecords {
       }
       if (undone > 0) {
         // The refusal goes to a writer, who may not see the kept input.
-        String detail = "A snapshot of '%s' would undo the key %s.".formatted(input.name(), example);
+        String detail =
+            "A snapshot of '%s' would undo the key %s.".formatted(input.name(), example);
         LoggerFactory.getLogger(NewerRecords.class).warn("{}", detail);
         throw new BatchRefusedException(
             ErrorCode.BAD_USAGE,
@@ -243,7 +244,8 @@ final class NewerRecords {
             names one. None of it was accepted.
             If that is what you want, submit it again with --confirm.""",
                 input.name(),
-                undone), new DeltaForgeException(ErrorCode.BAD_USAGE, detail));
+                undone),
+            new DeltaForgeException(ErrorCode.BAD_USAGE, detail));
       }
     }
 

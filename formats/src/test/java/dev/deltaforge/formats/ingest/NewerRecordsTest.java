@@ -49,7 +49,10 @@ class NewerRecordsTest {
         List<Part> late = submit(site, line(url, "b", url + 1));
         assertThat(guard.isUnaffectedBy(late)).isFalse();
         assertThatThrownBy(() -> guard.check(state, lastBatchOf(site)))
-            .hasMessageContainingAll("1 of them", "--confirm").hasMessageNotContaining("at " + (url + 1)).rootCause().hasMessageContaining("at " + (url + 1));
+            .hasMessageContainingAll("1 of them", "--confirm")
+            .hasMessageNotContaining("at " + (url + 1))
+            .rootCause()
+            .hasMessageContaining("at " + (url + 1));
       }
       assertThat(guard.isUnaffectedBy(submit(site, line(7, "b", 0)))).isTrue();
     }
@@ -68,7 +71,9 @@ class NewerRecordsTest {
       List<Part> late = submit(site, line(1, "edited", null));
 
       assertThat(guard.isUnaffectedBy(late)).isFalse();
-      assertThatThrownBy(() -> guard.check(state, lastBatchOf(site))).rootCause().hasMessageContaining("at 9");
+      assertThatThrownBy(() -> guard.check(state, lastBatchOf(site)))
+          .rootCause()
+          .hasMessageContaining("at 9");
     }
   }
 

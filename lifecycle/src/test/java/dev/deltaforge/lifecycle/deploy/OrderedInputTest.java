@@ -183,8 +183,12 @@ class OrderedInputTest {
 
     assertThatThrownBy(
             () -> site.submit(snapshot(), "{'id':1,'v':'old','at':4}", others[0], others[1]))
-        .hasMessageContainingAll("1 of them", "--confirm").rootCause().hasMessageContaining("at 5");
-    assertThatThrownBy(() -> site.submit(snapshot(), others)).rootCause().hasMessageContaining("at 5");
+        .hasMessageContainingAll("1 of them", "--confirm")
+        .rootCause()
+        .hasMessageContaining("at 5");
+    assertThatThrownBy(() -> site.submit(snapshot(), others))
+        .rootCause()
+        .hasMessageContaining("at 5");
     site.submit(snapshot(), kept, others[0], "{'id':3,'v':'new','at':3}");
     assertThat(published()).contains("{'id':3,'v':'new','at':3}");
   }

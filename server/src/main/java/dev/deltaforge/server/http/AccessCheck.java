@@ -1,12 +1,10 @@
 package dev.deltaforge.server.http;
 
-import org.eclipse.jetty.server.NetworkConnector;
-import org.eclipse.jetty.server.ConnectionMetaData;
-import java.net.InetSocketAddress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.UnauthorizedResponse;
+import java.net.InetSocketAddress;
 import java.security.MessageDigest;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -14,6 +12,8 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpURI;
+import org.eclipse.jetty.server.ConnectionMetaData;
+import org.eclipse.jetty.server.NetworkConnector;
 import org.eclipse.jetty.server.Request;
 
 /**
