@@ -6,8 +6,8 @@
 
 **Cause.** Only the first batch was read before the first commit.
 
-**Fix.** A reload first parses the files of all its later batches. One batch for all would need memory for each file. A replay needs no such pass, since it stops at a state that the input has had.
+**Fix.** A reload first parses the files of all its later batches, or all messages of a topic whose position is not lost. One batch for all would need memory for each file. A replay needs no such pass, since it stops at a state that the input has had.
 
-**Test.** `FolderRewindTest.aLongReloadThatMeetsABadFileChangesNothing`.
+**Test.** `FolderRewindTest.aLongReloadThatMeetsABadFileChangesNothing` and `KafkaSourceIT.aLongReloadThatMeetsABadMessageChangesNothing`.
 
-**Cost.** Those files are parsed twice. A file that is damaged after that pass still stops the reload half-way, and the source names it until it is mended.
+**Cost.** Those files and messages are parsed twice. A file that is damaged after that pass still stops the reload half-way, and the source names it until it is mended.

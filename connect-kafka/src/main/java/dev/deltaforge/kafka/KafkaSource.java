@@ -95,6 +95,10 @@ final class KafkaSource implements Source {
     TopicDescription topic = describe();
     List<OffsetAndMetadata> ends = offsets(topic, OffsetSpec.latest());
     reportCompacted(intake, new Offsets(topic.topicId().toString(), ends), startMillis);
+    if (ReloadCheck.isDue(intake, new Offsets(topic.topicId().toString(), ends))) {
+      // The start is looked up afterwards, since more messages may expire meanwhile.
+      ReloadCheck.run(intake, format, reader, earliest(topic), ends);
+    }
     Offsets from = startOf(intake, topic);
     for (int i = 0; i < ends.size(); i++) {
       long offset = from.next().get(i).offset();

@@ -44,11 +44,49 @@ final class MessageLines implements FileSource {
       List<ConsumerRecord<byte[], byte[]>> messages,
       Map<String, String> position)
       throws IOException {
-    List<List<Change>> parts = convert(intake, format, messages);
-    List<FileSource> files = new ArrayList<>();
     var marks = new Marks(intake::mark);
     var history = new TopicHistory(format, marks, Offsets.hasBegun(intake.position()));
-    SourceBatch.Check whenRead = checksums -> marks.added();
+    read(
+        format,
+        convert(intake, format, messages),
+        history,
+        (files, whenRead) ->
+            intake.accept(
+                SourceBatch.ofFiles(
+                    position,
+                    files,
+                    checksums -> {
+                      whenRead.run();
+                      return marks.added();
+                    })));
+  }
+
+  /** Throws as {@link #accept} would, but accepts nothing. */
+  static void check(
+      Intake intake,
+      MessageFormat format,
+      List<ConsumerRecord<byte[], byte[]>> messages,
+      TopicHistory history)
+      throws IOException {
+    read(
+        format,
+        convert(intake, format, messages),
+        history,
+        (files, whenRead) -> {
+          intake.check(files);
+          whenRead.run();
+        });
+  }
+
+  private interface Parser {
+    void parse(List<FileSource> files, Runnable whenRead) throws IOException;
+  }
+
+  private static void read(
+      MessageFormat format, List<List<Change>> parts, TopicHistory history, Parser parser)
+      throws IOException {
+    List<FileSource> files = new ArrayList<>();
+    Runnable whenRead = () -> {};
     try {
       for (List<Change> part : parts) {
         var file = new MessageLines(files.size());
@@ -58,12 +96,12 @@ final class MessageLines implements FileSource {
     } catch (DeltaForgeException stop) {
       // The parser checks the lines before this one, so the first bad message is reported.
       whenRead =
-          checksums -> {
+          () -> {
             throw stop;
           };
     }
     try {
-      intake.accept(SourceBatch.ofFiles(position, files, whenRead));
+      parser.parse(files, whenRead);
     } catch (DeltaForgeException e) {
       Matcher line = REFUSAL.matcher(e.getMessage());
       if (e.code() != ErrorCode.BAD_INPUT || !line.find()) {

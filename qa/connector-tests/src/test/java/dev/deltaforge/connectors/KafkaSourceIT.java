@@ -215,6 +215,25 @@ class KafkaSourceIT {
   }
 
   @Test
+  void aLongReloadThatMeetsABadMessageChangesNothing() throws Exception {
+    try (var producer = kafka.producer(Map.of())) {
+      // More than the largest batch.
+      for (int i = 1; i <= 160; i++) {
+        producer
+            .send(new ProducerRecord<>(topic, 0, "a", book("a", "" + i) + " ".repeat(900_000)))
+            .get();
+      }
+    }
+    assertThat(synced(Resume.NONE)).isEqualTo("a=160");
+    send(0, "a", "{\"id\": \"a\", \"text\": []}");
+
+    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("offset 160");
+    assertThat(published()).isEqualTo("a=160");
+    add(Map.of("skip", "0:160"));
+    assertThat(synced(Resume.RELOAD)).isEqualTo("a=160");
+  }
+
+  @Test
   void aBadMessageStopsTheSourceUntilItIsSkippedByItsOffset() throws Exception {
     put(1, "a", "1");
     send(1, "b", "{\"id\": \"b\"}");
