@@ -430,7 +430,7 @@ class MarkersTest {
     site.submit(line(1, "b"));
     site.submit(kept);
     assertThat(lastPart().markers()).isNotNull();
-    site.deployOrdered(row, "at");
+    site.cuttingOverAtOnce(true).deployOrdered(row, "at");
     site.submit("{'id':1,'v':'old','at':4}");
 
     assertThat(published()).contains(kept);
