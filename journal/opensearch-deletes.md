@@ -22,3 +22,7 @@ These options were reasoned about, and not built:
 | A write alias for each step, with real deletes | A node that has resolved the alias and then stalls for longer than `gc_deletes` brings the key back. |
 | A very long `gc_deletes` | Those versions are in the heap, and go with a restart. |
 | Read the checkpoint instead of updating a permit | A node that is cut off answers from its stale copy. For the same reason, no read decides that a key is absent. |
+
+## Measured
+
+`sink sync` of 100,000 small rows into one OpenSearch with one core, twice each on a busy machine. A load took 11.6 and 8.0 s with 0.3.0, and 11.6 and 11.3 s now. A change of all rows took 7.6 and 7.0 s, and now 12.0 and 10.4 s.

@@ -15,6 +15,7 @@ final class RunningConnector {
   private static final Logger LOG = LoggerFactory.getLogger(RunningConnector.class);
   private static final Duration POLL = Duration.ofSeconds(1);
   private static final int MOST_DOUBLINGS = 4;
+  private static final int MOST_DOUBLINGS_FOR_A_RIVAL = 9;
 
   /** A row or a setting that the other system refuses stays refused until somebody acts. */
   private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofSeconds(30);
@@ -92,6 +93,7 @@ final class RunningConnector {
   }
 
   private void loop() {
+    int lostRaces = 0;
     while (!stopped) {
       Duration pause = POLL;
       long startNanos = System.nanoTime();
@@ -99,12 +101,17 @@ final class RunningConnector {
         if (failuresInARow.get() > 0 || connector.seemsBehind()) {
           catchUp(SyncOrder.NONE);
         }
+        lostRaces = 0;
       } catch (DeltaForgeException e) {
         pause =
             e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE
                 ? POLL.multipliedBy(1L << Math.min(failuresInARow.get(), MOST_DOUBLINGS))
                     .dividedBy(2)
                 : PAUSE_AFTER_REFUSAL.plusNanos(REST_TO_WORK * (System.nanoTime() - startNanos));
+        if (e.code() == ErrorCode.LOST_RACE && spec.kind() == ConnectorSpec.Kind.SINK) {
+          // Each try ends its rival's step, so one of the pauses must come to outlast a step.
+          pause = pause.multipliedBy(1L << Math.min(3 * lostRaces++, MOST_DOUBLINGS_FOR_A_RIVAL));
+        }
       } catch (RuntimeException | Error e) {
         LOG.warn("{}", config.withoutPassword(e).getMessage());
       }

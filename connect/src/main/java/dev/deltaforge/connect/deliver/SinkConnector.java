@@ -37,6 +37,9 @@ final class SinkConnector implements Connector {
   private final StepWriter writer;
   private volatile long recheckNanos = System.nanoTime();
 
+  /** The last step, unless it committed. A rival that overtakes it can make it fail in any way. */
+  private volatile Step unfinished;
+
   SinkConnector(Sinks sinks, SinkAddress address, int mostWriters) {
     this.store = sinks.store();
     this.address = address;
@@ -63,6 +66,11 @@ final class SinkConnector implements Connector {
         if (planner.isAnotherStores()
             && !(order.mayTakeOver() && store.succession().seal().isEmpty())) {
           throw giveWay();
+        }
+        Step failed = unfinished;
+        unfinished = null;
+        if (failed != null && !order.isAskedFor() && planner.isUnderWayAfter(failed)) {
+          throw failed.overtaken();
         }
         passed = planner.destination().number();
         try {
@@ -129,9 +137,11 @@ final class SinkConnector implements Connector {
     try {
       checkWanted();
       sink.begin(plan.step());
+      unfinished = plan.step();
       List<Sink.Receipt> receipts = writer.write(plan);
       checkWanted();
       sink.commit(plan.step(), receipts);
+      unfinished = null;
     } catch (Exception e) {
       throw address.config().withoutPassword(e);
     }

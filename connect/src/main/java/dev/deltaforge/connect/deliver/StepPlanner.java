@@ -83,6 +83,11 @@ final class StepPlanner {
         && !new ConnectorRegistry(store).runsAt(spec, before.home());
   }
 
+  /** Returns whether a step after this one has begun, and has not committed. */
+  boolean isUnderWayAfter(Step step) {
+    return before.step() > step.number() && !before.nonce().isEmpty();
+  }
+
   /** Returns the tables of a version that a sink wants, or throws if one is missing. */
   static List<Table> tablesOf(ConnectorSpec spec, Version version) {
     spec.fields().keySet().forEach(version::table);
