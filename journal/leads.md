@@ -11,21 +11,28 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Seen: since the first holds on uploads end after 5 s, a producer four times as fast as the maps, with poison in each batch, delayed the next version by 73 to 184 s, against 16 to 19 s. No test has a run place the renewed hold.
 - Seen: the runbook's way to an older version's quarantined records fails if the backup's newer job cannot process that version. No test shows that an explicit `--keep` overrides the hold on a restored store, though it does.
 - Read: an upgrade on a disk without free inodes can use up clean-up's reserve.
-- After a snapshot in JSON Lines, a stale revisit is listed for fetching again, and its batch is not refused.
 - Read: only a later list deletes the lists in `refetch/`, and no backup copies them. A day's lists share a folder, which HDFS limits to a million names.
 - Read: `BundleSweep` runs outside the `RestoreFence`, so it may take an older version's declared files during a repeat. A repeat that fills the disk leaves the fence up, and `clean` then frees nothing.
 - Seen: `batches` counts a revisit as two lines if it precedes its fetch within the batch.
 - Read: an unconfirmed snapshot that races constant refetches gets 503 after 20 checks. That check is quadratic for a dump that changes most order values. Uploads with long zstd windows share no limit on native memory.
 - If a row's last reader changes an object that the row's producer emits again, later rows have the change. That breaks the rule against changing an argument.
+- Read: a CSV file whose every row has a stray separator, with no space after it, passes for one with trailing separators. `deploy --file` and `--jar` do not ask for a file's writers.
+- Read: `Stamp.parse` does not read `1.76E9`, which matters when an order moves to a `double`. A snapshot does not repair a damaged set of order values.
+- Read: the repeat of a batch of 0.3.0 gets 409 if a line's `_deltaforge_fetched` is later than its order field. A crash just after a commit can lose URLs that a racing batch added to the list to fetch again.
+- Read: a watched file that is overwritten with new data, and of which no copy is left, replays as a correction.
+- Seen: once a batch is accepted for a job that is then cancelled, its field types can refuse batches until the live job is deployed again.
+- Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.
+- Read: a takeover places no pin in a store that 0.3.0 still serves. A cutover that changes schemas between its two catch-ups is refused after the seal.
+- Read: if all versions are lost, a replay assumes that a published automatic quarantine counted. `--skip-lost-ids` cannot tell a backup of a diverged history.
+- Read: a target that is restored to before a takeover pauses its sink, and a sealed store could load an emptied target. Seen: a `--data-only` restore of a PostgreSQL table stays stale.
+- Read: a writer that sleeps while its store is replaced can leave a witness in the new store, which then reports damage.
 
 ## Limits of the newer parts
 
 - Seen: `batches` does not name a source's files, so finding the version to roll back to takes guessing. `source add` accepts a missing folder without a warning.
-- Read: without `REPLICA IDENTITY FULL`, a Kafka source may take a false null for a long `numeric` if events have no schemas, or from flattened events without Debezium's marks.
 - Not tried: many large uploads at once in an ingest process of 512 MB, since each now reserves 7 MiB.
 - Read: an Iceberg catalog that is restored more than about eight versions back names deleted metadata, and its tables must be dropped.
 - The README in the archive links to files that only a checkout has.
-- A bare `approve` takes an unseen hold if the one that its operator saw has closed and another has opened. `--hold` names one exactly.
 - Read: beside a deployment's build, a run gets a quarter of the cores, and so takes over four times as long.
 - For each upload with revisits, the leader [scans a hash of every pending line](revisit-owners.md#what-stays-on-the-leader), and one process reads all keys of a snapshot that is not confirmed. `backup` runs on one machine.
 - A stalled upload gets 503 if its keys change and its markers' basis expires. Sending a page again does not repair its damaged kept body.

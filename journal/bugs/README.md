@@ -3,6 +3,7 @@
 One page for each bug: who found it, how it showed, its cause, its fix, its test, and what the fix cost. [The known issues](../../README.md#known-issues) list those that are open,
 and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier ones.
 
+- [A 304 of a page that the store lacked was accepted in silence](a-304-of-a-page-that-the-store-lacks-is-accepted.md)
 - [A Hive-style folder was missed from inside, or with a long line](hive-folder-is-missed-from-inside-or-with-a-long-line.md)
 - [A Hudi partition brought back deleted rows](a-hudi-partition-brings-back-deleted-rows.md)
 - [A Parquet MAP for a record became nulls](parquet-map-into-a-record-becomes-nulls.md)
@@ -14,14 +15,18 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A Parquet row with a billion elements filled any heap](small-parquet-file-freezes-a-server.md)
 - [A Parquet struct of binaries was decoded as Base64 into a map](parquet-struct-of-binaries-is-read-as-base64.md)
 - [A Parquet upload's temporary copy had no checksum](a-parquet-uploads-temporary-copy-has-no-checksum.md)
+- [A PostgreSQL reader saw a replaced table empty](a-postgres-reader-sees-a-replaced-table-empty.md)
 - [A WARC that was cut in a header, and then appended to, was accepted](a-warc-that-is-cut-in-a-header-is-accepted.md)
 - [A ZooKeeper secret that was set later closed nothing](zookeeper-secret-that-is-set-later-closes-nothing.md)
 - [A `StringSource` of Spring could not be compiled](a-string-source-of-spring-cannot-be-compiled.md)
 - [A `Transformer` gave back another resolver than the job's](a-transformer-gives-back-another-resolver.md)
+- [A `WARC-Date` without a zone let an old page win](a-warc-date-without-a-zone-lets-an-old-page-win.md)
 - [A `deploy` that cannot load the live job asks again for unlabelled answers](a-deploy-that-cannot-load-the-live-job-asks-again-for-unlabelled-answers.md)
 - [A `serve` that failed changed what is kept](a-serve-that-fails-changes-what-is-kept.md)
+- [A backfill hid a clock from the sampled check](a-backfill-hides-a-clock-from-the-sampled-check.md)
 - [A backlog, or many tiny runs, stopped all runs with "Too many open files"](a-backlog-of-batches-is-never-published.md)
 - [A backup at the same path on another machine joined its original's election](a-copy-at-the-same-path-joins-its-originals-election.md)
+- [A backup before the upgrade shuts out the old release](a-backup-before-the-upgrade-shuts-out-the-old-release.md)
 - [A backup beside a repair showed its original's later rows](a-backup-beside-a-repair-shows-its-originals-later-rows.md)
 - [A backup by root stopped the store's clean-up](a-backup-by-root-stops-the-stores-clean-up.md)
 - [A backup by this release blinds `416f7b0e` to its linked folders (open)](a-backup-by-this-release-blinds-416f7b0e-to-its-links.md)
@@ -31,27 +36,42 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A backup took a failed `stat` for an empty file](a-backup-takes-a-failed-stat-for-an-empty-file.md)
 - [A backup without its newest log entries passed `verify`](a-backup-without-its-newest-log-entries-passes-verify.md)
 - [A bad escape in a path got 500](a-bad-escape-in-a-path-gets-500.md)
+- [A bare `approve` published a result that nobody saw](a-bare-approve-publishes-a-result-that-nobody-saw.md)
 - [A batch of 0.1 with trailing zeros was refused when it was repeated](a-decimal-batch-of-0-1-is-refused-when-repeated.md)
+- [A batch passed by the checks of a live job that failed to load](a-batch-passes-by-the-checks-of-a-live-job-that-failed-to-load.md)
 - [A batch that was once refused got 503 for ever](a-once-refused-batch-gets-503-for-ever.md)
 - [A batch that was refused for a revisit was accepted by its first try](a-batch-that-is-refused-for-a-revisit-is-accepted-by-its-first-try.md)
 - [A batch that was repeated after an upgrade was refused as other content](a-warc-repeated-after-the-upgrade-is-refused.md)
 - [A batch without --input went to a job that never went live](batch-without-input-goes-to-a-job-that-never-goes-live.md)
 - [A block that vanished on Spark got the job blamed](a-vanished-block-gets-the-job-blamed.md)
 - [A build that lost its jump kept folders far ahead](a-branch-that-lost-its-jump-keeps-folders-far-ahead.md)
+- [A busy server never accepted a large recrawl](a-large-recrawl-with-revisits-is-never-accepted-by-a-busy-server.md)
 - [A cache below a listed folder hid a new file](a-cache-below-a-listed-folder-hides-a-new-file.md)
 - [A calling task whose run had lost its folder paid ten times](a-calling-task-without-its-folder-pays-ten-times.md)
 - [A cancellation spoils a costly map](cancel-spoils-a-costly-map-and-wrong-answers-are-saved.md)
+- [A cancelled case-sensitive job erased a live field](a-cancelled-case-sensitive-job-erases-a-live-field.md)
+- [A cancelled deployment suspended the live job's order](a-cancelled-deployment-suspends-the-live-jobs-order.md)
+- [A cancelled deployment voided other inputs' receipts](a-cancelled-deployment-voids-other-inputs-receipts.md)
+- [A cancelled deployment's check dropped an archive's pages](a-cancelled-deployments-check-drops-an-archives-pages.md)
+- [A cancelled deployment's holds crowded out the open ones](a-cancelled-deployments-holds-crowd-out-the-open-ones.md)
 - [A cancelled job went live, and batches lacked its new field](a-cancelled-job-goes-live-and-batches-lack-its-field.md)
+- [A captured HTTP client's settings pass for the same function](a-captured-http-clients-settings-pass-for-the-same-function.md)
 - [A chain of a thousand maps overflowed the stack](a-chain-of-a-thousand-maps-overflows-the-stack.md)
 - [A chain of splits exhausted the heap](chain-of-splits-exhausts-the-heap.md)
+- [A chained input never gets its new field](a-chained-input-never-gets-its-new-field.md)
 - [A change of the log level kept stale rows](deploy-keeps-stale-rows-after-a-change-of-log-level.md)
 - [A change to a large array was seen until a later row undid it](a-change-to-a-large-array-that-a-later-row-undoes-is-seen.md)
 - [A changed ZooKeeper secret left no leader](changed-zookeeper-secret-leaves-no-leader.md)
 - [A changed static field or setting mixed rows](changed-static-field-or-setting-mixes-rows.md)
+- [A charter from a backup lifts the seal](a-charter-from-a-backup-lifts-the-seal.md)
 - [A class file that was read as a resource kept stale rows](deploy-keeps-stale-rows-of-a-class-read-as-resource.md)
 - [A class in a LinkedHashMap kept stale rows](class-in-linked-hash-map-keeps-stale-rows.md)
 - [A class that the data names kept stale rows](deploy-keeps-stale-rows-of-a-class-named-by-data.md)
 - [A class that went through the variables hid those that it read](a-class-that-walks-the-variables-hides-those-it-reads.md)
+- [A clean during a repeated restore deletes declared files](a-clean-during-a-repeated-restore-deletes-declared-files.md)
+- [A clean-up just after a cancellation deleted the build's answers](a-clean-up-just-after-a-cancellation-deletes-the-builds-answers.md)
+- [A cleaned file that a job unpacked on first use loses rows](a-cleaned-file-that-a-job-unpacked-on-first-use-loses-rows.md)
+- [A cleaned scratch folder turns sound records into failures](a-cleaned-scratch-folder-turns-sound-records-into-failures.md)
 - [A cleaner with a fast clock ended a pin](a-cleaner-with-a-fast-clock-ends-a-pin.md)
 - [A cleaner with a slow clock shortened others' pins](a-cleaner-with-a-slow-clock-shortens-pins.md)
 - [A client waited for ever after a reboot of its server](client-waits-for-ever-after-a-reboot.md)
@@ -62,11 +82,20 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A command gave up on a restarting server](command-gives-up-on-a-restarting-server.md)
 - [A completed list got a sound record quarantined](a-completed-list-quarantines-a-sound-record.md)
 - [A constant that a costly map used made its token count](a-constant-that-a-costly-map-uses-makes-its-token-count.md)
+- [A constructor was applied twice in the next module](a-constructor-is-applied-twice-in-the-next-module.md)
+- [A consumer's step forward was refused against the manual](a-consumers-step-forward-is-refused.md)
+- [A copied row iterated in another order](a-copied-row-iterates-in-another-order.md)
 - [A copy at the root of another volume deleted its original's input](a-copy-on-another-volume-deletes-its-originals-input.md)
+- [A copy at the same path overwrites its original's sink](a-copy-at-the-same-path-overwrites-its-originals-sink.md)
 - [A copy from between an upgrade and its first run deleted its original's input](a-copy-just-after-an-upgrade-deletes-its-originals-input.md)
+- [A copy of a chained store gives up its original's changes](a-copy-of-a-chained-store-gives-up-its-originals-changes.md)
 - [A copy of all settings mixed rows](a-copy-of-all-settings-mixes-rows.md)
 - [A copy of the variables overflowed Guava's maps](a-copy-of-the-variables-overflows-guavas-maps.md)
 - [A copy that shared `logs/` broke its original](a-copy-that-shares-its-logs-breaks-its-original.md)
+- [A copy with other partitions accepts a batch that stops all runs](a-copy-with-other-partitions-accepts-a-batch-that-stops-all-runs.md)
+- [A copy without state stops its sinks](a-copy-without-state-stops-its-sinks.md)
+- [A corrected file in a watched folder undoes newer files](a-corrected-file-in-a-watched-folder-undoes-newer-files.md)
+- [A corrected file that came back undid newer files](a-corrected-file-that-comes-back-undoes-newer-files.md)
 - [A costly client's static token makes runs full (open)](a-costly-clients-static-token-makes-runs-full.md)
 - [A costly map hid a file that a step shared](a-costly-map-hides-a-file-that-a-step-shares.md)
 - [A costly map that was edited under its label mixed answers](costly-map-edited-under-its-label-mixes-answers.md)
@@ -76,18 +105,30 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A costly map's token file made runs full](a-costly-maps-token-file-makes-runs-full.md)
 - [A cut WARC record swallowed the next](cut-warc-record-swallows-the-next.md)
 - [A cut WARC record with only a payload digest swallowed the next](cut-warc-record-with-a-payload-digest-swallows-the-next.md)
+- [A cut answer is a step without changes](a-cut-answer-is-a-step-without-changes.md)
 - [A damaged store left its late batches behind](a-damaged-store-leaves-its-late-batches-behind.md)
+- [A decimal lost its scale while a widening was built](a-decimal-loses-its-scale-while-a-widening-is-built.md)
+- [A declared `TZ` is accepted and ignored](a-declared-tz-is-accepted-and-ignored.md)
 - [A deep function before an overflowing chain got a sound record blamed](a-deep-function-before-an-overflowing-chain-blames-a-sound-record.md)
+- [A delete marker in another letter case was ignored without a word](a-marker-in-another-case-is-ignored-without-a-word.md)
+- [A delete removed the wrong row under another replica identity](debezium-deletes-the-wrong-row-under-another-replica-identity.md)
+- [A delete under another key converter deleted nothing](a-debezium-delete-under-another-key-deletes-nothing.md)
 - [A deployment forgot the payloads that came during its build](a-deployment-forgets-the-payloads-that-came-during-its-build.md)
+- [A deployment hid a changing map, and corrupted its sums](a-deployment-hides-a-changing-map-and-corrupts-its-sums.md)
 - [A deployment kept stale line numbers](deploy-keeps-stale-line-numbers.md)
+- [A deployment that respelled a field erased it in the live job](a-deployment-that-respells-a-field-erases-it-in-the-live-job.md)
 - [A deposed NameNode made a batch of stale files](deposed-namenode-makes-a-batch-of-stale-files.md)
+- [A descending set turned sound records into failures](a-descending-set-in-a-row-turns-sound-records-into-failures.md)
 - [A discarded job stayed in memory](a-discarded-job-stays-in-memory.md)
 - [A disk that was rolled back used version numbers again](a-disk-that-is-rolled-back-uses-version-numbers-again.md)
 - [A double was rounded to a float until the cutover](a-double-is-rounded-to-a-float-until-the-cutover.md)
 - [A double was still rounded if the upgrade came during its deployment](a-double-is-rounded-after-an-upgrade-during-its-deployment.md)
 - [A dozen slow clients shut out large uploads](a-dozen-slow-clients-shut-out-large-uploads.md)
 - [A dropped input uses up the quarantine limit](dropped-input-uses-up-the-quarantine-limit.md)
+- [A dropped table lost all its Iceberg tags](a-dropped-table-loses-all-its-iceberg-tags.md)
 - [A failed deployment's answers went to a corrected function](abandoned-answers-return-unannounced.md)
+- [A failed replay takes away the choice to skip](a-failed-replay-takes-away-the-choice-to-skip.md)
+- [A failure printed a record's control characters](a-failure-prints-a-records-control-characters-on-the-terminal.md)
 - [A file that a costly map handed on from afar mixed rows](a-file-that-a-costly-map-hands-on-from-afar-mixes-rows.md)
 - [A file that a costly map handed to a setter mixed rows](a-file-that-a-costly-map-hands-to-a-setter-mixes-rows.md)
 - [A file that a costly map loaded lazily mixed rows](a-file-that-a-costly-map-loads-lazily-mixes-rows.md)
@@ -103,15 +144,28 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A file that the JDK opened by itself mixed rows](a-file-that-the-jdk-opens-mixes-rows.md)
 - [A file that was added below a walked folder mixed rows](a-file-added-below-a-walked-folder-mixes-rows.md)
 - [A file that was added to a folder which a library lists mixed rows](a-file-added-to-a-folder-that-a-library-lists-mixes-rows.md)
+- [A file that was corrected before the rollback undid newer files](a-file-corrected-before-the-rollback-undoes-newer-files.md)
 - [A file that was read on first use mixed rows](file-read-on-first-use-mixes-rows-without-warning.md)
 - [A file whose name a step computed mixed rows](a-file-whose-name-is-computed-mixes-rows.md)
 - [A finished export stopped clean-up for an hour](finished-export-stops-clean-up-for-an-hour.md)
+- [A finished file of another user is overtaken by a newer one](a-finished-file-of-another-user-is-overtaken-by-a-newer-one.md)
 - [A flipped bit in the shuffle was published](flipped-partition-in-the-shuffle-is-published.md)
+- [A folder source's replay drops files that were deleted once taken](a-folder-sources-replay-drops-files-that-were-deleted-once-taken.md)
+- [A folder that is mounted into two stores loses input](a-folder-that-is-mounted-into-two-stores-loses-input.md)
 - [A folder with two builds deployed the old one](folder-with-two-builds-deploys-the-old-one.md)
 - [A fourth control machine left no NameNode](a-fourth-control-machine-leaves-no-namenode.md)
 - [A front for another class's cache mixed rows](a-front-for-another-classs-cache-mixes-rows.md)
+- [A frozen Iceberg writer showed an older snapshot](a-frozen-iceberg-writer-shows-an-older-snapshot.md)
+- [A frozen `init` undid later deployments](a-frozen-init-undoes-later-deployments.md)
+- [A frozen leader committed a file of a removed source](a-frozen-leader-commits-a-file-of-a-removed-source.md)
+- [A frozen leader committed a reload that was refused](a-frozen-leader-commits-a-reload-that-was-refused.md)
+- [A frozen server accepted part of a refused inbox batch](a-frozen-server-accepts-part-of-a-refused-inbox-batch.md)
 - [A frozen server deleted the export that had replaced its own](frozen-server-deletes-the-export-that-replaced-its-own.md)
+- [A frozen server removed a source that was added again](a-frozen-server-removes-a-connector-that-was-added-again.md)
+- [A frozen server repeated a reload or a skip](a-frozen-server-repeats-a-source-sync-over-later-batches.md)
 - [A full ext4 disk kept the files of dead runs](a-full-ext4-disk-keeps-the-files-of-dead-runs.md)
+- [A full scratch disk quarantines sound records](a-full-scratch-disk-quarantines-sound-records.md)
+- [A full scratch disk turns sound records into failures](a-full-scratch-disk-turns-sound-records-into-failures.md)
 - [A full temporary folder called sound Parquet bad](full-temporary-folder-calls-sound-parquet-bad.md)
 - [A gateway's 200 passed for no changes, or for a pin](a-gateways-200-passes-for-no-changes-or-a-pin.md)
 - [A gateway's 403, 302, 499 or page of HTML called a batch refused that may have been accepted](a-gateways-own-answer-is-taken-for-a-refusal.md)
@@ -119,6 +173,10 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A getter that was called by reflection made a token count](a-getter-by-reflection-makes-a-token-count.md)
 - [A half-closed connection called a sound batch wrong](half-closed-connection-calls-a-sound-batch-wrong.md)
 - [A header could override the method](a-header-overrides-the-method.md)
+- [A hold or an outage lets a poison record fail a sound deployment](a-hold-or-an-outage-lets-a-poison-record-fail-a-sound-deployment.md)
+- [A job cannot use the JDK's seeded generators](a-job-cannot-use-the-jdks-seeded-generators.md)
+- [A job for a newer Java makes servers refuse sound batches](a-job-for-a-newer-java-makes-servers-refuse-sound-batches.md)
+- [A job gets no content type for files that Java knows](a-job-gets-no-content-type-for-files-that-java-knows.md)
 - [A job on an H2 file never runs incrementally](a-job-on-an-h2-file-never-runs-incrementally.md)
 - [A job that closed `System.out` silenced the process](a-job-that-closes-system-out-silences-the-process.md)
 - [A job that could not be inspected hid what a costly map loaded](a-job-that-cannot-be-inspected-hides-what-a-costly-map-loads.md)
@@ -133,6 +191,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A job whose tables were all empty kept the state of every old version](empty-tables-keep-old-state.md)
 - [A job with a sorted map of Guava's could not run on Spark](a-sorted-map-of-guava-cannot-run-on-spark.md)
 - [A job's log lines landed in the results of commands](a-jobs-log-lines-land-in-changes-and-json.md)
+- [A job's own delete is taken for the machine's fault](a-jobs-own-delete-is-taken-for-the-machines-fault.md)
 - [A join changed a large array for other partners](a-join-changes-a-large-array-for-other-partners.md)
 - [A join copied its large side to every bucket](a-join-copies-its-large-side-to-every-bucket.md)
 - [A join to an aggregate by a decimal key doubled rows](decimal-key-join-doubles-rows.md)
@@ -142,15 +201,22 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A killed clean-up left its trash](a-killed-clean-up-leaves-its-trash.md)
 - [A killed server's compaction kept its files](a-killed-servers-compaction-keeps-its-files.md)
 - [A large page exhausted a small server's heap](a-large-page-exhausts-a-small-servers-heap.md)
+- [A late `sink sync` took the target back from a restored store](a-late-sink-sync-takes-the-target-back.md)
 - [A late batch for a dropped input failed a deployment](a-late-batch-for-a-dropped-input-fails-a-deployment.md)
 - [A late change to a huge array is seen until a later row undoes it (open)](a-late-change-to-a-huge-array-that-a-later-row-undoes-is-seen.md)
+- [A late request deleted a table that the OpenSearch sink kept](a-late-request-deletes-a-table-that-the-opensearch-sink-keeps.md)
 - [A later map spoiled the scratch buffer of `tryFlatMap`](a-later-map-spoils-the-scratch-buffer-of-try-flat-map.md)
 - [A leader that could not reach HDFS kept the lead](leader-without-hdfs-keeps-the-lead.md)
 - [A leader that no executor reached gave way late](a-leader-that-no-executor-reaches-gives-way-late.md)
 - [A leader that no executor reached kept the lead for minutes](a-leader-that-no-executor-reaches-keeps-the-lead.md)
+- [A leader that sees another folder skips files and reorders them](a-leader-that-sees-another-folder-skips-files-and-reorders-them.md)
+- [A leader with an older `--keep` expired what the store was told to keep](a-leader-with-an-older-keep-expires-what-the-store-was-told-to-keep.md)
+- [A leader's own call hid its closed port](a-leaders-own-call-hides-its-closed-port.md)
 - [A leap second merged two input keys](a-leap-second-merges-two-input-keys.md)
+- [A line without its order field undid newer records](a-line-without-its-order-value-undoes-newer-records.md)
 - [A link hid the folder `deleted=true`, and its deletes became upserts](a-link-hides-a-partition-folder.md)
 - [A link in the inbox showed a file that its maker could not read](a-link-in-the-inbox-shows-a-file-that-its-maker-cannot-read.md)
+- [A link to the store pauses its sources](a-link-to-the-store-pauses-its-sources.md)
 - [A linked inbox took a file that was being written](linked-inbox-takes-a-file-that-is-being-written.md)
 - [A list in one header field exhausted the heap](a-list-in-one-header-exhausts-the-heap.md)
 - [A list that the results of `tryFlatMap` share got a sound record quarantined](a-list-that-the-results-of-try-flat-map-share-quarantines-a-sound-record.md)
@@ -158,12 +224,14 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A long chain of maps overflowed the stack](a-long-chain-of-maps-overflows-the-stack.md)
 - [A long chain of streams had sound records blamed](a-long-chain-of-streams-blames-sound-records.md)
 - [A long name in the inbox was never taken, or never returned](long-inbox-name-is-never-taken-or-returned.md)
+- [A long replay dropped files that were deleted meanwhile](a-long-replay-drops-files-that-are-deleted-meanwhile.md)
 - [A long set in one line froze a server](a-long-set-in-one-line-freezes-a-server.md)
 - [A lost scratch folder stopped all versions](lost-scratch-folder-stops-all-versions.md)
 - [A machine whose name was gone stopped the cluster](machine-whose-name-is-gone-stops-the-cluster.md)
 - [A map changed the bytes that a pushed-down top saw](a-map-changes-the-bytes-of-a-pushed-down-top.md)
 - [A map changed the bytes that other steps saw](map-changes-the-bytes-of-other-steps.md)
 - [A map sorted the list that other steps saw](a-map-sorts-the-list-of-other-steps.md)
+- [A map that ignores case found nothing in the next module](a-map-that-ignores-case-finds-nothing-in-the-next-module.md)
 - [A map that keeps its zeros passed the check of the laws](a-map-that-keeps-its-zeros-passes-the-check.md)
 - [A map's set-up gets a sound record quarantined](a-maps-set-up-gets-a-sound-record-quarantined.md)
 - [A merge in place miscounted equal values](merge-in-place-miscounts-equal-values.md)
@@ -173,14 +241,22 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A model with its loading time mixed rows](a-model-with-its-loading-time-mixes-rows.md)
 - [A moved store could not take its metadata from a backup](a-moved-store-cannot-take-its-charter-from-a-backup.md)
 - [A name that starts with -h submitted nothing, with exit 0](a-name-that-starts-with-dash-h-submits-nothing-with-exit-0.md)
+- [A nested Parquet column was missed without a warning](a-nested-parquet-column-is-missed-without-a-warning.md)
+- [A new Java let a held deployment replace the live job](a-new-java-lets-a-held-deployment-replace-the-live-job.md)
 - [A new ZooKeeper path never published](a-new-zookeeper-path-never-publishes.md)
+- [A new field dropped the access rules of a sink's table](a-new-field-drops-the-access-rules-of-a-sinks-table.md)
+- [A new file with an earlier name and bytes was dropped](a-new-file-with-an-earlier-name-and-bytes-is-dropped.md)
+- [A new leader ignored an approval](a-new-leader-ignores-an-approval.md)
 - [A new record rested on a base that only a cache had](a-new-record-rests-on-a-base-that-only-a-cache-has.md)
+- [A null became its column's default](debeziums-default-settings-turn-null-into-the-columns-default.md)
 - [A number that was too large became infinity](number-too-large-becomes-infinity.md)
 - [A page that no run took in hid a stale revisit](a-page-that-no-run-took-in-hides-a-stale-revisit.md)
+- [A page's own request for JSON deleted the page](a-pages-own-request-for-json-deletes-the-page.md)
 - [A parallel stream finds no plug-ins](parallel-stream-finds-no-plug-ins.md)
 - [A parameter of a held `Transformer` mixed rows](a-parameter-of-a-held-transformer-mixes-rows.md)
 - [A pattern's predicate from a service mixes rows](a-patterns-predicate-from-a-service-mixes-rows.md)
 - [A paused clean-up ended a newer pin](a-paused-clean-up-ends-a-newer-pin.md)
+- [A paused restore wakes and deletes the restored store's input](a-paused-restore-wakes-and-deletes-the-restored-stores-input.md)
 - [A pin under a fast clock stopped clean-up for days](a-pin-under-a-fast-clock-stops-clean-up.md)
 - [A pin under a slow clock lapsed at once](a-pin-under-a-slow-clock-lapses-at-once.md)
 - [A plain `clean` or `run` expired what a server was told to keep](clean-through-a-server-ignores-its-keep.md)
@@ -191,16 +267,20 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A plug-in below the working folder made runs elsewhere full](a-plugin-below-the-working-folder-makes-runs-elsewhere-full.md)
 - [A poison record failed the repair of a job that cannot be loaded](a-poison-record-fails-the-repair-of-a-dead-job.md)
 - [A poison record with a long key is not named](a-poison-record-with-a-long-key-is-not-named.md)
+- [A pooled PostgreSQL sink ended other clients' transactions](a-pooled-postgres-sink-kills-other-clients-transactions.md)
 - [A program on a pool of `define` makes every run full (open)](a-program-on-a-pool-of-define-makes-every-run-full.md)
 - [A program that a worker loop started for a step mixed rows](a-program-that-a-worker-loop-starts-for-a-step-mixes-rows.md)
 - [A prompt that is edited while its deployment waits can mix answers](a-prompt-that-is-edited-while-its-deployment-waits-mixes-answers.md)
 - [A property that the JDK reads is silently ignored](a-property-that-the-jdk-reads-is-silently-ignored.md)
 - [A property that was set by reflection reached the JVM](a-property-set-by-reflection-reaches-the-jvm.md)
+- [A proxy's 429 deletes an accepted batch's file](a-proxys-429-deletes-an-accepted-batchs-file.md)
 - [A range of a page, an interval and a folder's field passed unnoticed](parts-and-binaries-pass-for-text.md)
 - [A range that was compressed afterwards replaced its page](a-range-that-is-compressed-afterwards-replaces-a-page.md)
 - [A read error leaves a record in quarantine](a-read-error-leaves-a-record-in-quarantine.md)
 - [A read error returned a published file as unaccepted](read-error-returns-a-published-file-as-unaccepted.md)
+- [A read that fills the heap quarantines sound records](a-read-that-fills-the-heap-quarantines-sound-records.md)
 - [A read-only database beside other files made runs full](a-read-only-database-beside-other-files-makes-runs-full.md)
+- [A reader's unique index stopped the PostgreSQL sink](a-readers-unique-index-stops-the-postgres-sink.md)
 - [A reboot stopped a store that has two paths](a-reboot-stops-a-store-that-has-two-paths.md)
 - [A record stays blamed after the machine is repaired](a-record-stays-blamed-after-the-machine-is-repaired.md)
 - [A record that filled the heap inside the JDK froze the server](a-record-that-fills-the-heap-in-the-jdk-freezes-the-server.md)
@@ -213,53 +293,120 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A refused batch was accepted by its first try once its pages were sent](a-refused-batch-is-accepted-by-its-first-try-once-its-pages-are-sent.md)
 - [A refused costly function ran all the same](a-refused-costly-function-runs-all-the-same.md)
 - [A refused first batch froze the schema](refused-first-batch-freezes-the-schema.md)
+- [A refused reload stops its source and happens later](a-refused-reload-stops-its-source-and-happens-later.md)
 - [A refused snapshot left the inbox](a-refused-snapshot-leaves-the-inbox.md)
+- [A refused snapshot showed a writer an unpublished key](a-refused-snapshot-shows-a-writer-an-unpublished-key-and-value.md)
 - [A relative XML file was tied to the first working folder](a-relative-xml-file-is-tied-to-the-first-working-folder.md)
+- [A reload brings back a file that was rolled back and skipped](a-reload-brings-back-a-file-that-was-rolled-back-and-skipped.md)
+- [A reload could not repair lost Iceberg index folders](a-reload-cannot-repair-lost-iceberg-index-folders.md)
+- [A reload forgot the content of files that were gone](a-reload-forgets-the-content-of-files-that-are-gone.md)
+- [A reload left repeated rows in PostgreSQL](a-reload-leaves-repeated-rows-in-postgres.md)
+- [A reload of a new folder took the old folder's order](a-reload-of-a-new-folder-takes-the-old-folders-order.md)
+- [A reload published a change that was skipped](a-reload-publishes-a-change-that-was-skipped.md)
+- [A reload that stopped half-way published old values](a-reload-that-stops-half-way-publishes-old-values.md)
 - [A renamed store left its late batches behind](a-renamed-store-leaves-its-late-batches-behind.md)
+- [A repeat after the upgrade was refused](a-repeat-after-the-upgrade-is-refused.md)
 - [A repeat from the inbox failed after a cancelled deployment](inbox-repeat-fails-after-a-cancelled-deployment.md)
 - [A repeat spent its id on other files than the first try took](repeated-inbox-glob-accepts-part-of-the-batch.md)
 - [A repeat was refused after a deployment](accepted-batch-is-called-refused.md)
 - [A repeat without --input was refused after a deployment](repeat-without-input-is-refused-after-a-deployment.md)
+- [A repeated approval was told that nothing was approved](a-repeated-approval-is-told-that-nothing-was-approved.md)
+- [A repeated archive was refused once a check skipped a revisit](a-repeated-archive-is-refused-once-a-check-skips-a-revisit.md)
+- [A repeated archive was refused once the input was ordered](a-repeated-archive-is-refused-once-the-input-is-ordered.md)
+- [A repeated put of the same bytes stops a source](a-repeated-put-of-the-same-bytes-stops-a-source.md)
+- [A repeated replay goes back to the retired job](a-repeated-replay-goes-back-to-the-retired-job.md)
+- [A repeated replay keeps a source that was removed](a-repeated-replay-keeps-a-source-that-was-removed.md)
+- [A repeated restore misses new sources sinks and pins](a-repeated-restore-misses-new-sources-sinks-and-pins.md)
+- [A repeated snapshot left deleted rows](a-repeated-debezium-snapshot-leaves-deleted-rows.md)
+- [A replay dropped the first content of a reused name](a-replay-drops-the-first-content-of-a-reused-name.md)
+- [A replay forgets what the store was told to keep](a-replay-forgets-what-the-store-was-told-to-keep.md)
+- [A replay ignores the record budget](a-replay-ignores-the-record-budget.md)
+- [A replay lets a held deployment pass its checks](a-replay-lets-a-held-deployment-pass-its-checks.md)
+- [A replay of two sources undid newer files](a-replay-of-two-sources-undoes-newer-files.md)
+- [A replay publishes a held batch](a-replay-publishes-a-held-batch.md)
+- [A replay quarantines a record that the old store published](a-replay-quarantines-a-record-that-the-old-store-published.md)
+- [A replay takes nothing after a source moved to another input](a-replay-takes-nothing-after-a-source-moved-to-another-input.md)
+- [A replay with skip approves a failed check](a-replay-with-skip-approves-a-failed-check.md)
+- [A replayed archive loses a revisit's date](a-replayed-archive-loses-a-revisits-date.md)
 - [A replayed deployment that had never gone live dropped a field](a-replayed-deployment-that-never-went-live-drops-a-field.md)
 - [A replayed rollback after a cutover dropped a field of the good batches](a-replayed-rollback-after-a-cutover-drops-a-field-of-the-good-batches.md)
 - [A replayed rollback kept a mistake that the backup had pending](a-replayed-rollback-keeps-a-mistake-that-the-backup-has-pending.md)
+- [A reply of S3 that is cut after its headers fails a sound deployment](a-reply-of-s3-cut-after-its-headers-fails-a-sound-deployment.md)
+- [A resource's URL opens the wrong file or none](a-resources-url-opens-the-wrong-file-or-none.md)
 - [A restore after lost disks was never served](a-restore-after-lost-disks-is-never-served.md)
 - [A restore by the runbook dropped a newer field for good](a-restore-by-the-runbook-drops-a-field-for-good.md)
+- [A restore cannot get past an old quarantine](a-restore-cannot-get-past-an-old-quarantine.md)
+- [A restore fails on a batch that was only pending](a-restore-fails-on-a-batch-that-was-only-pending.md)
+- [A restore forgets the URLs to fetch again](a-restore-forgets-the-urls-to-fetch-again.md)
 - [A restore leaves a late return to an earlier job behind (open)](a-late-return-to-an-earlier-job-is-left-behind.md)
 - [A restore left a late quarantine or deployment behind](a-restore-leaves-a-late-quarantine-or-deployment-behind.md)
 - [A restore left a late rollback behind](a-restore-leaves-a-late-rollback-behind.md)
+- [A restore needs more than the old store's logs](a-restore-needs-more-than-the-old-stores-logs.md)
 - [A restore onto a new cluster served an empty store](a-restore-onto-a-new-cluster-serves-an-empty-store.md)
+- [A restore prefers the backups damaged file to a whole one](a-restore-prefers-the-backups-damaged-file-to-a-whole-one.md)
+- [A restore publishes a batch that a check holds](a-restore-publishes-a-batch-that-a-check-holds.md)
+- [A restore to the same path leaves sinks and sources running](a-restore-to-the-same-path-leaves-sinks-and-sources-running.md)
 - [A restore under an earlier name was fenced for good](a-restore-under-an-earlier-name-is-fenced-for-good.md)
 - [A restore used version numbers again](a-restore-uses-version-numbers-again.md)
+- [A restore without a rollback leaves a chained input wrong](a-restore-without-a-rollback-leaves-a-chained-input-wrong.md)
+- [A restored OpenSearch snapshot lacked rows for good](a-restored-opensearch-snapshot-lacks-rows-for-good.md)
 - [A restored plain copy used version numbers again](a-restored-plain-copy-uses-version-numbers-again.md)
 - [A restored store accepted a half-copied upload](restored-store-accepts-half-copied-upload.md)
+- [A restored store and its original take turns in one sink](a-restored-store-and-its-original-take-turns-in-one-sink.md)
 - [A restored store could not free its full disk](a-restored-store-cannot-clean-a-full-disk.md)
 - [A restored store forgot a failed run's answers](a-restored-store-forgets-a-failed-runs-answers.md)
+- [A resumed build failed on a record that is in quarantine](a-resumed-build-fails-on-a-record-that-is-in-quarantine.md)
+- [A resumed build lost all its slices after a version](a-resumed-build-loses-all-its-slices-after-a-version.md)
 - [A retired job refused batches](retired-job-refuses-batches.md)
 - [A retired worker kept a node's status unhealthy](a-retired-worker-keeps-a-nodes-status-unhealthy.md)
+- [A revisit after a JSON snapshot left a stale page](a-revisit-after-a-json-snapshot-leaves-a-stale-page.md)
 - [A revisit of a fetch in an earlier batch left a stale page](warc-revisit-of-an-earlier-batch-leaves-a-stale-page.md)
 - [A revisit of an earlier fetch left a stale page](warc-revisit-of-an-older-capture-leaves-a-stale-page.md)
 - [A revisit of another URL left a stale page](warc-revisit-of-another-url-leaves-a-stale-page.md)
 - [A rollback could replace every record without `--confirm`](a-rollback-replaces-every-record-unconfirmed.md)
+- [A rollback did not withdraw a deployment's approval](a-rollback-does-not-withdraw-a-deployments-approval.md)
 - [A rollback that was replayed after a restore returned to another input](a-replayed-rollback-returns-to-another-input.md)
 - [A rollback, a snapshot and a release in one run lost a record](a-release-after-a-rollback-and-a-snapshot-loses-the-record.md)
 - [A root that may not change owners could not write](root-that-may-not-chown-cannot-write.md)
+- [A scan of the job's jars finds nothing](a-scan-of-the-jobs-jars-finds-nothing.md)
+- [A scratch disk that is full for a moment fails a sound deployment](a-scratch-disk-that-is-full-for-a-moment-fails-a-sound-deployment.md)
 - [A scratch folder that a library deleted failed the run](a-scratch-folder-that-a-library-deletes-fails-the-run.md)
+- [A sealed store takes files from the inbox](a-sealed-store-takes-files-from-the-inbox.md)
+- [A second constructor turns off the test kit's guard](a-second-constructor-turns-off-the-test-kits-guard.md)
 - [A second outage ended a long request at once](second-outage-ends-a-long-request-at-once.md)
+- [A second replay brings back what the operator skipped](a-second-replay-brings-back-what-the-operator-skipped.md)
+- [A second replay publishes a held batch](a-second-replay-publishes-a-held-batch.md)
+- [A secret in a URL was saved in the store](a-secret-in-a-url-is-saved-in-the-store.md)
 - [A served copy joined its original's election](a-served-copy-joins-its-originals-election.md)
 - [A server of 0.1 accepted batches after the upgrade](old-server-accepts-batches-after-upgrade.md)
+- [A server of a deleted store wrecks the new one at its path](a-server-of-a-deleted-store-wrecks-the-new-one-at-its-path.md)
 - [A server on a replaced store answered reads](a-server-on-a-replaced-store-answers-reads.md)
 - [A server that was elected again while it started Spark never published again](a-server-elected-again-while-it-starts-spark-hangs.md)
 - [A server that woke up repeated an old `clean`, and expired newer versions](a-server-that-wakes-repeats-an-old-clean-and-expires-newer-versions.md)
 - [A server went on reading a damaged file that had been replaced](a-server-ignores-a-file-restored-from-a-backup.md)
+- [A server without tokens obeyed other users](a-server-without-tokens-obeys-other-users.md)
 - [A shallow walk above the store failed every run](a-shallow-walk-above-the-store-fails-every-run.md)
 - [A short outage of reads hides a stale revisit (open)](a-short-read-outage-hides-a-stale-revisit.md)
+- [A sink called a restored table up to date](a-sink-calls-a-restored-table-up-to-date.md)
+- [A sink with another prefix dropped the first prefix's tables](a-sink-with-another-prefix-drops-the-first-prefixs-tables.md)
+- [A sink's URL chose a class to run](a-sinks-url-chooses-a-class-to-run.md)
+- [A sink's password went to whichever host was named](a-sinks-password-goes-to-whichever-host-is-named.md)
+- [A skipped batch over several inputs stops the restored store](a-skipped-batch-over-several-inputs-stops-the-restored-store.md)
+- [A slow clock expired what `--keep-for` and consumers keep](a-slow-clock-expires-what-keep-for-and-consumers-keep.md)
 - [A slow first attempt held all uploads](a-slow-first-attempt-holds-all-uploads.md)
 - [A slow replay still expired the version of its rollback](a-slow-replay-still-expires-its-rollback.md)
 - [A slow sender of a long line held up other uploads](a-slow-sender-of-a-long-line-holds-up-other-uploads.md)
 - [A slower writer starved on the batch log](a-slower-writer-starves-on-the-batch-log.md)
 - [A snapshot deleted a batch that was accepted while its guard looked](snapshot-guard-misses-a-batch-accepted-meanwhile.md)
+- [A snapshot of a file that was still open deleted the rest](a-snapshot-of-an-open-file-deletes-the-rest.md)
 - [A snapshot of many files slipped past its guard](snapshot-of-many-files-slips-past-its-guard.md)
+- [A source named only 100 of the URLs to fetch again](a-source-names-only-100-of-the-urls-to-fetch-again.md)
+- [A source shows no warning of a doubtful file](a-source-shows-no-warning-of-a-doubtful-file.md)
+- [A source skips partitions named like unfinished files](a-source-skips-partitions-named-like-unfinished-files.md)
+- [A source takes a newer file before an older one](a-source-takes-a-newer-file-before-an-older-one.md)
+- [A source takes half a file from another user's writer](a-source-takes-half-a-file-from-another-users-writer.md)
+- [A source takes one second's files by name](a-source-takes-one-seconds-files-by-name.md)
+- [A source that lost its position goes on and skips messages](a-source-that-lost-its-position-goes-on-and-skips-messages.md)
 - [A staged export discarded quarantined records](a-staged-export-discards-quarantined-records.md)
 - [A staged file passed by the new job's check](staged-file-passes-by-the-new-check.md)
 - [A static ObjectMapper could not run on Spark](a-static-object-mapper-cannot-run-on-spark.md)
@@ -273,51 +420,80 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A stylesheet from a `StAXSource` mixed rows](a-stylesheet-from-a-stax-source-mixes-rows.md)
 - [A stylesheet that included one from a service mixed rows](a-stylesheet-that-includes-one-from-a-service-mixes-rows.md)
 - [A stylesheet with a stamp could not run on Spark](a-stylesheet-with-a-stamp-cannot-run-on-spark.md)
+- [A sum that overflowed was published as a negative number](a-sum-that-overflows-is-published-as-a-negative-number.md)
+- [A takeover of a served copy loses the last batches](a-takeover-of-a-served-copy-loses-the-last-batches.md)
+- [A takeover under load seals the store and cannot finish](a-takeover-under-load-seals-the-store-and-cannot-finish.md)
 - [A team's own Spark rebuilt every step that uses Jackson](own-spark-rebuilds-every-step-that-uses-jackson.md)
+- [A template for one nested field unmapped its siblings](a-template-for-one-nested-field-unmaps-its-siblings.md)
+- [A temporary file of `define` makes every run a new job](a-temporary-file-of-define-makes-every-run-a-new-job.md)
 - [A test of upload counts failed now and then](a-test-of-upload-counts-fails-now-and-then.md)
 - [A thorough replay hid the late batches of a restore](a-thorough-replay-hides-the-late-batches-of-a-restore.md)
+- [A time zone such as UTC+3 becomes UTC](a-time-zone-such-as-utc-plus-3-becomes-utc.md)
 - [A token that a shared helper read failed every run](a-token-that-a-shared-helper-reads-fails-every-run.md)
 - [A token that ended in a newline was printed](a-token-that-ends-in-a-newline-is-printed.md)
 - [A token that was renewed during a run failed it](a-token-that-is-renewed-during-a-run-fails-it.md)
+- [A tombstone of a quoted key deleted another record](a-tombstone-of-a-quoted-key-deletes-another-record.md)
+- [A topic whose snapshot had expired gave part of the table](a-debezium-topic-without-its-start-gives-part-of-the-table.md)
 - [A transient static field mixed rows](a-transient-static-field-mixes-rows.md)
 - [A trial restore made the original's version numbers jump](a-trial-restore-makes-the-originals-version-numbers-jump.md)
 - [A user without a name got a folder called `?`](a-user-without-a-name-gets-a-folder-called-question-mark.md)
+- [A user's primary key gave PostgreSQL stale rows](a-users-primary-key-gives-postgres-stale-rows.md)
+- [A user's tag made an Iceberg table on HDFS unreadable](a-users-tag-makes-an-iceberg-table-on-hdfs-unreadable.md)
 - [A variable that a record picks from a copy of all mixes rows](a-variable-that-a-record-picks-from-a-copy-of-all-mixes-rows.md)
 - [A verified backup could not be restored onto HDFS](verified-backup-cannot-be-restored-onto-hdfs.md)
 - [A verified backup was refused by the restore](a-verified-backup-is-refused-by-the-restore.md)
 - [A version lacks records that its input version has](a-version-lacks-records-that-its-input-version-has.md)
+- [A waiting deployment erased a column in the live job](a-waiting-deployment-erases-a-debezium-column-in-the-live-job.md)
+- [A waiting deployment publishes a replayed held batch](a-waiting-deployment-publishes-a-replayed-held-batch.md)
+- [A waiting job changed exports, floats and unnamed inputs](a-waiting-job-changes-exports-floats-and-unnamed-inputs.md)
 - [A walk of a sorted copy of the variables could not run on Spark](a-walk-of-a-sorted-copy-of-the-variables-cannot-run-on-spark.md)
 - [A walk that read only names mixed rows](a-walk-that-reads-only-names-mixes-rows.md)
 - [A walk whose files were read by another path mixed rows](a-walk-whose-files-are-read-by-another-path-mixes-rows.md)
+- [A wildcard made any batch a duplicate](a-wildcard-makes-any-batch-a-duplicate.md)
 - [A woken server replaced a newer export](a-woken-server-replaces-a-newer-export.md)
 - [A zone, or a plug-in's setting, mixed rows](a-zone-or-a-plug-ins-setting-mixes-rows.md)
+- [Adding a sink again ends its pause in a copy](adding-a-sink-again-ends-its-pause-in-a-copy.md)
+- [After a fast clock a backup reuses its original's version numbers](after-a-fast-clock-a-backup-reuses-its-originals-version-numbers.md)
 - [After a job had started a program, edits were not seen](after-a-job-starts-a-program-edits-are-not-seen.md)
 - [After a restore that skipped a deployment, a repeat hid that a field was dropped](a-restore-that-skips-a-deployment-drops-a-field.md)
 - [After a restore, a server on the old store accepted batches](server-left-on-the-old-store-loses-batches.md)
 - [After a restore, published inbox files came back as unaccepted](a-restore-returns-published-inbox-files-as-unaccepted.md)
 - [After a restore, the servers waited for what had been repeated](servers-wait-for-what-was-repeated.md)
+- [After an order was added, an old line of the other kind won](after-an-order-is-added-an-old-line-of-the-other-kind-wins.md)
+- [After an upgrade a record passed by the job's check](after-an-upgrade-a-record-passes-by-the-jobs-check.md)
 - [After an upgrade, a new job that failed stopped every run](a-failing-job-after-an-upgrade-stops-every-run.md)
 - [After an upgrade, batches passed by the live job while another was built](after-an-upgrade-batches-pass-by-the-live-job.md)
 - [After an upgrade, batches were held to a job that had been retired before it](an-upgrade-undoes-a-cutover-for-batches.md)
+- [An OpenSearch shard that came back empty was called up to date](an-opensearch-shard-that-comes-back-empty-is-called-up-to-date.md)
 - [An XPath expression from a service mixes rows](an-xpath-expression-from-a-service-mixes-rows.md)
 - [An `Optional` in an `Optional` was shown as one value](nested-optionals-read-as-one-value.md)
+- [An aborted transaction stopped a quiet compacted topic](an-aborted-transaction-stops-a-quiet-compacted-topic.md)
 - [An accepted batch of 0.1 was called unaccepted](an-accepted-batch-of-0-1-is-called-unaccepted.md)
 - [An accepted inbox batch was reported as refused](accepted-inbox-batch-is-reported-refused.md)
+- [An accessor was applied twice in the next module](an-accessor-is-applied-twice-in-the-next-module.md)
+- [An archived file is taken again after `--skip-changed`](an-archived-file-is-taken-again-after-skip-changed.md)
+- [An archived partition is taken again after a deployment](an-archived-partition-is-taken-again-after-a-deployment.md)
 - [An array's new interface kept stale rows](an-arrays-new-interface-keeps-stale-rows.md)
 - [An automatic quarantine was listed with a batch that did not exist](an-automatic-quarantine-is-listed-with-a-batch-that-does-not-exist.md)
 - [An earlier build was shut out by a refusal, and not by a run](an-earlier-build-is-shut-out-by-a-refusal-and-not-by-a-run.md)
 - [An earlier release's backup was refused by the restore](an-earlier-releases-backup-is-refused-by-the-restore.md)
 - [An edited request kept a costly map's answers](an-edited-request-keeps-a-costly-maps-answers.md)
 - [An emptied shuffle file failed a sound deployment](an-emptied-shuffle-file-fails-a-sound-deployment.md)
+- [An empty CSV in a snapshot deleted its records](an-empty-csv-in-a-snapshot-deletes-its-records.md)
 - [An empty argument submitted the current folder](an-empty-argument-submits-the-current-folder.md)
 - [An endless recursion before a long chain was not quarantined](an-endless-recursion-before-a-chain-is-not-quarantined.md)
 - [An erasure-coded inbox file was lost with two disks](erasure-coded-inbox-file-is-lost-with-two-disks.md)
 - [An exception leaves a buffer in another record's row](exception-leaves-a-buffer-in-another-row.md)
 - [An export deleted a user's converted copy of its file](export-deletes-a-converted-file.md)
+- [An export forgot the date of a revisit](an-export-forgets-the-date-of-a-revisit.md)
 - [An export from servers was empty after a loss of power](export-from-servers-is-empty-after-power-loss.md)
 - [An export left tables of two versions in its folder](export-mixes-two-versions.md)
+- [An export mixed two versions that had one number](an-export-mixes-two-versions-that-have-one-number.md)
+- [An export of an input deleted the table of its name](an-export-of-an-input-deletes-the-table-of-its-name.md)
+- [An export of an input left out quarantined records in silence](an-export-of-an-input-leaves-out-quarantined-records-in-silence.md)
 - [An export replaced a link that led nowhere](an-export-replaces-a-dangling-link.md)
 - [An exported input with a long decimal was refused](exported-input-with-a-long-decimal-is-refused.md)
+- [An idle timeout stopped every long PostgreSQL load](an-idle-timeout-stops-every-long-postgres-load.md)
 - [An inbox batch's file names broke clean-up for good](inbox-file-names-break-clean-up.md)
 - [An inbox file counted a lost DataNode's replicas](an-inbox-file-counts-a-lost-datanodes-replicas.md)
 - [An inbox file that root submitted stopped all runs](an-inbox-file-taken-by-root-stops-all-runs.md)
@@ -325,18 +501,29 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An inbox on its own volume was never accepted](inbox-on-its-own-volume-is-never-accepted.md)
 - [An input's check had no time limit](an-inputs-check-has-no-time-limit.md)
 - [An interrupted `verify` stopped clean-up for ten minutes](an-interrupted-verify-stops-clean-up.md)
+- [An interrupted reload did not start over](an-interrupted-reload-does-not-start-over.md)
 - [An object that two steps shared kept stale rows](deploy-keeps-stale-rows-of-a-shared-object.md)
 - [An old function's first answers reached its successor](an-old-functions-first-answers-reach-its-successor.md)
+- [An old skip drops sound messages of a new topic](an-old-skip-drops-sound-messages-of-a-new-topic.md)
+- [An old snapshot got no answer from a busy server](an-old-snapshot-gets-no-answer-from-a-busy-server.md)
+- [An old snapshot lowered order values without `--confirm`](an-old-snapshot-lowers-order-values-without-confirm.md)
+- [An older Iceberg tag matched no filter after a widening](an-older-iceberg-tag-matches-no-filter-after-a-widening.md)
 - [An open ZooKeeper passed by the tokens](an-open-zookeeper-passes-by-tokens-and-export-root.md)
 - [An open file on HDFS was accepted without most of its lines](open-hdfs-file-is-accepted-without-its-lines.md)
 - [An open inbox file was accepted cut short through a server](open-inbox-file-is-accepted-through-a-server.md)
+- [An order that was added again dropped newer lines](an-order-that-is-added-again-drops-newer-lines.md)
+- [An order value of pandas was refused from ten million on](an-order-value-of-pandas-is-refused.md)
+- [An outage ended a held build for good](an-outage-ends-a-held-build-for-good.md)
 - [An outage of DNS failed a sound deployment](a-dns-outage-fails-a-sound-deployment.md)
 - [An overtaken run quarantines a good record](an-overtaken-run-quarantines-a-good-published-record.md)
+- [An unchanged large column became null](debezium-nulls-an-unchanged-large-column.md)
 - [An undeclared Russian page was read in the Macintosh's encoding](undeclared-russian-is-read-as-the-macintoshs.md)
+- [An undeclared column called `deleted` removed rows](an-undeclared-column-called-deleted-removes-debeziums-rows.md)
 - [An undone batch that could not be opened stopped every run](an-undone-batch-that-cannot-be-opened-stops-every-run.md)
 - [An undone edit of a file stayed in the server](an-undone-edit-of-a-file-stays-in-the-server.md)
 - [An unlawful invertible reducer published what no rerun gives](unlawful-reducer-publishes-what-no-rerun-gives.md)
 - [An unlawful merge depended on when its key turned hot](an-unlawful-merge-depends-on-when-its-key-turned-hot.md)
+- [An update erased a generated column](an-update-erases-debeziums-generated-column.md)
 - [An upgrade forgot the payloads of undone pending archives](an-upgrade-forgets-the-payloads-of-undone-pending-archives.md)
 - [An upgrade from `c24ba823` can mix the answers of two prompts](an-upgrade-from-c24ba823-mixes-two-prompts.md)
 - [An upgrade mixed the rows of `tryFlatMap`](an-upgrade-mixes-the-rows-of-try-flat-map.md)
@@ -344,24 +531,36 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An upgraded server never built its deployment](an-upgraded-server-never-builds-its-deployment.md)
 - [An upgraded store kept a reserve that is too small for HDFS](an-upgraded-store-keeps-a-small-reserve.md)
 - [An upload without a length was accepted as an empty batch](an-upload-without-a-length-is-an-empty-batch.md)
+- [Approved rows held a deployment again](approved-rows-hold-a-deployment-again.md)
 - [Automatic quarantine fails a run beside a new input](automatic-quarantine-fails-a-run-beside-a-new-input.md)
+- [Backup and verify miss a source's damaged marks](backup-and-verify-miss-a-sources-damaged-marks.md)
 - [Blocks of two attempts were blamed on the job](blocks-of-two-attempts-are-blamed-on-the-job.md)
 - [Both checks passed a sum of doubles over a `float` field](test-kit-passes-a-sum-of-doubles.md)
+- [CSV was read as other rows than its writer meant](csv-is-read-as-other-rows-than-were-meant.md)
+- [Changes on the command line follows another history](changes-on-the-command-line-follows-another-history.md)
+- [Changing an Iceberg sink lost all its tags](changing-an-iceberg-sink-loses-all-its-tags.md)
 - [Clean-up deleted a file that had replaced an accepted one](a-same-size-rewrite-of-an-inbox-file-is-deleted.md)
 - [Clean-up filled the disk with its own archive of ids](clean-up-fills-the-disk-and-then-cannot-free-it.md)
 - [Clean-up followed a link that was swapped in](clean-up-follows-a-link-that-is-swapped-in.md)
 - [Clean-up freed nothing with a top folder on another disk](clean-up-never-works-with-a-top-folder-on-another-disk.md)
 - [Code that define made kept stale rows](code-made-in-define-keeps-stale-rows.md)
+- [Compacted tombstones went unnoticed after a load or a new retention](compacted-tombstones-go-unnoticed-after-a-load-or-a-new-retention.md)
 - [Compaction between runs filled the disk for good](idle-compaction-fills-the-disk-for-good.md)
 - [Copies of one page exhausted the heap](copies-of-one-page-exhaust-the-heap.md)
+- [Copying a shared map quarantined a sound record](copying-a-shared-map-quarantines-a-sound-record.md)
 - [Crafted Parquet files passed by their charge](parquet-pages-pass-by-their-charge.md)
+- [Deletes that were compacted away stayed in the input](kafka-deletes-that-were-compacted-away-stay-in-the-input.md)
+- [Deploying a job twice hid its hold](deploying-a-job-twice-hides-its-hold.md)
 - [Each path in the inbox had all processes scanned](many-inbox-paths-scan-all-processes-for-each.md)
 - [Each poison record leaks a copy of the job](each-poison-record-leaks-a-copy-of-the-job.md)
 - [Executors with other settings published wrong rows](executors-with-other-settings-publish-wrong-rows.md)
 - [Files that a costly map read for each value hid a step's new file](files-that-a-costly-map-reads-for-each-value-hide-a-steps-new-file.md)
+- [Flattened events kept deleted rows](flattened-debezium-events-keep-deleted-rows.md)
 - [Garbled chunks replaced a good page](garbled-chunks-replace-a-good-page.md)
 - [Half of a gzip page replaced a good one](half-of-a-gzip-page-replaces-a-good-one.md)
+- [Hex was decoded as Base64](debeziums-hex-is-decoded-as-base64.md)
 - [Hive-style folders lost their partition columns](hive-folders-lose-their-partition-columns.md)
+- [Idle connections without a token stopped a server](idle-connections-without-a-token-stop-a-server.md)
 - [In a container, the inbox missed a writer on the host](inbox-in-a-container-loses-the-hosts-writer.md)
 - [Input checks keep retired jobs in the heap](input-checks-keep-retired-jobs-in-the-heap.md)
 - [Links into the inbox reversed a batch](links-into-the-inbox-reverse-a-batch.md)
@@ -371,14 +570,20 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Many pending lines blinded the guard of a snapshot](many-pending-lines-blind-the-snapshot-guard.md)
 - [Many query parameters exhausted the heap](many-query-parameters-exhaust-the-heap.md)
 - [Merged decimals differed from a rerun](merged-decimals-differ-from-a-rerun.md)
+- [Ninety tables stopped the OpenSearch sink](ninety-tables-stop-the-opensearch-sink.md)
+- [Odd keys on S3 were left out of a batch](odd-keys-on-s3-are-left-out.md)
 - [Of two exports that overlapped, one published part of a table](export-is-confirmed-without-its-files.md)
+- [Older Iceberg tags matched no filter after a new field](an-older-iceberg-tag-matches-no-filter-after-a-new-field.md)
 - [On Java 24, a value inside a JDK object mixes rows](on-java-24-a-value-inside-a-jdk-object-mixes-rows.md)
 - [One damaged file could take many full runs to mend](one-damaged-file-takes-many-full-runs-to-mend.md)
 - [One damaged file left many kept versions unreadable for good](a-damaged-derived-file-leaves-kept-versions-unreadable.md)
 - [One failed listing broke `cancel` until the server restarted](a-failed-listing-breaks-cancel-for-good.md)
 - [One failed load hid the live job for the rest of a build](one-failed-load-hides-the-live-job.md)
 - [One failed open hid a stale revisit](one-failed-open-hides-a-stale-revisit.md)
+- [One failed open makes a restore drop all tables](one-failed-open-makes-a-restore-drop-all-tables.md)
 - [One job's library changes another job's time zone](library-changes-the-live-jobs-time-zone.md)
+- [One long URL stopped the PostgreSQL sink of a large table](one-long-url-stops-the-postgres-sink-of-a-large-table.md)
+- [One long key stopped the PostgreSQL sink in a database that publishes](one-long-key-stops-the-postgres-sink-in-a-database-that-publishes.md)
 - [One long number in a key kept a core busy](long-number-in-a-key-hangs-a-server.md)
 - [One lost executor failed a sound deployment for good](lost-executor-fails-a-sound-deployment.md)
 - [One poison record held all uploads during a sound batch's calls](one-poison-record-holds-all-uploads-for-a-sound-batchs-calls.md)
@@ -386,39 +591,66 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [One unreadable derived file stopped every backup](an-unreadable-derived-file-stops-every-backup.md)
 - [One variable from the map made runs full under a scheduler](one-variable-from-the-map-makes-runs-full-under-a-scheduler.md)
 - [One version from a fast clock stopped `--keep-for`](a-version-from-a-fast-clock-stops-keep-for.md)
+- [One worker with a newer Java fails a sound deployment](one-worker-with-a-newer-java-fails-a-sound-deployment.md)
+- [One worker's full scratch disk drops an archive's pages](one-workers-full-scratch-disk-drops-an-archives-pages.md)
+- [One worker's full scratch disk refuses sound batches for good](one-workers-full-scratch-disk-refuses-sound-batches-for-good.md)
+- [OpenSearch found a deleted key by its id](opensearch-finds-a-deleted-key-by-its-id.md)
+- [OpenSearch lost rows for good under an async translog](opensearch-loses-rows-for-good-under-an-async-translog.md)
 - [Ordinary Parquet files exhausted a server's heap](parquet-uploads-exhaust-the-servers-heap.md)
 - [Other look-ups in the variables still made every run full](other-look-ups-in-the-variables-still-make-every-run-full.md)
+- [Other records passed for a repeat if an inbox path was missing](other-records-pass-for-a-repeat-if-an-inbox-path-is-missing.md)
 - [Other users could read an executor's cache](other-users-can-read-an-executors-cache.md)
 - [Over TLS, a client did not wait for a server behind a forwarder](tls-client-gives-up-behind-a-port-forwarder.md)
 - [Overlapping runs starved a deployment](overlapping-runs-starve-a-deployment.md)
 - [Parquet files that were joined, or whose footer had a flipped name, lost rows](joined-parquet-files-lose-rows.md)
 - [Parquet in Spark's legacy calendar shifted dates](parquet-of-the-legacy-calendar-shifts-dates.md)
 - [Parquet of an early Spark 2 still shifted dates](parquet-of-spark-before-2-4-6-shifts-dates.md)
+- [Parquet that named a column twice was called corrupt](parquet-that-names-a-column-twice-is-called-corrupt.md)
 - [Parquet was refused for an undeclared nested field](parquet-refused-for-an-undeclared-nested-field.md)
 - [Parquet with a damaged row count lost rows](parquet-with-a-damaged-row-count-loses-rows.md)
+- [Parquet's floats merged keys, and its times kept their writer's unit](parquet-floats-merge-keys-and-times-keep-their-unit.md)
 - [Part of an export, sent as a snapshot, deleted 87% of the input unconfirmed](snapshot-of-part-of-an-export-deletes-unconfirmed.md)
 - [Partition folders that start with `_` gave an empty batch](underscore-partition-folders-give-an-empty-batch.md)
 - [Passing read errors ended a deployment](passing-read-errors-end-a-deployment.md)
+- [PostgreSQL kept old floats](postgres-keeps-old-floats-under-extra-float-digits-0.md)
+- [PostgreSQL lost rows whose keys it cannot tell apart](postgres-loses-rows-whose-keys-it-cannot-tell-apart.md)
+- [Published totals skipped their record's constructor](published-totals-skip-their-records-constructor.md)
+- [Python cannot send an infinite float](python-cannot-send-an-infinite-float.md)
+- [Python takes a gateway's error for a refusal](python-takes-a-gateways-error-for-a-refusal.md)
+- [Python's `get` returns another key's rows](pythons-get-returns-another-keys-rows.md)
+- [Python's `run` gives up on a long run](pythons-run-gives-up-on-a-long-run.md)
+- [Python's `submit` takes a table's dead files](pythons-submit-takes-a-tables-dead-files.md)
+- [Python's named follower loses its first step](pythons-named-follower-loses-its-first-step.md)
 - [Regular keys in a map made a table unreadable](map-keys-make-a-table-unreadable.md)
 - [Replacing workers by the runbook lost the store](replacing-workers-by-the-runbook-loses-the-store.md)
 - [Requests and file names were taken for something else](requests-and-names-are-taken-for-something-else.md)
+- [Reserved field names stopped the sinks without advice](reserved-field-names-stop-the-sinks.md)
 - [Reused executor ids made runs fail on a healthy cluster](reused-executor-ids-make-runs-fail.md)
+- [Revisits exhausted the heap below the backlog's limit](revisits-exhaust-the-heap-below-the-backlogs-limit.md)
 - [Rows that a log's handler fed stayed stale](deploy-keeps-stale-rows-fed-by-a-log-handler.md)
 - [Rows that shared many arrays had a sound record quarantined](rows-that-share-many-arrays-quarantine-a-sound-record.md)
+- [Rows whose keys were shifted were lost](debezium-loses-rows-whose-keys-are-shifted-or-swapped.md)
 - [Runs on the store starved a deployment](runs-on-the-store-starve-a-deployment.md)
 - [Semicolons in a path exhausted the heap](semicolons-in-a-path-exhaust-the-heap.md)
 - [Slices of a reused buffer had a sound record quarantined](slices-of-a-reused-buffer-quarantine-a-sound-record.md)
 - [Slices of one array had a sound record quarantined](slices-of-one-array-quarantine-a-sound-record.md)
 - [Snappy stayed broken after a full temporary folder](snappy-stays-broken-after-a-full-temporary-folder.md)
+- [Some cells and names of sound CSV were misread](csv-cells-and-names-are-misread.md)
 - [Some pages were decoded unlike a browser does](warc-page-is-decoded-unlike-a-browser.md)
+- [Source sync succeeds while finished files wait](source-sync-succeeds-while-finished-files-wait.md)
 - [Spark's interrupt spoils an executor's classes](killed-attempt-spoils-executor-and-wrong-rows-are-published.md)
 - [Spooled files that a costly map had read made every run full](spooled-files-that-a-costly-map-has-read-make-every-run-full.md)
 - [Swapped values mixed rows without a warning](swapped-values-mix-rows-without-warning.md)
+- [Tasks carried a sink's password in the clear](tasks-carry-a-sinks-password-in-the-clear.md)
+- [The Iceberg sink overwrote a user's tag](the-iceberg-sink-overwrites-a-users-tag.md)
+- [The Iceberg sink removed a tag that was made during a step](the-iceberg-sink-removes-a-users-tag-that-was-made-during-a-step.md)
 - [The Java client could ask for another key, or deliver damaged changes](the-client-alters-keys-and-changes.md)
 - [The answer to a `HEAD`, an `OPTIONS` or a `POST` emptied or deleted a page](answer-to-a-head-request-empties-a-page.md)
 - [The answer to a `POST` replaced a page, if its request was not next to it](a-post-that-is-apart-from-its-response-replaces-a-page.md)
 - [The check for refilled lists exceeded a record's budget](the-check-for-refilled-lists-exceeds-a-records-budget.md)
+- [The checks of a store's identity made a slow writer lose more races](identity-checks-make-a-slow-writer-lose-more-races.md)
 - [The client took any JSON for an acknowledgement](submit-believes-any-json-answer.md)
+- [The clients leave a server on a slow link](the-clients-leave-a-server-on-a-slow-link.md)
 - [The column names of Parquet uploads stayed in the heap](parquet-column-names-stay-in-the-heap.md)
 - [The console counted changed rows as removed](the-console-shows-changed-rows-as-removed.md)
 - [The console said "Cancelled" of a run that had published](the-console-says-cancelled-of-a-run-that-published.md)
@@ -426,12 +658,19 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [The console's link for the optional key "null" led to the absent key](the-consoles-link-misses-the-key-null.md)
 - [The first run on an earlier release's store forgot what to keep](the-first-run-on-an-earlier-releases-store-forgets-its-keep.md)
 - [The folder of a Delta Lake table brought back deleted rows](a-delta-lake-folder-brings-back-deleted-rows.md)
+- [The greatest date stopped the PostgreSQL sink](the-greatest-date-stops-the-postgres-sink.md)
+- [The guard refuses Saxon and Lucene 8 for its own paths](the-guard-refuses-saxon-and-lucene-8-for-its-own-paths.md)
+- [The guide's wait for a held deployment never ended](the-guides-wait-for-a-deployment-never-ends-if-a-check-holds-it.md)
 - [The inbox missed a writer in a container](inbox-misses-a-writer-in-a-container.md)
 - [The inbox took a file that another user was writing](inbox-takes-a-file-that-another-user-is-writing.md)
 - [The inbox was not known under a short URL](hdfs-inbox-under-a-short-url-takes-an-open-file.md)
 - [The launcher replaced a missing store with an empty one](the-launcher-replaces-a-missing-store-with-an-empty-one.md)
+- [The leader obeyed an old copy of a call between servers](the-leader-obeys-an-old-copy-of-a-call-between-servers.md)
+- [The live job deleted the answers that a build had paid for](the-live-job-deletes-the-answers-that-a-build-has-paid-for.md)
+- [The loss of the batch log's newest entry dropped its batch unnoticed](a-lost-newest-log-entry-drops-a-batch-unnoticed.md)
 - [The millisecond clock kept stale rows](deploy-keeps-stale-rows-of-the-millisecond-clock.md)
 - [The old code's tables were served while the new job was called live](deploy-during-first-run-is-never-built.md)
+- [The old store confirms batches after a restore](the-old-store-confirms-batches-after-a-restore.md)
 - [The printed `quarantine` command removes the fixed page](quarantine-removes-the-fixed-page.md)
 - [The probe for `PATH` ran the job's comparator](the-probe-for-path-runs-the-jobs-comparator.md)
 - [The quarantines of a failed run took effect](a-build-applies-a-void-quarantine.md)
@@ -441,25 +680,38 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [The resolver of a held `Transformer` mixes rows (open)](a-resolver-of-a-held-transformer-mixes-rows.md)
 - [The run of a replay expired the version of its rollback](the-run-of-a-replay-expires-the-version-of-its-rollback.md)
 - [The runbook's restore let a running producer get ahead](a-restore-lets-a-producer-get-ahead.md)
+- [The sampled check let an unchanged record stop all runs](the-sampled-check-lets-an-unchanged-record-stop-all-runs.md)
+- [The test kit gives one costly map the answers of another](the-test-kit-gives-one-costly-map-the-answers-of-another.md)
 - [The way back to an expired version discarded quarantined records](the-way-back-to-an-expired-version-discards-quarantined-records.md)
+- [Thirteen branches in a row stopped all runs](thirteen-branches-in-a-row-stop-all-runs.md)
 - [Three unrelated kills quarantine a sound record](three-unrelated-kills-quarantine-a-sound-record.md)
 - [Tiny header fields without a token exhausted the heap](tiny-headers-without-a-token-exhaust-the-heap.md)
 - [Too long a job was accepted, and never ran](too-long-a-job-is-accepted-and-never-runs.md)
 - [Trailers without a token exhausted the heap](trailers-without-a-token-exhaust-the-heap.md)
+- [Two approvals of a deployment cancelled each other](two-approvals-of-a-deployment-cancel-each-other.md)
 - [Two backups into one folder spoiled the one that had succeeded](two-backups-into-one-folder-spoil-the-first.md)
 - [Two builds that differed in a plug-in deployed the old one](two-builds-that-differ-in-a-plug-in-deploy-the-old-one.md)
 - [Two dots after a link dropped a file of a batch, or named another store](dot-dot-after-a-link-drops-a-file-of-a-batch.md)
 - [Two dots after a link in `HADOOP_CONF_DIR` named another cluster](dot-dot-after-a-link-names-another-hdfs.md)
 - [Two dots after a link that led nowhere named another store](dot-dot-after-a-dead-link-names-another-store.md)
 - [Two fields of one name lost a column](two-fields-of-one-name-lose-a-column.md)
+- [Two readers of a result with its own codec stopped all runs](two-readers-of-a-result-with-its-own-codec-stop-all-runs.md)
+- [Two sinks that loaded at once shared one alias](two-sinks-that-load-at-once-share-one-opensearch-alias.md)
+- [Two table sources on one input cannot be reloaded](two-table-sources-on-one-input-cannot-be-reloaded.md)
 - [URLs that are not UTF-8 shared one key](warc-urls-that-are-not-utf8-share-a-key.md)
 - [Unpacking a release over the last one mixed their classes](an-upgrade-in-place-mixes-two-releases.md)
 - [Unpaired surrogates merged two input keys](unpaired-surrogates-merge-two-input-keys.md)
 - [Upgraded servers beside old workers never published](upgraded-servers-beside-old-workers-never-publish.md)
 - [Uploads within the documented limits exhausted the heap](uploads-within-the-documented-limits-exhaust-the-heap.md)
+- [Upserts delete a live decimal key](upserts-delete-a-live-decimal-key.md)
+- [Upserts delete every key for a new field](upserts-delete-every-key-for-a-new-field.md)
+- [Verify passes a backup that cannot be restored](verify-passes-a-backup-that-cannot-be-restored.md)
+- [Verify passes a backup that has lost a source's position](verify-passes-a-backup-that-has-lost-a-sources-position.md)
+- [With `--every now`, a mistake could not be undone after seconds](with-every-now-a-mistake-cannot-be-undone-after-seconds.md)
 - [Without Perl, the inbox missed a writer on the host](inbox-in-a-container-without-perl-loses-the-hosts-writer.md)
 - [`--keep-answers` failed where only the servers had the key](keep-answers-fails-where-only-the-servers-have-the-key.md)
 - [`JobCheck` trusted a row's own `equals`](job-check-trusts-a-rows-own-equals.md)
+- [`ReducerCheck` fails a sound reducer that checks its count](reducer-check-fails-a-sound-reducer-that-checks-its-count.md)
 - [`ReducerCheck` passed a lawless reducer](reducer-check-passes-a-lawless-reducer.md)
 - [`backup` succeeded on damaged data](backup-succeeds-on-damaged-data.md)
 - [`bytes_written` let a writer read kept input](bytes-written-lets-a-writer-read-kept-input.md)
@@ -472,7 +724,10 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [`get` could not find the key "null"](get-cannot-find-the-key-null.md)
 - [`init` failed for a job whose `define` kept a port](init-fails-for-a-job-whose-define-keeps-a-port.md)
 - [`node` restarted the servers that a restore had stopped](node-restarts-the-servers-that-a-restore-has-stopped.md)
+- [`rowsAtLeast` is older than a known version](rows-at-least-is-older-than-a-known-version.md)
 - [`submit` called a sound batch bad if a deployment came between its files and its commit](submit-calls-a-sound-batch-bad-if-a-deploy-comes-between.md)
+- [`submit` crashed the JVM on its class archive](submit-crashes-on-its-class-archive.md)
+- [`submit` needed rights above its prefix](submit-needs-rights-above-its-prefix.md)
 - [`tryFlatMap` gives every row the last contents of a refilled list (open)](try-flat-map-gives-every-row-the-last-contents-of-a-refilled-buffer.md)
 - [`tryFlatMap` gives every row the last contents of a reused map (open)](try-flat-map-gives-every-row-the-last-contents-of-a-reused-map.md)
 - [`tryFlatMap` lost rows of a parallel stream](try-flat-map-loses-rows-of-a-parallel-stream.md)

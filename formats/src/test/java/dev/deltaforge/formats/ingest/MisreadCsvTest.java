@@ -1,5 +1,6 @@
 package dev.deltaforge.formats.ingest;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.deltaforge.errors.ErrorCode.BAD_INPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -104,6 +105,20 @@ class MisreadCsvTest extends SiteTest {
     site.submit("south.csv");
     site.submit(snapshot, "in");
     assertThat(site.records()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a row of totals becomes a record", withExceptions = AssertionError.class)
+  void aRowOfTotalsIsRefused() throws IOException {
+    save("a.csv", "id,note,n~a,x,1~b,y,2~Total,,3~");
+    assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "a.csv");
+  }
+
+  @Test
+  @ExpectedToFail(value = "it passes for a title", withExceptions = AssertionError.class)
+  void aRecordAboveABlankRowAndTheHeaderIsRefused() throws IOException {
+    save("a.csv", "a,1~,~id,n~z,2~");
+    assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "a.csv");
   }
 
   private void save(String name, String text) throws IOException {
