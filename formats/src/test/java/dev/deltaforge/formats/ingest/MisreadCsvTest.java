@@ -1,6 +1,5 @@
 package dev.deltaforge.formats.ingest;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.deltaforge.errors.ErrorCode.BAD_INPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files that parse as CSV, but may mean other rows. */
 class MisreadCsvTest extends SiteTest {
