@@ -6,8 +6,8 @@
 
 **Cause.** Results that could not be copied were passed on from inside a second call of the function.
 
-**Fix.** They are held as they are, and watched. If the function changes one, each is made again by a call that ends right after it. See [exact rows](../exact-rows.md).
+**Fix.** They are held as they are, and watched. In doubt, they are made again on another thread. See [exact rows](../exact-rows.md).
 
 **Test.** `SharedRowsTest.noLaterStepRunsInsideATriedFunction`.
 
-**Cost.** All results of a call are in memory, as in 0.2.0, and the watch holds a second copy of their arrays. A function that refills an unknown object takes quadratic time.
+**Cost.** Each result that is made again passes between two threads.

@@ -97,11 +97,14 @@ public final class RowCopier {
     }
   }
 
-  /** Returns whether a thread with this stack is copying or watching a row. Allocates nothing. */
+  /**
+   * Returns whether a thread with this stack copies, watches or awaits a row. Allocates nothing.
+   */
   public static boolean isAtWorkIn(StackTraceElement[] stack) {
     for (StackTraceElement frame : stack) {
       if (frame.getClassName().equals(RowCopier.class.getName())
-          || frame.getClassName().equals(RowWatch.class.getName())) {
+          || frame.getClassName().equals(RowWatch.class.getName())
+          || frame.getClassName().equals(Turn.class.getName())) {
         return true;
       }
     }
@@ -173,7 +176,7 @@ public final class RowCopier {
     } else if (type.kind() == Kind.FINAL && twins == null) {
       Object[] parts = type.partsOf(value);
       spend(value, (long) ELEMENT_BYTES * parts.length);
-      return copyEach(parts, depth) ? copyOther(value) : value;
+      return hasMutable(parts) || copyEach(parts, depth) ? copyOther(value) : value;
     } else if ((type.kind() == Kind.UNKNOWN || type.kind() == Kind.FINAL) && !hasStandIn(value)) {
       return copyOther(value);
     } else if (value instanceof Record) {
@@ -192,6 +195,16 @@ public final class RowCopier {
       return bits.clone();
     }
     return copyArray(value, depth);
+  }
+
+  /** Spares the copy of a large part of an object that cannot be copied anyway. */
+  private static boolean hasMutable(Object[] parts) {
+    for (Object part : parts) {
+      if (part != null && RowClass.of(part.getClass()).kind() == Kind.MUTABLE) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Types that cross modules declare their collections by these interfaces. */

@@ -11,6 +11,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -18,7 +21,7 @@ import java.util.concurrent.atomic.AtomicReference;
  * state of each object that they reach, once, however many rows reach it. Not thread-safe.
  *
  * <p>Most of the JDK's classes hide their fields. Those are known by their elements, or else by
- * their text and hash code.
+ * their text and hash code. A {@linkplain #bounded bounded} watch gives up instead of guessing.
  */
 public final class RowWatch {
   /** How many values it compares again for each further row, and how many it can save up for. */
@@ -29,10 +32,37 @@ public final class RowWatch {
   /** So many primitives are compared in the time of one value. */
   private static final int PRIMITIVES_A_LOOK = 128;
 
+  /** How many values a bounded watch notes. */
+  private static final long MOST_NOTES = 1 << 17;
+
+  /** To note an object takes the time of so many values. */
+  private static final int NOTES_AN_OBJECT = 32;
+
+  /** Their text is all of their state. */
+  private static final Set<Class<?>> SHOWN_BY_TEXT =
+      Set.of(StringBuilder.class, StringBuffer.class, AtomicInteger.class, AtomicLong.class);
+
   private final IdentityHashMap<Object, Noted> noted = new IdentityHashMap<>();
   private long looksLeft = MOST_LOOKS;
   private long rows;
   private Object changed;
+  private final boolean isBounded;
+  private long notesLeft = MOST_NOTES;
+  private boolean hasGivenUp;
+
+  private RowWatch(boolean isBounded) {
+    this.isBounded = isBounded;
+  }
+
+  /** Returns a watch for rows that cannot be made again. It walks all that they reach. */
+  public static RowWatch unbounded() {
+    return new RowWatch(false);
+  }
+
+  /** Returns a watch that gives up on rows that reach too much, or an object with hidden state. */
+  public static RowWatch bounded() {
+    return new RowWatch(true);
+  }
 
   private static final class Noted {
     final Object state;
@@ -46,21 +76,31 @@ public final class RowWatch {
   }
 
   /**
-   * Watches a row from now on. What earlier rows have reached is compared again, as far as time
-   * allows, since a change may be undone before the end.
+   * Watches a row from now on. What earlier rows have reached is compared again, since a change may be undone before the end.
    */
   public void add(Object row) {
+    if (hasDoubts()) {
+      return;
+    }
     rows++;
     looksLeft = Math.min(MOST_LOOKS, looksLeft + LOOKS_A_ROW);
     Queue<Object> reached = new ArrayDeque<>();
     addMutable(new Object[] {row}, reached);
-    for (Object value; changed == null && (value = reached.poll()) != null; ) {
+    for (Object value; !hasDoubts() && (value = reached.poll()) != null; ) {
       Noted known = noted.get(value);
       if (known == null) {
+        notesLeft -= NOTES_AN_OBJECT + sizeOf(value);
+        if (isBounded && notesLeft < 0) {
+          hasGivenUp = true;
+          return;
+        }
         known = note(value);
         noted.put(value, known);
-      } else if (known.lastRow == rows || known.looks > looksLeft) {
+      } else if (known.lastRow == rows) {
         continue;
+      } else if (known.looks > looksLeft) {
+        hasGivenUp = true;
+        return;
       } else {
         looksLeft -= known.looks;
         compare(value, known);
@@ -78,6 +118,33 @@ public final class RowWatch {
     return Optional.ofNullable(changed).map(value -> value.getClass().getTypeName());
   }
 
+  /** Returns whether it has seen a change so far, or has given up. */
+  public boolean hasDoubts() {
+    return hasGivenUp || changed != null;
+  }
+
+  /** Returns whether each row is still as it was when it was added. */
+  public boolean vouchesForAll() {
+    return !hasDoubts() && changed().isEmpty();
+  }
+
+  private static long sizeOf(Object value) {
+    try {
+      if (value.getClass().isArray()) {
+        return Array.getLength(value) / (isArrayOfPrimitives(value) ? PRIMITIVES_A_LOOK : 1);
+      } else if (!RowClass.of(value.getClass()).hidesFields()) {
+        return 0;
+      } else if (value instanceof Collection<?> all) {
+        return all.size();
+      } else if (value instanceof Map<?, ?> map) {
+        return 2L * map.size();
+      }
+      return value instanceof CharSequence text ? text.length() / PRIMITIVES_A_LOOK : 0;
+    } catch (RuntimeException ofStaleView) {
+      return 0;
+    }
+  }
+
   private static void addMutable(Object[] parts, Queue<Object> reached) {
     for (Object part : parts) {
       if (part != null && !isImmutable(part)) {
@@ -86,7 +153,7 @@ public final class RowWatch {
     }
   }
 
-  private static Noted note(Object value) {
+  private Noted note(Object value) {
     if (!isArrayOfPrimitives(value)) {
       Object[] parts = partsOf(value);
       int text = value instanceof CharSequence chars ? chars.length() / PRIMITIVES_A_LOOK : 0;
@@ -117,7 +184,7 @@ public final class RowWatch {
     return same;
   }
 
-  private static Object[] partsOf(Object value) {
+  private Object[] partsOf(Object value) {
     RowClass type = RowClass.of(value.getClass());
     if (value instanceof Object[] array) {
       return array.clone();
@@ -137,7 +204,7 @@ public final class RowWatch {
     return parts.toArray();
   }
 
-  private static void addShown(Object value, List<Object> parts) {
+  private void addShown(Object value, List<Object> parts) {
     if (value instanceof Collection<?> all) {
       all.forEach(element -> addElement(element, parts));
     } else if (value instanceof Map<?, ?> map) {
@@ -148,6 +215,8 @@ public final class RowWatch {
       parts.add(maybe.orElse(null));
     } else if (value instanceof AtomicReference<?> reference) {
       parts.add(reference.get());
+    } else if (isBounded && !SHOWN_BY_TEXT.contains(value.getClass())) {
+      hasGivenUp = true;
     } else {
       parts.add(value.toString());
       parts.add(value.hashCode());

@@ -84,7 +84,7 @@ final class Fork<T> implements Sink<T> {
 
   /** Gives all consumers the same object, for as long as none changes it. */
   private static <T> void share(T row, long weight, List<Sink<T>> consumers) {
-    RowWatch watch = new RowWatch();
+    RowWatch watch = RowWatch.unbounded();
     watch.add(row);
     for (Sink<T> consumer : consumers) {
       watch.changed().ifPresent(Fork::refuse);

@@ -20,6 +20,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,6 +47,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -681,7 +683,7 @@ class SharedRowsTest {
   }
 
   @Test
-  void aResultThatCanBeNeitherHeldNorMadeAgainIsRefusedByName() {
+  void aTriedFunctionMayWipeAResultOnItsWayOut() {
     BiConsumer<Text, Consumer<Bean>> wipe =
         (text, out) -> {
           Bean bean = new Bean("a");
@@ -692,40 +694,153 @@ class SharedRowsTest {
           }
         };
 
-    assertThatThrownBy(
-            () ->
-                lines(
-                    texts ->
-                        texts
-                            .tryFlatMap(Bean.class, wipe)
-                            .results()
-                            .map(Line.class, bean -> new Line(bean.word))))
-        .isNotInstanceOf(PoisonRecordException.class)
-        .hasMessageContainingAll("tryFlatMap", "Bean");
+    assertThat(tried(Bean.class, wipe, bean -> bean.word)).containsExactly("a");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the watch has no time to compare a huge array for each result",
-      withExceptions = AssertionError.class)
-  void aTriedFunctionMayUndoItsChangeToAHugeArrayThatManyResultsHold() {
-    BiConsumer<Text, Consumer<byte[]>> blink =
-        (text, out) -> {
-          byte[] pixels = new byte[20 << 20];
-          for (int i = 0; i < 40; i++) {
-            pixels[0] = (byte) (i == 30 ? 1 : 0);
-            out.accept(pixels);
-          }
-        };
+  void aTriedFunctionWhoseResultsStayAsTheyAreIsNotRepeated() {
+    BiConsumer<Scanner, Consumer<Box>> useUp =
+        (words, out) -> words.forEachRemaining(word -> out.accept(Holder.UNKNOWN_CLASS.of(word)));
 
     assertThat(
             lines(
                 texts ->
-                    texts
-                        .tryFlatMap(byte[].class, blink)
-                        .results()
-                        .map(Line.class, pixels -> new Line("" + pixels[0]))))
-        .containsOnlyOnce("1");
+                    read(
+                        texts
+                            .map(Scanner.class, text -> new Scanner("a b"))
+                            .tryFlatMap(Box.class, useUp)
+                            .results())))
+        .containsExactlyInAnyOrder("a", "b");
+  }
+
+  @Test
+  void aTriedFunctionMayRefillAnObjectThatHidesItsState() {
+    BiConsumer<Text, Consumer<CRC32>> sums =
+        (text, out) -> {
+          CRC32 sum = new CRC32();
+          for (String word : text.words()) {
+            sum.reset();
+            sum.update(word.charAt(0));
+            out.accept(sum);
+          }
+        };
+
+    assertThat(tried(CRC32.class, sums, sum -> Long.toHexString(sum.getValue())))
+        .containsExactlyInAnyOrder("e8b7be43", "71beeff9", "6b9df6f");
+  }
+
+  @Test
+  void aResultMayHoldAViewThatMakesItsElementsAnew() {
+    record Pairs(List<List<String>> all) {}
+    BiConsumer<Text, Consumer<Pairs>> pair =
+        (text, out) ->
+            out.accept(
+                new Pairs(
+                    new AbstractList<>() {
+                      @Override
+                      public List<String> get(int i) {
+                        return text.words().subList(i, i + 2);
+                      }
+
+                      @Override
+                      public int size() {
+                        return text.words().size() - 1;
+                      }
+                    }));
+
+    assertThat(tried(Pairs.class, pair, pairs -> "" + pairs.all()))
+        .containsExactly("[[a, b], [b, c]]");
+  }
+
+  @Test
+  void manyResultsMayShareACacheThatGrows() {
+    record Token(StringBuilder cache, int place) {}
+    BiConsumer<Text, Consumer<Token>> split =
+        (text, out) -> {
+          StringBuilder cache = new StringBuilder();
+          IntStream.range(0, 11_000).forEach(n -> out.accept(new Token(cache.append('x'), n)));
+        };
+
+    assertThat(tried(Token.class, split, it -> "" + (it.cache().length() - it.place())))
+        .hasSize(11_000)
+        .containsOnly("1");
+  }
+
+  @Test
+  void aLargeModelThatAResultPointsToIsNotWalked() {
+    record Parsed(List<Integer> model) {}
+    AtomicInteger reads = new AtomicInteger();
+    List<Integer> model =
+        new AbstractList<>() {
+          @Override
+          public Integer get(int i) {
+            reads.incrementAndGet();
+            return i;
+          }
+
+          @Override
+          public int size() {
+            return 300_000;
+          }
+        };
+
+    assertThat(
+            tried(
+                Parsed.class,
+                (text, out) -> out.accept(new Parsed(model)),
+                it -> "" + it.model().get(7)))
+        .containsExactly("7");
+    assertThat(reads).hasValueLessThan(1000);
+  }
+
+  @Test
+  void aLockThatASecondCallAndALaterStepShareIsRefusedAndHangsNothing() {
+    CRC32 shared = new CRC32();
+    BiConsumer<Text, Consumer<CRC32>> locked =
+        (text, out) -> {
+          synchronized (shared) {
+            out.accept(shared);
+          }
+        };
+    Function<CRC32, String> show =
+        sum -> {
+          synchronized (shared) {
+            return "" + sum.getValue();
+          }
+        };
+
+    assertThatThrownBy(() -> tried(CRC32.class, locked, show))
+        .isNotInstanceOf(PoisonRecordException.class)
+        .hasMessageContainingAll("tryFlatMap", "lock");
+  }
+
+  @Test
+  void aTriedFunctionMayUndoItsChangeToAHugeArrayThatManyResultsHold() {
+    assertThat(blinking(20 << 20, 40)).containsOnlyOnce("1");
+    assertThat(blinking(4 << 20, 100)).containsOnlyOnce("1");
+  }
+
+  /** Emits one array many times, and once with a change that is then undone. */
+  private static List<String> blinking(int bytes, int results) {
+    BiConsumer<Text, Consumer<byte[]>> blink =
+        (text, out) -> {
+          byte[] pixels = new byte[bytes];
+          for (int i = 0; i < results; i++) {
+            pixels[0] = (byte) (i == results - 10 ? 1 : 0);
+            out.accept(pixels);
+          }
+        };
+    return tried(byte[].class, blink, pixels -> "" + pixels[0]);
+  }
+
+  private static <T> List<String> tried(
+      Class<T> type, BiConsumer<Text, Consumer<T>> function, Function<T, String> show) {
+    return lines(
+        texts ->
+            texts
+                .tryFlatMap(type, function)
+                .results()
+                .map(Line.class, row -> new Line(show.apply(row))));
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -43,15 +44,18 @@ class TotalsTest {
   record Most(String tag, long count) {}
 
   /** Totals that are published once, twice or not at all, with keys of no, one and two fields. */
-  record AllKinds() implements Job {
+  record AllKinds(ToLongFunction<Item> large) implements Job {
+    AllKinds() {
+      this(item -> item.id() << 36);
+    }
+
     @Override
     public void define(Pipeline pipeline) {
       Rows<Item> left = pipeline.input(Input.of("left", Item.class, "id"));
       Rows<Item> items = left.union(pipeline.input(Input.of("right", Item.class, "id")));
       var cells = items.groupBy(Cell.class, item -> new Cell(item.tag(), item.id() % 9));
       Rows<CellCount> counts = cells.totals("counts", CellCount.class);
-      Rows<CellSums> sums =
-          cells.totals("sums", CellSums.class, Item::amount, item -> item.id() << 36);
+      Rows<CellSums> sums = cells.totals("sums", CellSums.class, Item::amount, large);
       Rows<CellCount> unpublished = cells.totals("unpublished", CellCount.class);
       pipeline.output(
           "most",
@@ -90,7 +94,16 @@ class TotalsTest {
   @Test
   void theRowsOfAHotFirstFieldMeetByTheirWholeKeyBeforeTheyGoToTheOwningPartition(
       @TempDir Path folder) {
-    try (JobDriver driver = onEightShards(folder, 64 << 10)) {
+    // In each thousand ids, a cell's first 55 terms overflow a long, and its next 55 cancel them.
+    Job job =
+        new AllKinds(
+            item ->
+                switch ((int) (item.id() % 1000 / (55 * 9))) {
+                  case 0 -> Long.MAX_VALUE - item.id();
+                  case 1 -> Long.MIN_VALUE + 3 * item.id();
+                  default -> item.id();
+                });
+    try (JobDriver driver = onEightShards(job, folder, 64 << 10)) {
       driver.submit("left", items(0, 5000));
       RunReport build = driver.run(Mode.FULL);
       assertThat(rowsInto("counts (hot keys)", build)).isEqualTo(9);
@@ -105,7 +118,7 @@ class TotalsTest {
 
   @Test
   void aTableThatIsKeyedLikeItsReducerNeedsNoStageOfItsOwn(@TempDir Path folder) {
-    try (JobDriver driver = onEightShards(folder, 32 << 20)) {
+    try (JobDriver driver = onEightShards(new AllKinds(), folder, 32 << 20)) {
       driver.submit("left", RandomJob.anyChanges(new Random(1), 200));
 
       assertThat(driver.run(Mode.FULL).stages())
@@ -202,10 +215,10 @@ class TotalsTest {
     }
   }
 
-  private static JobDriver onEightShards(Path folder, long memoryBytes) {
+  private static JobDriver onEightShards(Job job, Path folder, long memoryBytes) {
     Store store = Drivers.newStore(folder, 64);
     var threads = new ThreadRunner(store.storage(), 4, memoryBytes);
-    return new JobDriver(new AllKinds(), store, new ShardsBySize(threads, bytes -> 8));
+    return new JobDriver(job, store, new ShardsBySize(threads, bytes -> 8));
   }
 
   private static List<Change> items(int from, int to) {
