@@ -3,6 +3,7 @@ package dev.deltaforge.engine;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.compaction.Compactor;
+import dev.deltaforge.engine.input.LapsedOrder;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.SampleReport;
 import dev.deltaforge.engine.job.JobCode;
@@ -180,7 +181,14 @@ public final class NextVersion implements AutoCloseable {
             job.identity(),
             result.tables(job.graph()),
             saved);
-    draft.commit(version, result.state(), result.written());
+    State published =
+        LapsedOrder.notedIn(
+            result.state(),
+            job.graph().inputs(),
+            input ->
+                Batch.byInput(run.store().batches(inputVersion, run.store().accepted())).stream()
+                    .anyMatch(batch -> batch.input().equals(input) && !batch.parts().isEmpty()));
+    draft.commit(version, published, result.written());
     return report.withVersionId(version.id());
   }
 

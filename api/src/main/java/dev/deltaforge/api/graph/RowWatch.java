@@ -76,7 +76,8 @@ public final class RowWatch {
   }
 
   /**
-   * Watches a row from now on. What earlier rows have reached is compared again, since a change may be undone before the end.
+   * Watches a row from now on. What earlier rows have reached is compared again, since a change may
+   * be undone before the end.
    */
   public void add(Object row) {
     if (hasDoubts()) {

@@ -37,11 +37,17 @@ public final class OrderSweep {
     State state = result;
     for (String input : pending.operations().keySet()) {
       List<String> fields = fieldsOf(input, pending);
+      state = fields.isEmpty() ? state : LapsedOrder.clearedIn(state, input);
       if (!fields.isEmpty() && hasStamps(input, state)) {
         state = noteOf(input).savedIn(state, swept(input, state, fields.get(fields.size() - 1)));
       }
     }
     return state;
+  }
+
+  /** Returns the field of the last batch that left stamps, if it was ordered. */
+  static Optional<String> savedField(String input, State state) {
+    return noteOf(input).readFrom(state).map(Swept::field).filter(it -> !it.isEmpty());
   }
 
   private static boolean hasStamps(String input, State state) {

@@ -8,6 +8,7 @@ import dev.deltaforge.errors.UnfitJobException;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.State;
 import java.io.Serializable;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -63,6 +64,13 @@ public record PendingInput(
     Map<String, PendingOperations> operations = new HashMap<>();
     byInput.forEach((input, own) -> operations.put(input, PendingOperations.of(own)));
     return new PendingInput(parts, replaced, superseded, operations, Optional.empty());
+  }
+
+  /** Returns these lines as they apply to a state, which may have a {@link LapsedOrder}. */
+  public PendingInput after(State state) {
+    Map<String, PendingOperations> all = new HashMap<>(operations);
+    all.replaceAll((input, own) -> LapsedOrder.isDue(input, state) ? own.droppingValues() : own);
+    return new PendingInput(parts, replaced, superseded, all, share);
   }
 
   public PendingInput mapping(MapShare only) {
@@ -220,6 +228,14 @@ public record PendingInput(
         parts += batch.parts().size();
       }
       return new PendingOperations(snapshots, marks, orders, OrderEvent.in(batches), stamped);
+    }
+
+    private PendingOperations droppingValues() {
+      List<OrderEvent> events = new ArrayList<>(orderEvents);
+      if (!events.isEmpty()) {
+        events.add(0, new OrderEvent.Field(events.get(0).partsBefore(), ""));
+      }
+      return new PendingOperations(snapshots, marks, orders, events, stampedParts);
     }
 
     /** Returns how many parts come before the last snapshot, which supersedes them. */

@@ -36,9 +36,10 @@ record InputKeys(Store store, String input, Shape.Struct shape) {
    */
   Contents after(Version head, List<Batch> batches) {
     PendingRollback rollback = PendingRollback.of(batches);
-    PendingInput pending = PendingInput.of(rollback.later());
+    State state = store.state(rollback.toVersion().orElse(head.number()));
+    PendingInput pending = PendingInput.of(rollback.later()).after(state);
     return new Contents(
-        store.state(rollback.toVersion().orElse(head.number())),
+        state,
         pending.allParts(input),
         pending.operations().getOrDefault(input, PendingInput.PendingOperations.EMPTY));
   }

@@ -94,7 +94,11 @@ final class SnapshotGuard implements Precondition {
     Loss loss = guard.measure(before, snapshot);
     if (!loss.isOverHalf() && newer.isPresent()) {
 
-      newer.get().check(before.state(), PendingInput.of(PendingRollback.of(pending).later()));
+      newer
+          .get()
+          .check(
+              before.state(),
+              PendingInput.of(PendingRollback.of(pending).later()).after(before.state()));
     }
     return loss;
   }

@@ -184,7 +184,8 @@ public record Quarantines(Store store, JobCode job) {
             (head, batches) -> {
               PendingRollback pending = PendingRollback.of(batches);
               State base = store.state(pending.toVersion().orElse(head.number()));
-              return new KeyLookup(store, input, base, PendingInput.of(pending.later()), keys);
+              return new KeyLookup(
+                  store, input, base, PendingInput.of(pending.later()).after(base), keys);
             });
     List<Operation.Revision> records = new ArrayList<>();
     for (RecordKey key : keys) {
@@ -206,7 +207,8 @@ public record Quarantines(Store store, JobCode job) {
             (head, batches) -> {
               PendingRollback pending = PendingRollback.of(batches);
               State base = store.state(pending.toVersion().orElse(head.number()));
-              return KeyLookup.withHash(store, input, base, PendingInput.of(pending.later()), hash);
+              return KeyLookup.withHash(
+                  store, input, base, PendingInput.of(pending.later()).after(base), hash);
             })
         .orElseThrow(
             () ->

@@ -514,6 +514,34 @@ class OrderedInputTest {
     assertThat(published()).hasSize(2).allMatch(it -> it.contains("new"));
   }
 
+  @Test
+  void valuesAreDroppedOnceIfTheirOrderReturnsWithoutABatchInBetween() {
+    site.deployOrdered(ROW, "at");
+    site.submit("{'id':1,'v':'a','at':9000}", "{'id':2,'deleted':true,'at':9000}");
+    site.run();
+    site.deploy(ROW);
+    site.deployOrdered(ROW, "at");
+
+    site.submit("{'id':1,'v':'new','at':2}");
+    assertThat(published()).containsExactly("{'id':1,'v':'new'}");
+
+    site.deployOrdered(ROW, "at");
+    site.submit("{'id':1,'v':'late','at':1}", "{'id':2,'v':'new','at':2}");
+    assertThat(published()).containsExactly("{'id':1,'v':'new'}", "{'id':2,'v':'new'}");
+  }
+
+  @Test
+  void anOrderThatReturnsMayHaveAnotherKind() {
+    site.deployOrdered(ROW, "at");
+    site.submit(AT_A_NUMBER);
+    site.run();
+    site.deploy(ROW);
+    site.deployOrdered(ROW, "at");
+
+    site.submit(AT_A_TIME);
+    assertThat(published()).containsExactly("{'id':1,'v':'new'}");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"java.time.Instant", "String"})
   void recordsFromBeforeTheOrderSetItsKind(String type) {
