@@ -68,8 +68,20 @@ public record PendingInput(
 
   /** Returns these lines as they apply to a state, which may have a {@link LapsedOrder}. */
   public PendingInput after(State state) {
+    PendingInput all = this;
+    for (var own : operations.entrySet()) {
+      all = own.getValue().orderEvents().isEmpty() ? all : all.withBatchFor(own.getKey(), state);
+    }
+    return all;
+  }
+
+  /** As {@link #after}, for one input that has a batch or is about to get one. */
+  public PendingInput withBatchFor(String input, State state) {
+    if (!LapsedOrder.isDue(input, state)) {
+      return this;
+    }
     Map<String, PendingOperations> all = new HashMap<>(operations);
-    all.replaceAll((input, own) -> LapsedOrder.isDue(input, state) ? own.droppingValues() : own);
+    all.put(input, all.getOrDefault(input, PendingOperations.EMPTY).droppingValues());
     return new PendingInput(parts, replaced, superseded, all, share);
   }
 
@@ -232,9 +244,7 @@ public record PendingInput(
 
     private PendingOperations droppingValues() {
       List<OrderEvent> events = new ArrayList<>(orderEvents);
-      if (!events.isEmpty()) {
-        events.add(0, new OrderEvent.Field(events.get(0).partsBefore(), ""));
-      }
+events.add(0, new OrderEvent.Field(0, ""));
       return new PendingOperations(snapshots, marks, orders, events, stampedParts);
     }
 

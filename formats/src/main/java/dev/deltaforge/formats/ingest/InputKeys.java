@@ -37,7 +37,7 @@ record InputKeys(Store store, String input, Shape.Struct shape) {
   Contents after(Version head, List<Batch> batches) {
     PendingRollback rollback = PendingRollback.of(batches);
     State state = store.state(rollback.toVersion().orElse(head.number()));
-    PendingInput pending = PendingInput.of(rollback.later()).after(state);
+    PendingInput pending = PendingInput.of(rollback.later()).withBatchFor(input, state);
     return new Contents(
         state,
         pending.allParts(input),

@@ -530,15 +530,20 @@ class OrderedInputTest {
     assertThat(published()).containsExactly("{'id':1,'v':'new'}", "{'id':2,'v':'new'}");
   }
 
-  @Test
-  void anOrderThatReturnsMayHaveAnotherKind() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOrderThatReturnsMayBeginWithALowerSnapshotOrAnotherKind(boolean isSnapshot) {
     site.deployOrdered(ROW, "at");
     site.submit(AT_A_NUMBER);
     site.run();
     site.deploy(ROW);
     site.deployOrdered(ROW, "at");
 
-    site.submit(AT_A_TIME);
+    if (isSnapshot) {
+      site.submit(snapshot(), "{'id':1,'v':'new','at':1}");
+    } else {
+      site.submit(AT_A_TIME);
+    }
     assertThat(published()).containsExactly("{'id':1,'v':'new'}");
   }
 
