@@ -244,7 +244,7 @@ public record PendingInput(
 
     private PendingOperations droppingValues() {
       List<OrderEvent> events = new ArrayList<>(orderEvents);
-events.add(0, new OrderEvent.Field(0, ""));
+      events.add(0, new OrderEvent.Field(0, ""));
       return new PendingOperations(snapshots, marks, orders, events, stampedParts);
     }
 

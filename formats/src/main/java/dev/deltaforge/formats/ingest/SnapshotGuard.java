@@ -98,7 +98,8 @@ final class SnapshotGuard implements Precondition {
           .get()
           .check(
               before.state(),
-              PendingInput.of(PendingRollback.of(pending).later()).withBatchFor(input, before.state()));
+              PendingInput.of(PendingRollback.of(pending).later())
+                  .withBatchFor(input, before.state()));
     }
     return loss;
   }
