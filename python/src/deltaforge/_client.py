@@ -255,7 +255,7 @@ class Client:
         """Yields bytes that can be sent again, and the name that tells their format."""
         @functools.cache
         def schemas() -> list[Row]:
-            inputs = self._ask(Request("GET", _target("inputs"), "inputs"))["inputs"]
+            inputs = self._ask(Request("GET", _target("inputs", fields="true"), "inputs"))["inputs"]
             return [{"type": "record", **it} for it in inputs if input in ("-", it["name"])]
 
         def is_float(place: Place) -> bool:

@@ -91,12 +91,16 @@ public final class BatchRoutes {
         READ,
         limiters.reads(),
         request -> {
-          var inputs = job.get().graph().inputs().stream().map(BatchRoutes::describe);
+          boolean withFields = new RequestParameters(request).flag("fields");
+          var inputs = job.get().graph().inputs().stream().map(it -> describe(it, withFields));
           Responses.json(request, Map.of("inputs", inputs.toList()));
         });
   }
 
-  private static Map<String, Object> describe(Input<?> input) {
+  private static Map<String, Object> describe(Input<?> input, boolean withFields) {
+    if (!withFields) {
+      return Map.of("name", input.name());
+    }
     var shape = (Shape.Struct) Codec.of(input.type()).shape();
     return Map.of("name", input.name(), "fields", TableSchemas.fieldsOf(shape));
   }
