@@ -10,4 +10,4 @@
 
 **Test.** `PythonClientCasesIT.aFloatNeedNotBeFiniteButNeverBecomesAText`.
 
-**Cost.** `GET /v1/inputs` gives the fields, and such a batch asks for them.
+**Cost.** `GET /v1/inputs?fields=true` gives the fields, and such a batch asks for them.
