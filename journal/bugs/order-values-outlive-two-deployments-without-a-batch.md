@@ -6,7 +6,7 @@
 
 **Cause.** Only the batches told of a change of order, and none had come in between.
 
-**Fix.** Each commit notes whether its job has left the values' field (`LapsedOrder`). Once the field is back, the next batch drops the values, for the run and for the guards. Batches that are still pending from before both deployments keep them.
+**Fix.** Each commit notes whether its job has left the values' field (`LapsedOrder`). Once the field is back, the next batch drops the values, for the run and for the guards. If a batch is still pending from before both deployments, the values stay, also for later batches. That part is open.
 
 **Test.** `OrderedInputTest.valuesAreDroppedOnceIfTheirOrderReturnsWithoutABatchInBetween`.
 

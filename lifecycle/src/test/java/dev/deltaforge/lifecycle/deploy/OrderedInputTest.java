@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An ordered input, through deployments, exports and backups. */
 class OrderedInputTest {
@@ -545,6 +546,33 @@ class OrderedInputTest {
       site.submit(AT_A_TIME);
     }
     assertThat(published()).containsExactly("{'id':1,'v':'new'}");
+  }
+
+  @Test
+  void aBatchFromBeforeTwoChangesOfOrderIsJudgedByTheOldValues() {
+    changeTheOrderTwiceWithAnOlderLinePending();
+
+    assertThat(published()).containsExactly("{'id':1,'v':'a'}");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing tells which pending batches came after the changes",
+      withExceptions = AssertionError.class)
+  void theBatchThatFollowsItIsNot() {
+    changeTheOrderTwiceWithAnOlderLinePending();
+    site.submit("{'id':1,'v':'new','at':2}");
+
+    assertThat(published()).containsExactly("{'id':1,'v':'new'}");
+  }
+
+  private void changeTheOrderTwiceWithAnOlderLinePending() {
+    site.deployOrdered(ROW, "at");
+    site.submit("{'id':1,'v':'a','at':9000}");
+    site.run();
+    site.submit("{'id':1,'v':'old','at':8000}");
+    site.deploy(ROW);
+    site.deployOrdered(ROW, "at");
   }
 
   @ParameterizedTest
