@@ -102,6 +102,11 @@ public record InputSchema(
         || readers.containsKey(number());
   }
 
+  /** Returns {@link #current} with each number as narrow as any of its jobs reads it. */
+  public Shape.Struct currentLimit() {
+    return limitOf(number());
+  }
+
   /** Returns the schemas that a new line must fit, each as if it were the only one. */
   public List<Shape.Struct> currentReaders() {
     return readers.getOrDefault(number(), List.of(limitOf(number())));

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  */
 public final class Columns {
   private final Shape.Struct wanted;
+  private final InputSchema schema;
   private final List<String> key;
   private final String deleteMarker;
 
@@ -44,6 +45,7 @@ public final class Columns {
   public Columns(
       Input<?> input, InputSchema schema, List<String> folderNames, Consumer<String> warnings) {
     this.warnings = warnings;
+    this.schema = schema;
     deleteMarker = input.deleteMarker();
     special =
         Stream.concat(Stream.of(deleteMarker, Stamp.ARCHIVE_DATE), input.orderField().stream())
@@ -52,7 +54,7 @@ public final class Columns {
     order = input.orderField().orElse(null);
     declaresOrder = order != null && declared.contains(order);
     key = declared.subList(0, schema.keyFields());
-    List<Shape.Field> fields = new ArrayList<>(schema.current().fields());
+    List<Shape.Field> fields = new ArrayList<>(schema.currentLimit().fields());
     input
         .orderField()
         .filter(name -> !declared.contains(name))
@@ -116,6 +118,11 @@ public final class Columns {
     return wanted;
   }
 
+  /** Returns how a field is stored, which for a waiting job may be wider than it is wanted. */
+  Shape storedShapeOf(int field) {
+    return schema.current().fields().get(field).shape();
+  }
+
   /** Returns the fields of the key that the file itself must have. */
   List<String> keyInFile() {
     return key.stream().filter(name -> !folders.gives(name)).toList();
@@ -123,13 +130,24 @@ public final class Columns {
 
   /** Returns the field that one of a file's columns stands for. */
   Optional<Shape.Field> fieldOf(String column, List<String> all) {
+    return fieldsOf(column, all).stream().findFirst();
+  }
+
+  /** Returns whether a column stands for two jobs' fields that have different types. */
+  boolean hasSeveralTypes(String column, List<String> all) {
+    return isStrict
+        && schema.currentReaders().size() > 1
+        && fieldsOf(column, all).stream().map(it -> ParquetValues.plain(it.shape())).distinct().count() > 1;
+  }
+
+  private List<Shape.Field> fieldsOf(String column, List<String> all) {
     return wanted.fields().stream()
         .filter(
             it ->
                 all.contains(it.name())
                     ? it.name().equals(column)
                     : it.name().equalsIgnoreCase(column))
-        .findFirst();
+        .toList();
   }
 
   /** Returns the number of the field that a column alone fills, and nothing else; otherwise -1. */

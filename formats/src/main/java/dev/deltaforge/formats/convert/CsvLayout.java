@@ -34,7 +34,9 @@ final class CsvLayout {
   /** Whether a row above the header was taken for a title only by its looks. */
   private boolean hasDoubtfulTitle;
 
-  record Column(int position, String name, Shape shape, boolean isNumber, boolean isKey) {}
+  private boolean hasDoubtfulComment;
+
+  record Column(int position, String name, Shape shape, boolean isNumber, boolean isKey, boolean hasSeveralTypes) {}
 
   CsvLayout(List<String> names, Columns columns) throws IOException {
     this.names = names;
@@ -50,7 +52,7 @@ final class CsvLayout {
         throw Columns.namedTwice(name);
       }
       boolean isKey = key.contains(field.name());
-      read.add(new Column(i, name, field.shape(), CsvNumbers.isNumber(field.shape()), isKey));
+      read.add(new Column(i, name, field.shape(), CsvNumbers.isNumber(field.shape()), isKey, columns.hasSeveralTypes(name, names)));
     }
     columns.begin(names);
   }
@@ -77,8 +79,11 @@ final class CsvLayout {
   void checkAbove(List<CsvRow> above) throws IOException {
     for (int i = above.size() - 1; i >= 0 && !above.get(i).isBlank(); i--) {
       CsvRow row = above.get(i);
-      if (mayBeRecord(row.cells()) && !lacksRequired(row.cells())) {
-        if (!row.isPhrase()) {
+      if (!(i == 0 && row.namesSeparator()) && mayBeRecord(row.cells()) && !lacksRequired(row.cells())) {
+        if (row.isComment()) {
+          hasDoubtfulComment = true;
+          continue;
+        } else if (!row.isPhrase()) {
           throw new IOException(
               """
               it is the header, but row %d above it may be a record. Make the header the first \
@@ -120,7 +125,7 @@ final class CsvLayout {
                   names.size(),
                   cells.size(),
                   beyond < surplus ? ", but earlier rows have " + (names.size() + surplus) : ""));
-    } else if (hasDoubtfulTitle && row.isPhrase()) {
+    } else if ((hasDoubtfulTitle && row.isPhrase()) || (hasDoubtfulComment && row.isComment())) {
       throw new IOException(
           """
           it looks like the title above the header, which may thus be a record. Make the header \

@@ -164,7 +164,10 @@ public final class CsvLines extends Conversion {
       if (columns.isStrict()) {
         CsvNumbers.checkNotRounded(cell, shape, column.isKey() || columns.isOrder(column.name()));
       }
-      if (column.isNumber()) {
+      if (column.hasSeveralTypes()) {
+        boolean isAbsent = cell.isEmpty() && quoting.isAbsent(cell, row.quoted().get(column.position()));
+        out.writeString(isAbsent ? null : TextCells.forAnyType(cell, column.name()));
+      } else if (column.isNumber()) {
         TextCells.write(numbers.read(cell, column.name(), shape), shape, out);
       } else if (columns.isUndeclaredOrder(column.name())) {
         out.writeString(TextCells.isNoValue(cell.strip()) ? null : cell.strip());

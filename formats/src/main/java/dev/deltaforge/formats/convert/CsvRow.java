@@ -33,6 +33,15 @@ record CsvRow(List<String> cells, BitSet quoted) {
     return filled.size() == 1 && filled.get(0).strip().contains(" ");
   }
 
+  boolean isComment() {
+    return cells.get(0).startsWith("# ");
+  }
+
+  /** Returns whether it is a line like {@code sep=;}, which tells Excel the separator. */
+  boolean namesSeparator() {
+    return cells.equals(List.of("sep=", ""));
+  }
+
   /** Returns its cells as names, without the spaces and invisible characters around them. */
   List<String> names() {
     return cells.stream().map(cell -> AROUND_A_NAME.matcher(cell.strip()).replaceAll("")).toList();

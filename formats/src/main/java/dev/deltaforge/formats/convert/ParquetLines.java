@@ -371,7 +371,7 @@ public final class ParquetLines extends Conversion {
     List<Type> others = new ArrayList<>();
     for (Type column : columns.getFields()) {
       int field = declared.soleFieldOf(column.getName(), names);
-      Shape shape = field < 0 ? null : declared.wanted().fields().get(field).shape();
+      Shape shape = field < 0 ? null : declared.storedShapeOf(field);
       if (shape != null && ParquetColumn.fits(column, shape)) {
         ColumnDescriptor path = columns.getColumnDescription(new String[] {column.getName()});
         flat.add(new ParquetColumn(path, pages.getPageReader(path), field, shape, this));

@@ -29,7 +29,21 @@ final class TextCells {
   private static final Pattern DAY_FIRST =
       Pattern.compile("(?<day>\\d\\d?)\\.(?<month>\\d\\d?)\\.(?<year>\\d{4})");
 
+  private static final Pattern PLAIN = Pattern.compile("[\\p{L}\\d_:-]+");
+
   private TextCells() {}
+
+  /** Returns a cell that needs no type to be read, and refuses any other. */
+  static String forAnyType(String cell, String column) throws IOException {
+    if (isNoValue(cell) || !PLAIN.matcher(cell).matches()) {
+      throw new IOException(
+          """
+          the live and a waiting job read its column '%s' as different types. Give each job's \
+          spelling a column of its own, or send the file after the cutover"""
+              .formatted(column));
+    }
+    return cell;
+  }
 
   static void write(String cell, Shape declared, JsonGenerator out) throws IOException {
     Shape shape = ParquetValues.plain(declared);

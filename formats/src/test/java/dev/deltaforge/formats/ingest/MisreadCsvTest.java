@@ -37,6 +37,7 @@ class MisreadCsvTest extends SiteTest {
           id,note,n,deleted~a,x,5,1,~b,x,1,~       | earlier rows have 5
           a,~id,n~z,2~                             | row 1 above it may be a record
           a b,~id,n~y z,~                          | looks like the title
+          `# 1,x~id,note~# 2,y~`                   | looks like the title
           id,notea,xb,y                            | Keep its line ends
           a,1~id,n~z,2~                            | row 1 above it may be a record
           id,n~4.00638E+12,1~                      | rounded
@@ -78,6 +79,8 @@ class MisreadCsvTest extends SiteTest {
           id,\u200Bdeleted~a,true~b,~              | /0/id   | "b"
           ID,of March,~id,n,note~a,1,x~            | /0/n    | 1
           id,n~a,1.5e+07~                          | /0/n    | 15000000
+          sep=;~id;note~a;x~                       | /0/note | "x"
+          `# by a tool, v1~id,note~a,x~`           | /0/note | "x"
           id~id~                                   | /0/id   | "id"
           id,note~a,"x~y,z"~b,"p,q"~               | /0/note | "x\\ny,z"
           "id","note"~a,"x~y,z"~                   | /0/note | "x\\ny,z"

@@ -122,6 +122,11 @@ final class ChangingStore implements AutoCloseable {
         new ByteArrayInputStream(bytes));
   }
 
+  void submitCsv(String... rows) {
+    ingest.submit(
+        Submission.fresh(), "rows.csv", StreamCompression.UNSTATED, new ByteArrayInputStream(bytesOf(rows)));
+  }
+
   static byte[] bytesOf(String... lines) {
     return (String.join("\n", lines) + "\n").replace('\'', '"').getBytes(UTF_8);
   }

@@ -95,6 +95,30 @@ class WaitingJobTest {
   }
 
   @Test
+  void wholeNumbersInCsvAreCheckedWhileADecimalWaits() {
+    start("record Row(String id, long n) {}", "{'id':'a','n':1}");
+    site.deploy("record Row(String id, BigDecimal n) {}");
+
+    assertThatThrownBy(() -> site.submitCsv("id,n", "a,12.000")).hasMessageContaining("thousands");
+    assertThatThrownBy(() -> site.submitCsv("id,n", "a,1.23457E+11"))
+        .hasMessageContaining("rounded");
+    site.submitCsv("id,n", "a,100.00");
+    assertThat(liveTable()).containsExactly("{'id':'a','n':100}");
+    site.build(() -> {});
+    assertThat(site.table()).singleElement().asString().contains("100.00");
+  }
+
+  @Test
+  void oneColumnOfCsvDoesNotServeTwoJobsFieldsOfDifferentTypes() {
+    start("record Row(String id, Optional<String> n) {}", "{'id':'a'}");
+    site.deploy("record Row(String id, Optional<Double> N) {}");
+
+    assertThatThrownBy(() -> site.submitCsv("id,n", "a,NA")).hasMessageContaining("different types");
+    site.submitCsv("id,n,N", "a,NA,NA");
+    assertThat(liveTable()).containsExactly("{'id':'a','n':'NA'}");
+  }
+
+  @Test
   void aLaterJobMayWidenThatFieldInAnotherWay() {
     start("record Row(String id, int n) {}", "{'id':'a','n':1}");
     site.deploy("record Row(String id, BigDecimal n) {}");
