@@ -137,7 +137,11 @@ public final class Columns {
   boolean hasSeveralTypes(String column, List<String> all) {
     return isStrict
         && schema.currentReaders().size() > 1
-        && fieldsOf(column, all).stream().map(it -> ParquetValues.plain(it.shape())).distinct().count() > 1;
+        && fieldsOf(column, all).stream()
+                .map(it -> ParquetValues.plain(it.shape()))
+                .distinct()
+                .count()
+            > 1;
   }
 
   private List<Shape.Field> fieldsOf(String column, List<String> all) {

@@ -36,7 +36,13 @@ final class CsvLayout {
 
   private boolean hasDoubtfulComment;
 
-  record Column(int position, String name, Shape shape, boolean isNumber, boolean isKey, boolean hasSeveralTypes) {}
+  record Column(
+      int position,
+      String name,
+      Shape shape,
+      boolean isNumber,
+      boolean isKey,
+      boolean hasSeveralTypes) {}
 
   CsvLayout(List<String> names, Columns columns) throws IOException {
     this.names = names;
@@ -52,7 +58,14 @@ final class CsvLayout {
         throw Columns.namedTwice(name);
       }
       boolean isKey = key.contains(field.name());
-      read.add(new Column(i, name, field.shape(), CsvNumbers.isNumber(field.shape()), isKey, columns.hasSeveralTypes(name, names)));
+      read.add(
+          new Column(
+              i,
+              name,
+              field.shape(),
+              CsvNumbers.isNumber(field.shape()),
+              isKey,
+              columns.hasSeveralTypes(name, names)));
     }
     columns.begin(names);
   }
@@ -79,7 +92,9 @@ final class CsvLayout {
   void checkAbove(List<CsvRow> above) throws IOException {
     for (int i = above.size() - 1; i >= 0 && !above.get(i).isBlank(); i--) {
       CsvRow row = above.get(i);
-      if (!(i == 0 && row.namesSeparator()) && mayBeRecord(row.cells()) && !lacksRequired(row.cells())) {
+      if (!(i == 0 && row.namesSeparator())
+          && mayBeRecord(row.cells())
+          && !lacksRequired(row.cells())) {
         if (row.isComment()) {
           hasDoubtfulComment = true;
           continue;

@@ -165,7 +165,8 @@ public final class CsvLines extends Conversion {
         CsvNumbers.checkNotRounded(cell, shape, column.isKey() || columns.isOrder(column.name()));
       }
       if (column.hasSeveralTypes()) {
-        boolean isAbsent = cell.isEmpty() && quoting.isAbsent(cell, row.quoted().get(column.position()));
+        boolean isAbsent =
+            cell.isEmpty() && quoting.isAbsent(cell, row.quoted().get(column.position()));
         out.writeString(isAbsent ? null : TextCells.forAnyType(cell, column.name()));
       } else if (column.isNumber()) {
         TextCells.write(numbers.read(cell, column.name(), shape), shape, out);

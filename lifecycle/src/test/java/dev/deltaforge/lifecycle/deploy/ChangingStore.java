@@ -124,7 +124,10 @@ final class ChangingStore implements AutoCloseable {
 
   void submitCsv(String... rows) {
     ingest.submit(
-        Submission.fresh(), "rows.csv", StreamCompression.UNSTATED, new ByteArrayInputStream(bytesOf(rows)));
+        Submission.fresh(),
+        "rows.csv",
+        StreamCompression.UNSTATED,
+        new ByteArrayInputStream(bytesOf(rows)));
   }
 
   static byte[] bytesOf(String... lines) {

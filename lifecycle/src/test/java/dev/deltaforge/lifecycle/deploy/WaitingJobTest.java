@@ -113,7 +113,8 @@ class WaitingJobTest {
     start("record Row(String id, Optional<String> n) {}", "{'id':'a'}");
     site.deploy("record Row(String id, Optional<Double> N) {}");
 
-    assertThatThrownBy(() -> site.submitCsv("id,n", "a,NA")).hasMessageContaining("different types");
+    assertThatThrownBy(() -> site.submitCsv("id,n", "a,NA"))
+        .hasMessageContaining("different types");
     site.submitCsv("id,n,N", "a,NA,NA");
     assertThat(liveTable()).containsExactly("{'id':'a','n':'NA'}");
   }
