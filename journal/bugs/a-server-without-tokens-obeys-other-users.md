@@ -10,4 +10,4 @@
 
 **Test.** `SocketOwnersTest`, and `qa/defects/a-server-without-tokens-obeys-other-users.py`.
 
-**Cost.** One read of that table for each connection, without tokens only. Other users need a token.
+**Cost.** One read of that table for each connection, without tokens only. In one run on a busy machine, 7,500 fresh connections took about seven times as long. Other users need a token.

@@ -70,6 +70,10 @@ class SourcesTest extends SourceCase {
     write("b.jsonl", "b=20");
     sync(store).failed(2, "b.jsonl has changed");
     assertThat(synced(store, "--replay-changed")).isEqualTo("a=1 b=20 c=3");
+    write("edit.jsonl", "c=30");
+    Path edit = Files.move(drop.resolve("edit.jsonl"), folder.resolve("edit.jsonl"));
+    run("submit", store, edit).succeeded();
+    assertThat(synced(store)).isEqualTo("a=1 b=20 c=30");
     sync(store, "--reload").failed(2, "a.jsonl as it was", "b.jsonl as it was");
     assertThat(synced(store, "--reload-remaining")).isEqualTo("a=1 b=20 c=3");
   }
