@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.protocol.BatchList;
 import dev.deltaforge.protocol.CleanUp;
 import dev.deltaforge.protocol.RolledBack;
@@ -54,6 +55,7 @@ public final class Store implements AutoCloseable {
   private final Clock clock;
   private final Limits limits;
   private final StoreLogs logs;
+  private volatile boolean hasWholeBatchLog;
   private final KeptVersions kept;
   private final OpenDrafts drafts;
   private final UploadHold hold;
@@ -320,6 +322,15 @@ public final class Store implements AutoCloseable {
 
   /** Starts a batch. */
   public Upload upload(Attempt attempt) {
+    if (!hasWholeBatchLog && attempt.outlook().isEmpty()) {
+      // Otherwise the new batch would get a published number, and no run would take it.
+      long published = head().inputVersion();
+      if (published > accepted()) {
+        throw new DamagedFileException(
+            Folders.LOGS + "/batches", "it lacks the published batch " + published);
+      }
+      hasWholeBatchLog = true;
+    }
     return new Upload(storage, logs.batches(), hold, backlog(), this::uploadNumber, attempt);
   }
 

@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import org.junit.jupiter.api.Test;
 import static dev.deltaforge.store.Fixtures.submit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +16,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LostEntryTest {
   @TempDir Path folder;
+
+  @Test
+  void noBatchGetsTheNumberOfALostOneThatWasPublished() {
+    try (Store store = Store.create(new LocalStorage(folder), 2)) {
+      Fixtures.advance(store, "b", 2);
+      store.storage().delete(List.of("logs/batches/0/2", "logs/batches/0/.won-2"));
+    }
+
+    try (Store store = Store.open(new LocalStorage(folder))) {
+      assertThatThrownBy(() -> submit(store, "next")).hasMessageContaining("logs/batches");
+    }
+  }
 
   @ParameterizedTest
   @CsvSource({
