@@ -67,13 +67,13 @@ record Documents(SearchCluster cluster, String alias) {
   }
 
   /** Shows all rows to searches, and deletes the tombstones that writers have left. */
-  void refreshAndSweep() throws IOException {
+  void refreshAndSweep(int resultWindow) throws IOException {
     Object search =
         Map.of(
             "query",
             Map.of("term", Map.of(Mappings.TOMBSTONE, true)),
             "size",
-            SWEPT_AT_ONCE,
+            Math.min(SWEPT_AT_ONCE, resultWindow),
             "_source",
             false,
             "seq_no_primary_term",

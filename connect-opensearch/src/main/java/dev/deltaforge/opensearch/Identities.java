@@ -40,6 +40,11 @@ record Identities(JsonNode indexes, JsonNode statistics) {
     return !setting(index, DURABILITY).asText().equalsIgnoreCase("async");
   }
 
+  /** Returns the most hits that the index's own settings let a search ask for. */
+  int resultWindow(String index) {
+    return setting(index, "index.max_result_window").asInt(Integer.MAX_VALUE);
+  }
+
   /** Throws while a shard has no primary, since it may yet come back whole. */
   String of(String index) {
     var text = new StringBuilder(setting(index, "index.uuid").asText());

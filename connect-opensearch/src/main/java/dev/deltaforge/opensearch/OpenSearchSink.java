@@ -149,7 +149,7 @@ final class OpenSearchSink implements Sink {
     }
     checkpoint.permitOf(step.begun()).revoke();
     for (SinkTable table : step.changedTables()) {
-      documentsOf(table).refreshAndSweep();
+      documentsOf(table).refreshAndSweep(now.resultWindow(indexOf(table)));
     }
     List<Object> actions = new ArrayList<>();
     List<SinkTable> loaded = step.tables().stream().filter(step::loads).toList();

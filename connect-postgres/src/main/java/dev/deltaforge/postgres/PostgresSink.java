@@ -32,9 +32,9 @@ final class PostgresSink implements Sink {
 
   /**
    * The constraint whose comment is the stamp. A dump has it, and unlike the table's own comment it
-   * changes without a lock that would cancel a vacuum.
+   * changes without a lock that would cancel a vacuum. It names the columns that the sink made.
    */
-  private static final String STAMP = "deltaforge_version";
+  static final String STAMP = "deltaforge_version";
 
   /**
    * A table with the owner's comment.
@@ -164,6 +164,7 @@ final class PostgresSink implements Sink {
     tables.forEach(table -> database.run("LOCK TABLE " + database.table(nameOf(table))));
     for (SinkTable table : tables) {
       staged(step, table).reshape();
+      database.run(describe(table));
       drop(stagingOf(step, table));
     }
   }
@@ -186,13 +187,17 @@ final class PostgresSink implements Sink {
             });
     for (SinkTable table : swapped) {
       database.run(
-          "ALTER TABLE %s RENAME TO %s; %s; %s"
+          "ALTER TABLE %s RENAME TO %s; %s"
               .formatted(
                   database.table(stagingOf(step, table)),
                   Database.quote(nameOf(table)),
-                  mark(nameOf(table), table.layout()),
-                  addStampHolder(nameOf(table))));
+                  describe(table)));
     }
+  }
+
+  /** Returns the statements that note a live table's layout and columns. */
+  private String describe(SinkTable table) {
+    return mark(nameOf(table), table.layout()) + "; " + addStampHolder(nameOf(table), Column.of(table));
   }
 
   /** Locks one table at a time, and briefly, since readers wait behind that lock. */
@@ -200,17 +205,18 @@ final class PostgresSink implements Sink {
     Map<String, Marked> tables = ownTables();
     for (String name : namesOf(step)) {
       if (tables.containsKey(name) && !tables.get(name).takesStamp()) {
+        List<Column> known = step.tables().stream().filter(it -> nameOf(it).equals(name) && fits(it, tables)).flatMap(it -> Column.of(it).stream()).toList();
         database.begin();
-        database.run("SELECT set_config('lock_timeout', '5s', true); " + addStampHolder(name));
+        database.run("SELECT set_config('lock_timeout', '5s', true); " + addStampHolder(name, known));
         database.identifyRows(database.table(name));
         database.commit();
       }
     }
   }
 
-  private String addStampHolder(String name) {
-    return "ALTER TABLE %1$s DROP CONSTRAINT IF EXISTS %2$s, ADD CONSTRAINT %2$s CHECK (true) NOT VALID"
-        .formatted(database.table(name), STAMP);
+  private String addStampHolder(String name, List<Column> columns) {
+    return "ALTER TABLE %1$s DROP CONSTRAINT IF EXISTS %2$s, ADD CONSTRAINT %2$s CHECK (true%3$s) NOT VALID"
+        .formatted(database.table(name), STAMP, columns.stream().map(it -> " OR " + it.name() + " IS NULL").collect(Collectors.joining()));
   }
 
   /** A table that was restored since the step was planned must not get the step's stamp. */

@@ -122,7 +122,14 @@ final class StagedTable {
     if (table.hasKey()) {
       table.alter();
       merge(/* isWhole= */ true);
+    } else if (table.hasRowsToKeep()) {
+      table.forgetKey(mark);
+      table.alter();
+      database.identifyRows(live);
+      merge(/* isWhole= */ true);
+      index(live);
     } else {
+      table.deleteRows();
       table.forgetKey(mark);
       table.alter();
       database.run(

@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.deltaforge.engine.job.ClassPath.Resource;
 import dev.deltaforge.guard.Jars;
 import java.io.IOException;
@@ -10,9 +12,11 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLConnection;
+import java.net.URLEncoder;
 import java.net.URLStreamHandler;
 import java.nio.file.Path;
 import java.util.jar.JarFile;
+import java.util.regex.Pattern;
 
 /**
  * Gives a resource the {@code jar:file:} URL that it would have in plain Java. To read that very
@@ -20,6 +24,8 @@ import java.util.jar.JarFile;
  * that is derived from it is left to the JDK.
  */
 final class ResourceUrls extends URLStreamHandler {
+  private static final Pattern NOT_ASCII = Pattern.compile("\\P{ASCII}+");
+
   private final Resource resource;
   private final Jars jars;
   private final String file;
@@ -40,12 +46,17 @@ final class ResourceUrls extends URLStreamHandler {
 
   static URL of(Resource resource, Jars jars) {
     try {
-      String entry = new URI(null, null, "/!/" + resource.name(), null).toASCIIString();
+      String entry = inAscii(new URI(null, null, "/!/" + resource.name(), null));
       String file = of(resource.jar()) + entry.substring(1);
       return new URL("jar", "", -1, file, new ResourceUrls(resource, jars, file));
     } catch (MalformedURLException | URISyntaxException e) {
       throw new AssertionError("Any absolute path can be quoted.", e);
     }
+  }
+
+  /** {@link URI#toASCIIString} would compose accents, and so name another entry. */
+  private static String inAscii(URI uri) {
+    return NOT_ASCII.matcher(uri.toString()).replaceAll(it -> URLEncoder.encode(it.group(), UTF_8));
   }
 
   @Override

@@ -50,6 +50,20 @@ class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
   }
 
   @Test
+  void aSmallResultWindowStopsNoStep() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    server.ask("PUT", "/" + name + "books/_settings", "{\"max_result_window\": 500}");
+    library.publish("a", "grey");
+
+    sync(false);
+
+    server.ask("PUT", "/" + name + "books/_settings", "{\"max_result_window\": null}");
+    syncAndCompare();
+  }
+
+  @Test
   void takesMoreTablesThanOneUrlCanName() throws Exception {
     library.deploy(
         "many",

@@ -262,6 +262,71 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     }
   }
 
+  @Test
+  void aUsersColumnOutlastsFieldsThatComeAndGo() throws Exception {
+    add();
+    library.publish("a", "1");
+    sync(false);
+    addNote("books");
+
+    deploySized("id");
+    sync(false);
+    deployNumbered("id");
+    sync(false);
+
+    assertThat(server.sql("SELECT to_jsonb(t)::text FROM %sbooks t WHERE id = 'a'".formatted(name)))
+        .containsExactly("{\"id\": \"a\", \"note\": \"mine\", \"text\": 1}");
+  }
+
+  @Test
+  void aUsersColumnOutlastsANewFieldWithoutAPrimaryKey() throws Exception {
+    record Narrow(Optional<String> id) {}
+    record Wide(Optional<String> id, String text) {}
+    library.deploy("narrow", (pipeline, books) -> pipeline.output("loose", books.map(Narrow.class, it -> new Narrow(Optional.of(it.id()))), "id"));
+    add();
+    library.publish("a", "red");
+    sync(false);
+    addNote("loose");
+
+    library.deploy("wide", (pipeline, books) -> pipeline.output("loose", books.map(Wide.class, it -> new Wide(Optional.of(it.id()), it.text())), "id"));
+    library.publish("b", "hen");
+    sync(false);
+
+    assertThat(server.sql("SELECT concat_ws(' ', id, text, note) FROM %sloose ORDER BY id".formatted(name)))
+        .containsExactly("a red mine", "b hen");
+  }
+
+  @Test
+  void aNewFieldDoesNotOverwriteAUsersColumnOfItsName() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    server.sql("ALTER TABLE %sbooks ADD size text DEFAULT 'mine'".formatted(name));
+    deploySized("id");
+
+    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("size", "did not make");
+
+    server.sql("ALTER TABLE %sbooks DROP size".formatted(name));
+    syncAndCompare();
+  }
+
+  @Test
+  void aTableReturnsToItsFirstFields() throws Exception {
+    deployNumbered("id");
+    add();
+    sync(false);
+    deploySized("id");
+    sync(false);
+
+    deployNumbered("id");
+
+    syncAndCompare();
+  }
+
+  private void addNote(String table) throws SQLException {
+    server.sql("ALTER TABLE %1$s ADD note text; UPDATE %1$s SET note = 'mine'".formatted(name + table));
+  }
+
   private void deploySized(String... key) throws IOException {
     library.deploy(
         "sized" + String.join("", key),
