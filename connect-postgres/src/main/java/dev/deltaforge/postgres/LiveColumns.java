@@ -38,7 +38,9 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
   boolean hasRowsToKeep() {
     List<Found> found = found();
     return !found.stream().allMatch(Found::isSinks)
-        && key.stream().allMatch(it -> found.stream().map(Found::declaration).anyMatch(it.declaration()::equals));
+        && key.stream()
+            .allMatch(
+                it -> found.stream().map(Found::declaration).anyMatch(it.declaration()::equals));
   }
 
   void deleteRows() {
@@ -68,8 +70,8 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
   }
 
   /**
-   * Leaves the wanted columns, of which new ones are null. A user's columns
-   * stay too. PostgreSQL refuses to drop one that a view or a policy uses.
+   * Leaves the wanted columns, of which new ones are null. A user's columns stay too. PostgreSQL
+   * refuses to drop one that a view or a policy uses.
    */
   void alter() {
     List<String> changes = new ArrayList<>();
@@ -84,8 +86,7 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
         if (columns.stream().anyMatch(it -> it.name().equals(name) && it.isOptional())) {
           changes.add("ALTER " + name + " DROP NOT NULL");
         }
-      } else if (found.isSinks()
-          || columns.stream().map(Column::name).anyMatch(name::equals)) {
+      } else if (found.isSinks() || columns.stream().map(Column::name).anyMatch(name::equals)) {
         changes.add("DROP " + name);
       }
     }
@@ -100,7 +101,9 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
   }
 
   private void refuseIfFilled(String name) {
-    if (!database.run("SELECT 1 FROM %s WHERE NOT %s IS NULL LIMIT 1".formatted(live, name)).isEmpty()) {
+    if (!database
+        .run("SELECT 1 FROM %s WHERE NOT %s IS NULL LIMIT 1".formatted(live, name))
+        .isEmpty()) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           "%s has a column %s that this sink did not make, and the job now has such a field. Nothing has changed. Rename or drop that column."
@@ -109,8 +112,9 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
   }
 
   /**
-   * The stamp's constraint names the sink's columns. If fields change in the first step after format
-   * 6, it names none, and only a column that each insert must fill is known to be the sink's.
+   * The stamp's constraint names the sink's columns. If fields change in the first step after
+   * format 6, it names none, and only a column that each insert must fill is known to be the
+   * sink's.
    */
   private List<Found> found() {
     return database
@@ -124,7 +128,13 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
             PostgresSink.STAMP,
             live)
         .stream()
-        .map(it -> new Found(Database.quote(it.get(0)), declarationOf(it), Boolean.parseBoolean(it.get(2)), Boolean.parseBoolean(it.get(3))))
+        .map(
+            it ->
+                new Found(
+                    Database.quote(it.get(0)),
+                    declarationOf(it),
+                    Boolean.parseBoolean(it.get(2)),
+                    Boolean.parseBoolean(it.get(3))))
         .toList();
   }
 

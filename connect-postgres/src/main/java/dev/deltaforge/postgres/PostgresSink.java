@@ -197,7 +197,9 @@ final class PostgresSink implements Sink {
 
   /** Returns the statements that note a live table's layout and columns. */
   private String describe(SinkTable table) {
-    return mark(nameOf(table), table.layout()) + "; " + addStampHolder(nameOf(table), Column.of(table));
+    return mark(nameOf(table), table.layout())
+        + "; "
+        + addStampHolder(nameOf(table), Column.of(table));
   }
 
   /** Locks one table at a time, and briefly, since readers wait behind that lock. */
@@ -205,9 +207,14 @@ final class PostgresSink implements Sink {
     Map<String, Marked> tables = ownTables();
     for (String name : namesOf(step)) {
       if (tables.containsKey(name) && !tables.get(name).takesStamp()) {
-        List<Column> known = step.tables().stream().filter(it -> nameOf(it).equals(name) && fits(it, tables)).flatMap(it -> Column.of(it).stream()).toList();
+        List<Column> known =
+            step.tables().stream()
+                .filter(it -> nameOf(it).equals(name) && fits(it, tables))
+                .flatMap(it -> Column.of(it).stream())
+                .toList();
         database.begin();
-        database.run("SELECT set_config('lock_timeout', '5s', true); " + addStampHolder(name, known));
+        database.run(
+            "SELECT set_config('lock_timeout', '5s', true); " + addStampHolder(name, known));
         database.identifyRows(database.table(name));
         database.commit();
       }
@@ -216,7 +223,12 @@ final class PostgresSink implements Sink {
 
   private String addStampHolder(String name, List<Column> columns) {
     return "ALTER TABLE %1$s DROP CONSTRAINT IF EXISTS %2$s, ADD CONSTRAINT %2$s CHECK (true%3$s) NOT VALID"
-        .formatted(database.table(name), STAMP, columns.stream().map(it -> " OR " + it.name() + " IS NULL").collect(Collectors.joining()));
+        .formatted(
+            database.table(name),
+            STAMP,
+            columns.stream()
+                .map(it -> " OR " + it.name() + " IS NULL")
+                .collect(Collectors.joining()));
   }
 
   /** A table that was restored since the step was planned must not get the step's stamp. */

@@ -282,17 +282,29 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   void aUsersColumnOutlastsANewFieldWithoutAPrimaryKey() throws Exception {
     record Narrow(Optional<String> id) {}
     record Wide(Optional<String> id, String text) {}
-    library.deploy("narrow", (pipeline, books) -> pipeline.output("loose", books.map(Narrow.class, it -> new Narrow(Optional.of(it.id()))), "id"));
+    library.deploy(
+        "narrow",
+        (pipeline, books) ->
+            pipeline.output(
+                "loose", books.map(Narrow.class, it -> new Narrow(Optional.of(it.id()))), "id"));
     add();
     library.publish("a", "red");
     sync(false);
     addNote("loose");
 
-    library.deploy("wide", (pipeline, books) -> pipeline.output("loose", books.map(Wide.class, it -> new Wide(Optional.of(it.id()), it.text())), "id"));
+    library.deploy(
+        "wide",
+        (pipeline, books) ->
+            pipeline.output(
+                "loose",
+                books.map(Wide.class, it -> new Wide(Optional.of(it.id()), it.text())),
+                "id"));
     library.publish("b", "hen");
     sync(false);
 
-    assertThat(server.sql("SELECT concat_ws(' ', id, text, note) FROM %sloose ORDER BY id".formatted(name)))
+    assertThat(
+            server.sql(
+                "SELECT concat_ws(' ', id, text, note) FROM %sloose ORDER BY id".formatted(name)))
         .containsExactly("a red mine", "b hen");
   }
 
@@ -324,7 +336,8 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   private void addNote(String table) throws SQLException {
-    server.sql("ALTER TABLE %1$s ADD note text; UPDATE %1$s SET note = 'mine'".formatted(name + table));
+    server.sql(
+        "ALTER TABLE %1$s ADD note text; UPDATE %1$s SET note = 'mine'".formatted(name + table));
   }
 
   private void deploySized(String... key) throws IOException {
