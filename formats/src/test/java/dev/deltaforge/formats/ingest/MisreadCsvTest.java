@@ -124,6 +124,13 @@ class MisreadCsvTest extends SiteTest {
     assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "a.csv");
   }
 
+  @Test
+  @ExpectedToFail(value = "it passes for a comment", withExceptions = AssertionError.class)
+  void aRecordLikeACommentAboveTheHeaderIsRefused() throws IOException {
+    save("a.csv", "# 1,x~id,note~z,y~");
+    assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "a.csv");
+  }
+
   private void save(String name, String text) throws IOException {
     site.file(name, text.replace('~', '\n').replace('>', '\t'));
   }
