@@ -37,6 +37,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A backup without its newest log entries passed `verify`](a-backup-without-its-newest-log-entries-passes-verify.md)
 - [A bad escape in a path got 500](a-bad-escape-in-a-path-gets-500.md)
 - [A bare `approve` published a result that nobody saw](a-bare-approve-publishes-a-result-that-nobody-saw.md)
+- [A batch after a lost, published entry was never published](a-batch-after-a-lost-published-entry-is-never-published.md)
 - [A batch of 0.1 with trailing zeros was refused when it was repeated](a-decimal-batch-of-0-1-is-refused-when-repeated.md)
 - [A batch passed by the checks of a live job that failed to load](a-batch-passes-by-the-checks-of-a-live-job-that-failed-to-load.md)
 - [A batch that was once refused got 503 for ever](a-once-refused-batch-gets-503-for-ever.md)
@@ -244,6 +245,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A nested Parquet column was missed without a warning](a-nested-parquet-column-is-missed-without-a-warning.md)
 - [A new Java let a held deployment replace the live job](a-new-java-lets-a-held-deployment-replace-the-live-job.md)
 - [A new ZooKeeper path never published](a-new-zookeeper-path-never-publishes.md)
+- [A new field dropped a user's PostgreSQL column](a-new-field-drops-a-users-postgres-column.md)
 - [A new field dropped the access rules of a sink's table](a-new-field-drops-the-access-rules-of-a-sinks-table.md)
 - [A new file with an earlier name and bytes was dropped](a-new-file-with-an-earlier-name-and-bytes-is-dropped.md)
 - [A new leader ignored an approval](a-new-leader-ignores-an-approval.md)
@@ -332,6 +334,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A replayed rollback after a cutover dropped a field of the good batches](a-replayed-rollback-after-a-cutover-drops-a-field-of-the-good-batches.md)
 - [A replayed rollback kept a mistake that the backup had pending](a-replayed-rollback-keeps-a-mistake-that-the-backup-has-pending.md)
 - [A reply of S3 that is cut after its headers fails a sound deployment](a-reply-of-s3-cut-after-its-headers-fails-a-sound-deployment.md)
+- [A resource with a combining accent had another file's URL](a-resource-with-a-combining-accent-has-another-files-url.md)
 - [A resource's URL opens the wrong file or none](a-resources-url-opens-the-wrong-file-or-none.md)
 - [A restore after lost disks was never served](a-restore-after-lost-disks-is-never-served.md)
 - [A restore by the runbook dropped a newer field for good](a-restore-by-the-runbook-drops-a-field-for-good.md)
@@ -376,6 +379,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A second outage ended a long request at once](second-outage-ends-a-long-request-at-once.md)
 - [A second replay brings back what the operator skipped](a-second-replay-brings-back-what-the-operator-skipped.md)
 - [A second replay publishes a held batch](a-second-replay-publishes-a-held-batch.md)
+- [A second server kept a sink from ever loading](a-second-server-keeps-a-sink-from-ever-loading.md)
 - [A secret in a URL was saved in the store](a-secret-in-a-url-is-saved-in-the-store.md)
 - [A served copy joined its original's election](a-served-copy-joins-its-originals-election.md)
 - [A server of 0.1 accepted batches after the upgrade](old-server-accepts-batches-after-upgrade.md)
@@ -397,6 +401,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A slow replay still expired the version of its rollback](a-slow-replay-still-expires-its-rollback.md)
 - [A slow sender of a long line held up other uploads](a-slow-sender-of-a-long-line-holds-up-other-uploads.md)
 - [A slower writer starved on the batch log](a-slower-writer-starves-on-the-batch-log.md)
+- [A small result window stopped the OpenSearch sink](a-small-result-window-stops-the-opensearch-sink.md)
 - [A snapshot deleted a batch that was accepted while its guard looked](snapshot-guard-misses-a-batch-accepted-meanwhile.md)
 - [A snapshot of a file that was still open deleted the rest](a-snapshot-of-an-open-file-deletes-the-rest.md)
 - [A snapshot of many files slipped past its guard](snapshot-of-many-files-slips-past-its-guard.md)
@@ -443,9 +448,11 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A verified backup could not be restored onto HDFS](verified-backup-cannot-be-restored-onto-hdfs.md)
 - [A verified backup was refused by the restore](a-verified-backup-is-refused-by-the-restore.md)
 - [A version lacks records that its input version has](a-version-lacks-records-that-its-input-version-has.md)
+- [A waiting decimal let the live job read 12.000 as 12](a-waiting-decimal-lets-the-live-job-read-12000-as-12.md)
 - [A waiting deployment erased a column in the live job](a-waiting-deployment-erases-a-debezium-column-in-the-live-job.md)
 - [A waiting deployment publishes a replayed held batch](a-waiting-deployment-publishes-a-replayed-held-batch.md)
 - [A waiting job changed exports, floats and unnamed inputs](a-waiting-job-changes-exports-floats-and-unnamed-inputs.md)
+- [A waiting job's respelled field changed the live job's text from CSV](a-waiting-respelled-field-changes-the-live-jobs-csv-text.md)
 - [A walk of a sorted copy of the variables could not run on Spark](a-walk-of-a-sorted-copy-of-the-variables-cannot-run-on-spark.md)
 - [A walk that read only names mixed rows](a-walk-that-reads-only-names-mixes-rows.md)
 - [A walk whose files were read by another path mixed rows](a-walk-whose-files-are-read-by-another-path-mixes-rows.md)
@@ -464,6 +471,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [After an upgrade, a new job that failed stopped every run](a-failing-job-after-an-upgrade-stops-every-run.md)
 - [After an upgrade, batches passed by the live job while another was built](after-an-upgrade-batches-pass-by-the-live-job.md)
 - [After an upgrade, batches were held to a job that had been retired before it](an-upgrade-undoes-a-cutover-for-batches.md)
+- [An Iceberg sink on HDFS never worked from a local store](an-iceberg-sink-on-hdfs-never-works-from-a-local-store.md)
 - [An OpenSearch shard that came back empty was called up to date](an-opensearch-shard-that-comes-back-empty-is-called-up-to-date.md)
 - [An XPath expression from a service mixes rows](an-xpath-expression-from-a-service-mixes-rows.md)
 - [An `Optional` in an `Optional` was shown as one value](nested-optionals-read-as-one-value.md)
@@ -471,6 +479,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An accepted batch of 0.1 was called unaccepted](an-accepted-batch-of-0-1-is-called-unaccepted.md)
 - [An accepted inbox batch was reported as refused](accepted-inbox-batch-is-reported-refused.md)
 - [An accessor was applied twice in the next module](an-accessor-is-applied-twice-in-the-next-module.md)
+- [An altered PostgreSQL table kept its old layout](an-altered-postgres-table-keeps-its-old-layout.md)
 - [An archived file is taken again after `--skip-changed`](an-archived-file-is-taken-again-after-skip-changed.md)
 - [An archived partition is taken again after a deployment](an-archived-partition-is-taken-again-after-a-deployment.md)
 - [An array's new interface kept stale rows](an-arrays-new-interface-keeps-stale-rows.md)
@@ -596,6 +605,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [One worker's full scratch disk refuses sound batches for good](one-workers-full-scratch-disk-refuses-sound-batches-for-good.md)
 - [OpenSearch found a deleted key by its id](opensearch-finds-a-deleted-key-by-its-id.md)
 - [OpenSearch lost rows for good under an async translog](opensearch-loses-rows-for-good-under-an-async-translog.md)
+- [Order values outlived two deployments without a batch](order-values-outlive-two-deployments-without-a-batch.md)
 - [Ordinary Parquet files exhausted a server's heap](parquet-uploads-exhaust-the-servers-heap.md)
 - [Other look-ups in the variables still made every run full](other-look-ups-in-the-variables-still-make-every-run-full.md)
 - [Other records passed for a repeat if an inbox path was missing](other-records-pass-for-a-repeat-if-an-inbox-path-is-missing.md)
@@ -637,6 +647,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Snappy stayed broken after a full temporary folder](snappy-stays-broken-after-a-full-temporary-folder.md)
 - [Some cells and names of sound CSV were misread](csv-cells-and-names-are-misread.md)
 - [Some pages were decoded unlike a browser does](warc-page-is-decoded-unlike-a-browser.md)
+- [Sound CSV that 0.3.0 read was refused](sound-csv-of-0.3.0-is-now-refused.md)
 - [Source sync succeeds while finished files wait](source-sync-succeeds-while-finished-files-wait.md)
 - [Spark's interrupt spoils an executor's classes](killed-attempt-spoils-executor-and-wrong-rows-are-published.md)
 - [Spooled files that a costly map had read made every run full](spooled-files-that-a-costly-map-has-read-make-every-run-full.md)
@@ -682,6 +693,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [The runbook's restore let a running producer get ahead](a-restore-lets-a-producer-get-ahead.md)
 - [The sampled check let an unchanged record stop all runs](the-sampled-check-lets-an-unchanged-record-stop-all-runs.md)
 - [The test kit gives one costly map the answers of another](the-test-kit-gives-one-costly-map-the-answers-of-another.md)
+- [The watch of `tryFlatMap` guessed](the-watch-of-try-flat-map-guesses.md)
 - [The way back to an expired version discarded quarantined records](the-way-back-to-an-expired-version-discards-quarantined-records.md)
 - [Thirteen branches in a row stopped all runs](thirteen-branches-in-a-row-stop-all-runs.md)
 - [Three unrelated kills quarantine a sound record](three-unrelated-kills-quarantine-a-sound-record.md)
