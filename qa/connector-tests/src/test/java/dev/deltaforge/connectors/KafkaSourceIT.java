@@ -276,6 +276,8 @@ class KafkaSourceIT {
     stops("lost its position", "delete.retention.ms");
     assertThatThrownBy(() -> synced(Resume.RELOAD))
         .hasMessageContainingAll("removed tombstones", "--reload-remaining");
+    // A reload that outlasts the retention, and meets a gap, must stop too.
+    kafka.configure(topic, "delete.retention.ms", "604800000");
     assertThat(synced(Resume.RELOAD_REMAINING)).isEqualTo("a=1 gone=1");
   }
 
