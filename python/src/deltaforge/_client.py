@@ -213,7 +213,10 @@ class Client:
         splits = min(2000, 1 + rows // ROWS_IN_A_SPLIT)
 
         def load(split: int) -> Any:
-            self._ask(Request("POST", _target("versions", number, "pins"), "until"))
+            # A full or read-only store takes no pin. If the version expires, the download says so.
+            with contextlib.suppress(DeltaForgeError):
+                pin = Request("POST", _target("versions", number, "pins"), "until")
+                self._servers.send(pin, io.BytesIO(), retries=False)
             target = _target("tables", table, "splits", split, of=splits, version=number, format="parquet")
             with self._download(target, Position(number, described["id"])) as file:
                 return pyarrow.parquet.ParquetFile(pyarrow.BufferReader(file.read())).read()

@@ -218,7 +218,7 @@ class Failover:
         self.servers = list(servers)
         self._retry_seconds = retry_seconds
 
-    def send(self, request: Request, into: IO[bytes], was_sent: bool = False) -> Answer:
+    def send(self, request: Request, into: IO[bytes], was_sent: bool = False, retries: bool = True) -> Answer:
         deadline = 0.0
         outages = 0
         patience = PROBE_SECONDS
@@ -253,7 +253,7 @@ class Failover:
             # If all are silent, the client's own link may be slow.
             if all(problem.endswith(SILENT) for problem in problems):
                 patience = min(2 * patience, MOST_SECONDS_OF_SILENCE)
-            if time.monotonic() >= deadline:
+            if not retries or time.monotonic() >= deadline:
                 raise _unavailable(request, problems)
             time.sleep(pause * random.uniform(1, 1.5))
             backoff = min(2 * backoff, 1.6)

@@ -345,6 +345,22 @@ public final class Client implements Service {
 
   @Override
   public void pin(long version, Duration lease) {
+    pin(servers, version, lease);
+  }
+
+  /**
+   * Pins a version if some server can do so at once. None can if the store is full or read-only. A
+   * read can do without: should its version expire, it fails with {@code EXPIRED}.
+   */
+  public void pinIfPossible(long version, Duration lease) {
+    try {
+      pin(servers.withoutRetries(), version, lease);
+    } catch (DeltaForgeException e) {
+      // The read itself meets any failure that matters.
+    }
+  }
+
+  private static void pin(Failover servers, long version, Duration lease) {
     servers.askFor(
         "until",
         new Request("POST", "/v1/versions/%s/pins", version).with("seconds", lease.toSeconds()));

@@ -71,6 +71,13 @@ final class Failover {
     this.retryTimeout = retryTimeout;
   }
 
+  /** Returns one that asks each server once. */
+  Failover withoutRetries() {
+    var once = new Failover(servers, Duration.ZERO);
+    once.preferred = preferred;
+    return once;
+  }
+
   boolean anyUsesTls() {
     return servers.stream().anyMatch(server -> server.toString().startsWith("https:"));
   }

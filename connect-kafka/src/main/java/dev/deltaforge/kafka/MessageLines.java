@@ -3,8 +3,8 @@ package dev.deltaforge.kafka;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.SourceBatch;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.stream.BulkStream;
 import java.io.IOException;
@@ -15,8 +15,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Some messages' lines as a file. A batch has many, which the parser reads side by side. */
@@ -27,8 +25,6 @@ final class MessageLines implements FileSource {
   private static final int BYTES_IN_A_FILE = 1400 << 10;
 
   private static final String NAME = "kafka://messages/";
-  private static final Pattern REFUSAL =
-      Pattern.compile("line (\\d+) of " + NAME + "(\\d+) (.*)\\.");
 
   private final int number;
   private final transient List<byte[]> lines = new ArrayList<>();
@@ -102,13 +98,10 @@ final class MessageLines implements FileSource {
     }
     try {
       parser.parse(files, whenRead);
-    } catch (DeltaForgeException e) {
-      Matcher line = REFUSAL.matcher(e.getMessage());
-      if (e.code() != ErrorCode.BAD_INPUT || !line.find()) {
-        throw e;
-      }
-      List<Change> part = parts.get(Integer.parseInt(line.group(2)));
-      throw format.refusal(part.get(Integer.parseInt(line.group(1)) - 1).message, line.group(3));
+    } catch (BatchRefusedException e) {
+      BatchRefusedException.BadLine bad = e.badLine().orElseThrow(() -> e);
+      List<Change> part = parts.get(Integer.parseInt(bad.place().file().substring(NAME.length())));
+      throw format.refusal(part.get((int) bad.place().number() - 1).message, bad.problem());
     }
   }
 

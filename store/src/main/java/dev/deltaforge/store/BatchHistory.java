@@ -45,7 +45,14 @@ record BatchHistory(Store store, StoreLogs logs) {
               receipt.number() > head.inputVersion(),
               versions.floorEntry(receipt.number()).getValue(),
               batch.map(Batch::received).orElse(null),
-              batch.map(it -> it.parts().stream().mapToLong(Part::lines).sum()).orElse(null)));
+              batch
+                  .map(
+                      it ->
+                          it.parts().stream()
+                              .filter(part -> !part.echo())
+                              .mapToLong(Part::lines)
+                              .sum())
+                  .orElse(null)));
     }
     return new BatchList(last - after, batches);
   }

@@ -243,13 +243,8 @@ public final class History {
     UUID name = UUID.nameUUIDFromBytes(kept.file().getBytes(StandardCharsets.UTF_8));
     String file = Folders.parentOf(part.index().file()) + "/" + name + extension;
     copy(kept.file(), file, copier);
-    return new Part(
-        part.index(),
-        part.bodies(),
-        part.rawBytes(),
-        new Part.Original(file, kept.start(), kept.size()),
-        part.input(),
-        part.markers());
+    return part.movedTo(
+        part.index(), part.bodies(), new Part.Original(file, kept.start(), kept.size()));
   }
 
   private void copy(String from, String to, FolderCopier copier) {

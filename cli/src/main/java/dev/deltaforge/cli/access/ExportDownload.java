@@ -75,11 +75,14 @@ public record ExportDownload(Client client, long version, Format format, Source 
     List<String> all = List.copyOf(rows.keySet());
     List<String> chosen = names.isEmpty() ? all : names.stream().distinct().toList();
     List<Export.Written> tables = chosen.stream().map(name -> find(name, rows)).toList();
-    client.pin(version, LEASE);
+    client.pinIfPossible(version, LEASE);
     ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     var unused =
         timer.scheduleWithFixedDelay(
-            this::renewPin, RENEWAL_SECONDS, RENEWAL_SECONDS, TimeUnit.SECONDS);
+            () -> client.pinIfPossible(version, LEASE),
+            RENEWAL_SECONDS,
+            RENEWAL_SECONDS,
+            TimeUnit.SECONDS);
     String versionId = described.path("id").asText();
     var origin = new ExportOrigin(version, versionId, source.noun);
     try (ExportFolder folder = new ExportFolder(out, origin, format, all, chosen)) {
@@ -89,14 +92,6 @@ public record ExportDownload(Client client, long version, Format format, Source 
       return new Export(version, versionId, inputVersion, format, staging.location(), tables);
     } finally {
       timer.shutdownNow();
-    }
-  }
-
-  private void renewPin() {
-    try {
-      client.pin(version, LEASE);
-    } catch (DeltaForgeException e) {
-      // The next renewal may be in time. If the version expires, the download says so.
     }
   }
 

@@ -308,9 +308,25 @@ final class StoreIntake implements Intake, AutoCloseable {
     marks.close();
   }
 
+  private void requireRoom(String id) {
+    try {
+      store.backlog().admit(id);
+    } catch (DeltaForgeException e) {
+      throw e.code() != ErrorCode.OVERLOADED
+          ? e
+          : e.reworded(
+              """
+          The source '%s' waits, since the backlog is full. It goes on once a run has published \
+          some batches. `status` says if runs fail. To correct such a run, send the corrected \
+          record with `submit --id correction-NAME`, or quarantine it."""
+                  .formatted(spec.name()),
+              e);
+    }
+  }
+
   private void accept(SourceBatch batch, Submission.Kind kind, List<FileSource> files) {
     String id = newId();
-    store.backlog().admit(id);
+    requireRoom(id);
     if (files.isEmpty() && !batch.snapshot()) {
       moveAlone(
           () ->

@@ -195,8 +195,13 @@ record BatchIngestion(
     if (isRepeat()) {
       return () -> repeated(files);
     }
+    // The guards read the files' keys, and so must get no file of another shape.
+    if (!files.stream()
+        .allMatch(it -> it.input().equals(input.name()) && it.format().equals(schema.format()))) {
+      checkSchemas(files, declaredNow());
+    }
     ParsedFile lines = ParsedFile.join(files.stream().map(StagedBatch::lines).toList());
-    upload.require(orderKinds.guard(input, lines.orderKinds(), isSnapshot()));
+    upload.require(orderKinds.guard(input, lines, isSnapshot()));
     // A repeat deletes nothing, and must not be told that it was refused.
     if (isSnapshot() && store.acceptedAs(submission.id()).isEmpty()) {
       lines.gaps().checkNoneUnchanged();
@@ -295,15 +300,17 @@ record BatchIngestion(
    */
   private int checkSchemas(List<StagedBatch> files, Consumer<StagedBatch> check) {
     // The first check spares the store a seal for a batch that is refused anyway.
-    int version =
-        checkSchemas(
-            files, later.isEmpty() ? input : later.get().get().input(Optional.of(input.name())));
+    int version = checkSchemas(files, declaredNow());
     files.forEach(check);
     if (later.isEmpty()) {
       return version;
     }
     Schemas.seal(store);
-    return checkSchemas(files, later.get().get().input(Optional.of(input.name())));
+    return checkSchemas(files, declaredNow());
+  }
+
+  private Input<?> declaredNow() {
+    return later.isEmpty() ? input : later.get().get().input(Optional.of(input.name()));
   }
 
   private int checkSchemas(List<StagedBatch> files, Input<?> declared) {

@@ -9,7 +9,9 @@ import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.LinePlace;
 import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
+import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.store.PendingReader;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.Precondition;
@@ -61,18 +63,26 @@ final class OrderKinds {
     this.store = store;
   }
 
-  /** Returns the condition under which a batch with these kinds of values may join the input. */
-  Precondition guard(Input<?> input, Set<Stamp.Kind> kinds, boolean isSnapshot) {
+  /** Returns the condition under which a batch with these lines may join the input. */
+  Precondition guard(Input<?> input, ParsedFile lines, boolean isSnapshot) {
+    Set<Stamp.Kind> kinds = lines.orderKinds();
     if (input.orderField().isEmpty() || kinds.isEmpty()) {
       return Precondition.NONE;
     }
-    Order order = new Order(input.name(), input.orderField().get(), kinds.iterator().next());
-    if (kinds.size() > 1) {
-      throw refusal("both times and numbers in \"%s\"".formatted(order.field));
-    } else if (HeldValues.kindOfType(input).equals(Optional.of(order.kind.other()))) {
+    Stamp.Kind first =
+        lines.firstOfKinds().keySet().stream().findFirst().orElse(kinds.iterator().next());
+    Order order = new Order(input.name(), input.orderField().get(), first);
+    if (HeldValues.kindOfType(input).equals(Optional.of(first.other()))) {
+      throw refusal(lines, order, "which is not the type that the records declare");
+    } else if (kinds.size() > 1) {
+      // The input's own values say which of the two kinds is the wrong one.
+      if (!isSnapshot) {
+        judge(order, input, lines);
+      }
       throw refusal(
-          "%ss in \"%s\", which is not the type that the records declare"
-              .formatted(order.kind.name().toLowerCase(Locale.ROOT), order.field));
+          lines,
+          new Order(order.input, order.field, first.other()),
+          "which makes both times and numbers in one batch");
     } else if (isSnapshot) {
       return Precondition.NONE;
     }
@@ -80,7 +90,7 @@ final class OrderKinds {
       @Override
       public void check() {
         if (!stillHolds(order)) {
-          judge(order, input);
+          judge(order, input, lines);
         }
       }
 
@@ -110,16 +120,18 @@ final class OrderKinds {
   }
 
   /** One thread at a time reads: after a change of the field, that may be all the stamps. */
-  private synchronized void judge(Order order, Input<?> input) {
+  private synchronized void judge(Order order, Input<?> input, ParsedFile lines) {
     if (!stillHolds(order)) {
       try (PendingReader reader = new PendingReader(store)) {
-        judgedAt.put(order, reader.read((head, pending) -> judge(order, input, head, pending)));
+        judgedAt.put(
+            order, reader.read((head, pending) -> judge(order, input, lines, head, pending)));
       }
     }
   }
 
   /** Throws if the input has a value of another kind. Returns the input version that it read. */
-  private long judge(Order order, Input<?> input, Version head, List<Batch> pending) {
+  private long judge(
+      Order order, Input<?> input, ParsedFile lines, Version head, List<Batch> pending) {
     InputKeys keys = new InputKeys(store, input.name(), input.keyShape());
     Contents contents = keys.after(head, pending);
     Set<Part> suspects =
@@ -153,12 +165,7 @@ final class OrderKinds {
       }
       if (other.isPresent()) {
         throw refusal(
-            "%ss in \"%s\", but '%s' has values such as %s"
-                .formatted(
-                    order.kind.name().toLowerCase(Locale.ROOT),
-                    order.field,
-                    order.input,
-                    other.get()));
+            lines, order, "but '%s' has values such as %s".formatted(order.input, other.get()));
       }
     }
     return head.inputVersion() + pending.size();
@@ -197,13 +204,19 @@ final class OrderKinds {
         .allMatch(event -> event.partsBefore() <= part || event.spares(value));
   }
 
-  private static DeltaForgeException refusal(String values) {
-    return new BatchRefusedException(
-        ErrorCode.BAD_INPUT,
+  private static DeltaForgeException refusal(ParsedFile lines, Order wrong, String reason) {
+    String kind = wrong.kind.name().toLowerCase(Locale.ROOT);
+    String rest = "in \"%s\", %s".formatted(wrong.field, reason);
+    LinePlace place = lines.firstOfKinds().get(wrong.kind);
+    String message =
         """
-        This batch has %s. A time and a number do not compare, so an older line could replace a \
+        This batch has %ss %s.%s A time and a number do not compare, so an older line could replace a \
         newer one. None of the batch was accepted.
         Write all values alike. Only a snapshot can change an input from one kind to the other."""
-            .formatted(values));
+            .formatted(kind, rest, place == null ? "" : " The first is in " + place + ".");
+    return place == null
+        ? new BatchRefusedException(ErrorCode.BAD_INPUT, message)
+        : new BatchRefusedException(
+            new BatchRefusedException.BadLine(place, "has a " + kind + " " + rest), message);
   }
 }

@@ -331,7 +331,15 @@ final class RevisitGuard implements Precondition {
       if (file == null) {
         return Optional.empty();
       }
-      Part part = new Part(index.finish().orElseThrow(), bodies.finish().orElseThrow(), 0);
+      Part part =
+          new Part(
+              index.finish().orElseThrow(),
+              bodies.finish().orElseThrow(),
+              0,
+              null,
+              null,
+              null,
+              true);
       file.finish();
       return Optional.of(part);
     }

@@ -2,12 +2,15 @@ package dev.deltaforge.formats.parse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.engine.batch.Stamp;
+import dev.deltaforge.errors.LinePlace;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.protocol.Submitted.Warning;
 import dev.deltaforge.store.model.Part;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -24,6 +27,7 @@ import java.util.stream.Collectors;
  * @param checksum of the bytes and folder values of a file that asked for one and has records, or
  *     else null
  * @param warnings what its sender should know
+ * @param firstOfKinds where each of the {@code orderKinds} is first found, the earlier one first
  */
 public record ParsedFile(
     List<Part> parts,
@@ -35,12 +39,14 @@ public record ParsedFile(
     ContentHash offered,
     ContentHash offeredStamps,
     @JsonInclude(JsonInclude.Include.NON_NULL) String checksum,
-    List<Warning> warnings)
+    List<Warning> warnings,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Stamp.Kind, LinePlace> firstOfKinds)
     implements Serializable {
 
   public ParsedFile {
     // A file that release 0.3.0 staged has none.
     offeredStamps = Objects.requireNonNullElse(offeredStamps, stamps);
+    firstOfKinds = Objects.requireNonNullElse(firstOfKinds, Map.of());
   }
 
   /** Returns the same lines, whose parts have moved. */
@@ -55,10 +61,13 @@ public record ParsedFile(
         offered,
         offeredStamps,
         checksum,
-        warnings);
+        warnings,
+        firstOfKinds);
   }
 
   public static ParsedFile join(List<ParsedFile> pieces) {
+    Map<Stamp.Kind, LinePlace> firstOfKinds = new LinkedHashMap<>();
+    pieces.forEach(piece -> piece.firstOfKinds.forEach(firstOfKinds::putIfAbsent));
     return new ParsedFile(
         pieces.stream().flatMap(piece -> piece.parts().stream()).toList(),
         pieces.stream().map(ParsedFile::content).reduce(ContentHash.EMPTY, ContentHash::then),
@@ -69,7 +78,8 @@ public record ParsedFile(
         pieces.stream().map(ParsedFile::offered).reduce(ContentHash.EMPTY, ContentHash::then),
         pieces.stream().map(ParsedFile::offeredStamps).reduce(ContentHash.EMPTY, ContentHash::then),
         null,
-        Warning.join(pieces.stream().flatMap(piece -> piece.warnings().stream()).toList()));
+        Warning.join(pieces.stream().flatMap(piece -> piece.warnings().stream()).toList()),
+        firstOfKinds);
   }
 
   /**

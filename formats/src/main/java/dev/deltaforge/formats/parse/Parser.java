@@ -4,12 +4,13 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.operator.KeyText;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.watch.CallTimer;
 import dev.deltaforge.errors.BatchRefusedException;
-import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.LinePlace;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.formats.json.BadLineException;
 import dev.deltaforge.formats.json.InputChecks;
@@ -37,8 +38,10 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -243,9 +246,13 @@ public final class Parser {
     /**
      * The outcome of one chunk. If it has a problem, that is in the last of the lines it counts.
      */
-    private record ChunkResult(Optional<ParsedFile> part, int lines, Optional<String> problem) {
+    private record ChunkResult(
+        Optional<ParsedFile> part,
+        int lines,
+        Map<Stamp.Kind, Integer> firstOfKinds,
+        Optional<String> problem) {
       static ChunkResult bad(int lines, String problem) {
-        return new ChunkResult(Optional.empty(), lines, Optional.of(problem));
+        return new ChunkResult(Optional.empty(), lines, Map.of(), Optional.of(problem));
       }
     }
 
@@ -349,12 +356,17 @@ public final class Parser {
         lines.chargeTo(memory);
         PartWriter part = onlyPart.orElseGet(() -> unfinished != null ? unfinished : newPart());
         part.begin(lines);
+        Map<Stamp.Kind, Integer> firstOfKinds = new LinkedHashMap<>();
         while (lines.next()) {
           Optional<String> problem = problemWith(lines, checks);
           // A web archive holds untrusted pages, so a page that the job refuses is only
           // skipped.
           if (problem.isEmpty()) {
             part.add(lines, chunk);
+            Stamp stamp = lines.stamp();
+            if (stamp.hasValue() && !firstOfKinds.containsKey(stamp.kind())) {
+              firstOfKinds.put(stamp.kind(), lines.line());
+            }
           } else if (format != SourceFormat.WARC) {
             throw new BadLineException(problem.get());
           } else if (!config.isRepeat() && liveJobTakes(lines, checks)) {
@@ -378,7 +390,7 @@ public final class Parser {
         Optional<ParsedFile> parsed =
             onlyPart.isPresent() || goesOn ? Optional.empty() : Optional.of(part.finish());
         good = true;
-        return new ChunkResult(parsed, lines.line(), Optional.empty());
+        return new ChunkResult(parsed, lines.line(), firstOfKinds, Optional.empty());
       } catch (BadLineException e) {
         return ChunkResult.bad(lines.line(), e.getMessage());
       } finally {
@@ -413,20 +425,24 @@ public final class Parser {
 
     private ParsedFile join(List<ChunkResult> chunks, String checksum) {
       List<ParsedFile> parts = new ArrayList<>();
+      Map<Stamp.Kind, LinePlace> firstOfKinds = new LinkedHashMap<>();
       long line = 0;
       for (ChunkResult chunk : chunks) {
+        long before = line;
+        chunk
+            .firstOfKinds()
+            .forEach((kind, at) -> firstOfKinds.putIfAbsent(kind, placeOf(before + at)));
         line += chunk.lines();
         if (chunk.problem().isPresent()) {
+          var bad = new BatchRefusedException.BadLine(placeOf(line), chunk.problem().get());
           throw new BatchRefusedException(
-              ErrorCode.BAD_INPUT,
+              bad,
               """
-              Cannot accept the batch: %s %d of %s %s.
+              Cannot accept the batch: %s %s.
               None of the batch was accepted. Fix that file, then try again.%s"""
                   .formatted(
-                      format.unit(),
-                      line,
-                      source.name(),
-                      chunk.problem().get(),
+                      bad.place(),
+                      bad.problem(),
                       config.other() != null || config.schema().servesAnOlderJob()
                           ? TWO_JOBS
                           : ""));
@@ -450,7 +466,12 @@ public final class Parser {
           parsed.content().lines() + parsed.stamps().lines() == 0 ? null : checksum,
           warnings.stream()
               .map(it -> new Warning(it, 1, SkippedRecords.printable(source.name())))
-              .toList());
+              .toList(),
+          firstOfKinds);
+    }
+
+    private LinePlace placeOf(long line) {
+      return new LinePlace(format.unit(), line, source.name());
     }
   }
 }

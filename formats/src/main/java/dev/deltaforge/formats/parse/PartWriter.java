@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -261,7 +262,8 @@ final class PartWriter {
         offered,
         offeredStamps,
         null,
-        List.of());
+        List.of(),
+        Map.of());
   }
 
   private boolean areWaitingLinesLarge() {

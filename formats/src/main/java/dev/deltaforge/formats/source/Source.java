@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.nio.channels.SeekableByteChannel;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -80,6 +81,27 @@ public interface Source {
         Pattern.compile(
             "(?i)\\.(gz|gzip|zst|zstd|bz2|xz|lz4|snappy|warc|parquet)(\\.(open|part|tmp|_COPYING_))?$");
 
+    private static final Map<String, SourceFormat> BY_EXTENSION =
+        Map.of(
+            ".warc",
+            WARC,
+            ".parquet",
+            PARQUET,
+            ".csv",
+            CSV,
+            ".tsv",
+            TSV,
+            ".tab",
+            TSV,
+            ".txt",
+            TSV,
+            ".json",
+            JSON_LINES,
+            ".jsonl",
+            JSON_LINES,
+            ".ndjson",
+            JSON_LINES);
+
     private final String unit;
 
     SourceFormat(String unit) {
@@ -94,13 +116,19 @@ public interface Source {
     /** Returns what a name suggests. A {@link SourceReader} also looks at the first bytes. */
     public static SourceFormat ofName(String fileName) {
       String name = COMPRESSED.matcher(fileName.toLowerCase(Locale.ROOT)).replaceFirst("");
-      return switch (name.substring(Math.max(0, name.lastIndexOf('.')))) {
-        case ".warc" -> WARC;
-        case ".parquet" -> PARQUET;
-        case ".csv" -> CSV;
-        case ".tsv", ".tab", ".txt" -> TSV;
-        default -> JSON_LINES;
-      };
+      return BY_EXTENSION.getOrDefault(extensionOf(name), JSON_LINES);
+    }
+
+    /** Returns the name without its last extension, if that tells a format or a compression. */
+    public static Optional<String> stemOf(String fileName) {
+      String extension = extensionOf(fileName).toLowerCase(Locale.ROOT);
+      return BY_EXTENSION.containsKey(extension) || COMPRESSED.matcher(extension).matches()
+          ? Optional.of(fileName.substring(0, fileName.lastIndexOf('.')))
+          : Optional.empty();
+    }
+
+    private static String extensionOf(String name) {
+      return name.substring(Math.max(0, name.lastIndexOf('.')));
     }
 
     /**

@@ -20,6 +20,7 @@ import java.util.TreeSet;
  * @param original what was kept as it came and holds the bodies, or null
  * @param input its input in a batch over several, and otherwise null
  * @param markers its lines whose bodies were not written, or null
+ * @param echo whether it only repeats lines of the batch's earlier parts
  */
 @JsonIgnoreProperties("lacks_captures") // Format 5 wrote this.
 public record Part(
@@ -28,7 +29,8 @@ public record Part(
     long rawBytes,
     Original original,
     @JsonInclude(JsonInclude.Include.NON_NULL) String input,
-    @JsonInclude(JsonInclude.Include.NON_NULL) Markers markers)
+    @JsonInclude(JsonInclude.Include.NON_NULL) Markers markers,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean echo)
     implements Serializable {
   /**
    * So many upserts have no body, since the version {@code basis} has the very same records.
@@ -47,13 +49,23 @@ public record Part(
     this(index, bodies, rawBytes, null, null, null);
   }
 
+  public Part(
+      Segment index,
+      Segment bodies,
+      long rawBytes,
+      Original original,
+      String input,
+      Markers markers) {
+    this(index, bodies, rawBytes, original, input, markers, false);
+  }
+
   /** Returns the part as it is once its bytes have been copied to these places. */
   public Part movedTo(Segment newIndex, Segment newBodies, Original newOriginal) {
-    return new Part(newIndex, newBodies, rawBytes, newOriginal, input, markers);
+    return new Part(newIndex, newBodies, rawBytes, newOriginal, input, markers, echo);
   }
 
   Part withInput(String name) {
-    return new Part(index, bodies, rawBytes, original, name, markers);
+    return new Part(index, bodies, rawBytes, original, name, markers, echo);
   }
 
   /** Returns the part with another basis, which must have the records of all its markers. */
@@ -64,7 +76,8 @@ public record Part(
         rawBytes,
         original,
         input,
-        new Markers(version, markers.count, markers.bytes));
+        new Markers(version, markers.count, markers.bytes),
+        echo);
   }
 
   /** Returns the versions that the markers of these parts need. */

@@ -1,9 +1,12 @@
 package dev.deltaforge.cli.command.operate;
 
+import static java.util.Comparator.comparing;
+
 import dev.deltaforge.cli.command.RecordBudgetOption;
 import dev.deltaforge.cli.command.Subcommand;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.source.Source.SourceFormat;
 import dev.deltaforge.lifecycle.restore.Restore;
 import dev.deltaforge.lifecycle.restore.Takeover;
 import dev.deltaforge.store.Store;
@@ -17,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -160,10 +164,17 @@ public final class RestoreCommand extends Subcommand {
       try (Storage folder = Storage.at(batches)) {
         List<String> names = folder.list("");
         require(!names.isEmpty(), "There are no batches in " + batches + ".");
-        names.forEach(
-            name ->
-                files.put(
-                    name.replaceFirst("(\\.(jsonl?|ndjson|warc|parquet|gz|zst))+$", ""), name));
+        // A text file beside a batch's own is more likely a note.
+        for (String name :
+            names.stream()
+                .sorted(comparing((String it) -> it.endsWith(".txt")).thenComparing(String::length))
+                .toList()) {
+          Stream.iterate(
+                  SourceFormat.stemOf(name),
+                  Optional::isPresent,
+                  it -> it.flatMap(SourceFormat::stemOf))
+              .forEach(id -> files.putIfAbsent(id.orElseThrow(), name));
+        }
         names.forEach(name -> files.put(name, name));
       }
     }
