@@ -10,9 +10,10 @@ import tempfile
 import unittest
 import unittest.mock
 from pathlib import Path
+from typing import IO
 
 from deltaforge import Client, DeltaForgeError, Position
-from deltaforge._servers import Request
+from deltaforge._servers import NoVerdict, Request
 
 COMMAND = os.environ["DELTAFORGE"]
 
@@ -67,6 +68,20 @@ class ClientTest(unittest.TestCase):
             self.assertEqual(sorted((row["word"], row["count"]) for row in found), expected)
         self.assertEqual(client.get("words", "all", at_least=0).rows, [{"word": "all", "count": 2999}])
         self.assertEqual(client.get("words", "all", version=1).rows, [{"word": "all", "count": 3000}])
+
+    def test_arrow_does_without_a_pin(self) -> None:
+        client = self.connect("now")
+        client.wait_for(client.submit([{"id": "a", "text": "word"}])["input_version"])
+        server = client._servers.servers[0]
+        send = server.send
+
+        def refuse_pins(request: Request, into: IO[bytes], patience: float) -> object:
+            if request.target.endswith("/pins"):
+                raise NoVerdict("the disk is full")
+            return send(request, into, patience)
+
+        with mock.patch.object(server, "send", refuse_pins):
+            self.assertEqual(client.arrow("words").to_pylist(), [{"word": "word", "count": 1}])
 
     def test_a_file_that_changes_during_its_upload_is_not_accepted(self) -> None:
         client = self.connect("off")

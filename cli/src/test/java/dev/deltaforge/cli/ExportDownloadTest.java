@@ -27,6 +27,24 @@ class ExportDownloadTest {
   private final List<String> requests = new CopyOnWriteArrayList<>();
 
   @Test
+  void aStoreThatTakesNoPinIsExportedAllTheSame(@TempDir Path out) throws IOException {
+    HttpServer server = serving("{\"word\":\"a\"}\n{\"word\":\"b\"}\n");
+    server.createContext(
+        "/v1/versions/1/pins",
+        exchange -> {
+          exchange.sendResponseHeaders(503, -1);
+          exchange.close();
+        });
+    try {
+      Cli.json("export", urlOf(server), "--out", out, "--version", 1);
+    } finally {
+      server.stop(0);
+    }
+
+    assertThat(Folders.files(out.resolve("words")).get(0)).content().hasLineCount(2);
+  }
+
+  @Test
   void thePinOfAnExportEndsSoonAfterIt(@TempDir Path out) throws IOException {
     HttpServer server = serving("{\"word\":\"a\"}\n{\"word\":\"b\"}\n");
     try {

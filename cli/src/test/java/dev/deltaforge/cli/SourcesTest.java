@@ -22,6 +22,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Sources through the command, without a server. */
 class SourcesTest extends SourceCase {
   @Test
+  void aFullBacklogNamesAWayToCorrectThatTheOperatorHas() throws IOException {
+    System.setProperty("deltaforge.backlog", "1");
+    try {
+      arrive("1.jsonl", "a=1");
+      sync(store).succeeded();
+      arrive("2.jsonl", "a=2");
+      sync(store).failed(1, "backlog is full", "submit --id correction-");
+      json("submit", store, "--id", "correction-1", drop.resolve("2.jsonl"));
+    } finally {
+      System.clearProperty("deltaforge.backlog");
+    }
+    assertThat(synced(store)).isEqualTo("a=2");
+  }
+
+  @Test
   void eachFinishedFileIsTakenOnceInWhateverOrderItArrives() throws IOException {
     write("m.jsonl", "a=1");
     write("x.jsonl.tmp", "c=3");

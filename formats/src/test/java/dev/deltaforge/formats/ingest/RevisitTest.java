@@ -112,6 +112,15 @@ class RevisitTest {
   }
 
   @Test
+  void aRevisitBeforeItsFetchIsListedAsOneLine() throws IOException {
+    site.file("crawl.warc", revisit(URL, "a", 1) + response(URL, "a", "open", 1));
+    site.submit("crawl.warc");
+
+    assertThat(site.lastBatch().parts()).hasSize(2);
+    assertThat(site.store.listBatches(Long.MAX_VALUE, 1).batches().get(0).lines()).isEqualTo(2);
+  }
+
+  @Test
   void aPageThatChangesWhileItsOwnerIsAskedMakesItsRevisitStale() throws IOException {
     send(response(URL, "a", "open", 1));
     site.file("meanwhile.warc", response(URL, "b", "closed", 2));

@@ -3,6 +3,7 @@ package dev.deltaforge.connectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Resume;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -65,6 +67,26 @@ class KafkaSourceIT {
   @AfterEach
   void close() {
     library.close();
+  }
+
+  @Test
+  void aMessageIsNamedWhateverItIsRefusedFor() throws Exception {
+    library.deploy(
+        Input.of("books", Library.Book.class, "id")
+            .orderedBy("seen")
+            .checkingRecords(
+                book -> Optional.of("1 problem:\n- no text").filter(it -> book.text().isEmpty())));
+    String line = "{\"id\": \"a\", \"text\": \"%s\", \"seen\": %s}";
+    send(1, "a", line.formatted("1", 1));
+    send(1, "a", line.formatted("", 2));
+    send(1, "a", line.formatted("3", "\"2020-09-13T12:26:40Z\""));
+    send(1, "a", line.formatted("4", 4));
+
+    stops("offset 1 of partition 1", "- no text", "skip=1:1");
+    add(Map.of("skip", "1:1"));
+    stops("offset 2 of partition 1", "has a time");
+    add(Map.of("skip", "1:1-2"));
+    assertThat(synced(Resume.NONE)).isEqualTo("a=4");
   }
 
   @Test

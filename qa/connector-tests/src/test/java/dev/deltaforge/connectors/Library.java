@@ -89,6 +89,10 @@ final class Library implements AutoCloseable {
                 tables.accept(pipeline, pipeline.input(Input.of("books", Book.class, "id"))));
   }
 
+  void deploy(Input<Book> books) {
+    job = JobCode.of("copy", pipeline -> pipeline.output("books", pipeline.input(books), "id"));
+  }
+
   /** Deploys a job that copies books of these fields. The one before it is live until a cutover. */
   void deployBooksOf(String fields) throws IOException {
     Path classes = Files.createTempDirectory(folder, "job");
