@@ -80,7 +80,7 @@ class ClientTest(unittest.TestCase):
                 raise NoVerdict("the disk is full")
             return send(request, into, patience)
 
-        with mock.patch.object(server, "send", refuse_pins):
+        with unittest.mock.patch.object(server, "send", refuse_pins):
             self.assertEqual(client.arrow("words").to_pylist(), [{"word": "word", "count": 1}])
 
     def test_a_file_that_changes_during_its_upload_is_not_accepted(self) -> None:

@@ -21,21 +21,22 @@ class RestoreFileNamesTest {
     Path restored = folder.resolve("restored");
     Path batches = Files.createDirectory(folder.resolve("batches"));
     Files.writeString(batches.resolve(id + ".txt"), "A note.");
-    json("init", store, "--pipeline", "wordcount", "--partitions", 2);
+    Path jar = folder.resolve("job.jar");
+    Jars.sizes(jar, Shop.PLAIN);
+    json("init", store, "--pipeline", "com.example.Sizes", "--jar", jar, "--partitions", 2);
     json("backup", store, backup);
     json(
         "submit",
         store,
         "--id",
         id,
-        Files.writeString(batches.resolve(name), "id,text\n1,found\n".replace(",", separator)));
+        Files.writeString(batches.resolve(name), "id,size\nfound,1\n".replace(",", separator)));
     json("run", store);
     Folders.damage(store.resolve("input"));
 
     Cli.run("restore", backup, restored, "--catch-up-from", store).failed(2, "'" + id + "'");
     json("restore", backup, restored, "--catch-up-from", store, "--batches", batches);
 
-    json("run", restored);
-    assertThat(Cli.run("get", restored, "words").succeeded().out()).contains("found");
+    assertThat(SourceCase.published(restored)).isEqualTo("found=1");
   }
 }

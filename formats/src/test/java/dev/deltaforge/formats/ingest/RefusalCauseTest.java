@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.errors.BatchRefusedException;
+import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.Submission;
 import java.io.ByteArrayInputStream;
@@ -67,7 +67,7 @@ class RefusalCauseTest {
       var snapshot = new Submission("s", Optional.of("pages"), Submission.Kind.SNAPSHOT, false);
 
       assertThatThrownBy(() -> ingest.accept(snapshot, List.of(orders)))
-          .isInstanceOf(BatchRefusedException.class)
+          .isInstanceOf(SendAgainException.class)
           .hasMessageContaining("was read for the input 'orders'");
     }
   }

@@ -113,7 +113,9 @@ class RevisitTest {
 
   @Test
   void aRevisitBeforeItsFetchIsListedAsOneLine() throws IOException {
-    site.file("crawl.warc", revisit(URL, "a", 1) + response(URL, "a", "open", 1));
+    site.close();
+    site = new Site(folder.resolve("ordered"), Site.PAGES.orderedBy("fetched"), "url");
+    site.file("crawl.warc", revisitOn(2, URL, "a") + response(URL, "a", "open", 1));
     site.submit("crawl.warc");
 
     assertThat(site.lastBatch().parts()).hasSize(2);
