@@ -13,7 +13,7 @@ from pathlib import Path
 
 PERIOD_S = 2
 ROLES = {
-    "CoarseGrainedExecutorBackend": "executor", "deploy.worker.Worker": "worker", "deploy.master.Master": "master",
+    "CoarseGrainedExecutorBackend": "executor", "PacedWorker": "worker", "deploy.master.Master": "master",
     "datanode.DataNode": "datanode", "namenode.NameNode": "namenode", "JournalNode": "journal",
     "DFSZKFailoverController": "failover", "QuorumPeerMain": "zookeeper", "Main\0serve": "server",
     "Main\0ingest": "ingest", "Main\0node": "launcher",

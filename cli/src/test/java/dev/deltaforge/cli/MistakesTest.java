@@ -59,6 +59,26 @@ class MistakesTest {
   }
 
   @Test
+  void aClusterThatTheLossOfOneWorkerWouldStopIsNotDescribed() {
+    Path conf = folder.resolve("conf");
+
+    run("cluster", "new", conf, "--control=a,b,c", "--workers=w[1-3]")
+        .failed(2, "at least 4 workers");
+
+    assertThat(conf).doesNotExist();
+    run("cluster", "new", conf, "--control=a,b,c", "--workers=w[1-4]");
+    assertThat(conf.resolve("cluster.toml")).exists();
+    run(
+        "cluster",
+        "new",
+        folder.resolve("s3"),
+        "--control=a,b,c",
+        "--workers=w[1-2]",
+        "--store=s3://b/p");
+    assertThat(folder.resolve("s3/cluster.toml")).exists();
+  }
+
+  @Test
   void aClusterWithAWrongScheduleIsNotDescribed() {
     Path conf = folder.resolve("conf");
 

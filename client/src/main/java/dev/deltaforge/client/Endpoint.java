@@ -94,7 +94,14 @@ final class Endpoint {
           ErrorCode.BAD_USAGE,
           "'%s' is not a server's URL. Write it as http://HOST:PORT.".formatted(url));
     }
-    return URI.create(base);
+    URI parsed = URI.create(base);
+    if (parsed.getHost() == null) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "'%s' has no valid HOST:PORT. For a name with an underscore, write its address."
+              .formatted(url));
+    }
+    return parsed;
   }
 
   /**

@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.slf4j.LoggerFactory;
 
 /** Puts a cluster's description and its secret into a folder. */
 public final class Descriptions {
@@ -30,6 +32,30 @@ public final class Descriptions {
     }
     save(folder, description, Secret.generate());
     return file;
+  }
+
+  /**
+   * Refuses a cluster that the loss of one machine would stop. One that is all on this machine is
+   * for trials, and no description could make it survive that.
+   */
+  public static void requireSpareDataNode(Description description) {
+    Optional<String> lack = lackOfSpareDataNode(description);
+    if (lack.isPresent() && !new Topology(description).isOnLoopback()) {
+      throw new DeltaForgeException(ErrorCode.BAD_USAGE, lack.get() + " Nothing was written.");
+    }
+  }
+
+  private static Optional<String> lackOfSpareDataNode(Description description) {
+    int dataNodes = new Topology(description).of(Role.DATANODE).size();
+    boolean needsFewer = description.settings().getOrDefault("dfs.replication", "").matches("[12]");
+    if (dataNodes != Topology.REPLICAS || needsFewer) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        """
+        Every write needs %d DataNodes, and this cluster has no more, so it accepts nothing while \
+        one is away. Give it at least %d workers."""
+            .formatted(dataNodes, dataNodes + 1));
   }
 
   /** Names the hosts of the NameNodes, which would otherwise move if a control machine is added. */
@@ -106,6 +132,7 @@ public final class Descriptions {
    */
   static void save(Path folder, Description description, Secret secret) throws IOException {
     keepStorage(folder, new Topology(description));
+    lackOfSpareDataNode(description).ifPresent(LoggerFactory.getLogger(Descriptions.class)::warn);
     Path file = ClusterFolder.descriptionIn(folder);
     secret.write(Secret.beside(file));
     if (!Files.exists(file) || !DescriptionFile.read(file).equals(description)) {

@@ -150,6 +150,19 @@ class IngestProcessTest extends ServerCase {
   }
 
   @Test
+  void itFindsALeaderThatItWasNotStartedWith() throws Exception {
+    var election = rig.election();
+    Server added = rig.start(election);
+    await(election::leads);
+    IngestServer process = startIngest(rig.start(rig.election()));
+
+    await(() -> Rig.client(added).ingestUrls().contains(process.url()));
+
+    Client.connect(process.url()).submit(BATCH, document("1", "a"));
+    assertThat(published(added)).isEqualTo(Map.of("a", 1L));
+  }
+
+  @Test
   void aProcessOnACopyOfTheStoreGetsNothingAccepted() throws IOException {
     Server server = rig.start();
     IngestServer astray = rig.startIngest(cloneOfTheVolume(), (method, arguments) -> {}, server);

@@ -1,6 +1,7 @@
 package dev.deltaforge.kubernetes;
 
 import dev.deltaforge.spark.spi.ClusterManager;
+import dev.deltaforge.store.io.Daemons;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 
@@ -33,5 +34,7 @@ public final class KubernetesManager implements ClusterManager {
 
   /** Kubernetes cannot forget an application: the driver itself makes the pods that it lacks. */
   @Override
-  public void watch(SparkContext spark, Listener listener) {}
+  public void watch(SparkContext spark, Listener listener) {
+    Daemons.named("deltaforge-pods").newThread(() -> StrandedPods.keepRemoving(spark)).start();
+  }
 }

@@ -1,6 +1,8 @@
 package dev.deltaforge.kubernetes;
 
 import dev.deltaforge.spark.spi.ClusterManager;
+import io.fabric8.kubernetes.api.model.ObjectMeta;
+import io.fabric8.kubernetes.api.model.Pod;
 import io.fabric8.kubernetes.client.KubernetesClient;
 import java.util.List;
 import org.apache.spark.SparkConf;
@@ -23,10 +25,8 @@ final class RivalPods {
     String own = conf.get("spark.app.name");
     try (KubernetesClient client = connect(conf)) {
       List<String> rivals =
-          client.pods().withLabel(ROLE, "executor").list().getItems().stream()
-              .map(pod -> pod.getMetadata().getLabels())
-              .filter(it -> ClusterManager.displaces(own, it.getOrDefault(APPLICATION_NAME, "")))
-              .map(labels -> labels.get(APPLICATION_ID))
+          list(client, own).stream()
+              .map(pod -> pod.getLabels().get(APPLICATION_ID))
               .distinct()
               .toList();
       for (String rival : rivals) {
@@ -41,8 +41,17 @@ final class RivalPods {
     }
   }
 
+  /** Returns the executors of the applications that have this name, or that it displaces. */
+  static List<ObjectMeta> list(KubernetesClient client, String name) {
+    return client.pods().withLabel(ROLE, "executor").list().getItems().stream()
+        .map(Pod::getMetadata)
+        .filter(
+            it -> ClusterManager.displaces(name, it.getLabels().getOrDefault(APPLICATION_NAME, "")))
+        .toList();
+  }
+
   /** Uses the same credentials as Spark's driver will. */
-  private static KubernetesClient connect(SparkConf conf) {
+  static KubernetesClient connect(SparkConf conf) {
     return SparkKubernetesClientFactory.createKubernetesClient(
         conf.get("spark.master").substring("k8s://".length()),
         Option.apply(conf.get("spark.kubernetes.namespace", "default")),

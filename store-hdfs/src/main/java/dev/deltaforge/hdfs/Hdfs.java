@@ -24,6 +24,7 @@ import org.apache.hadoop.hdfs.DFSInputStream;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.security.UserGroupInformation;
 
 /**
  * A connection to HDFS, and the store's directory there.
@@ -31,7 +32,11 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
  * @param failoversAtBarrier what the count of failovers was at the last barrier
  */
 record Hdfs(
-    DistributedFileSystem client, Path root, AtomicLong failoversAtBarrier, RouterCheck router) {
+    DistributedFileSystem client,
+    Path root,
+    AtomicLong failoversAtBarrier,
+    RouterCheck router,
+    StoreOwner owner) {
   /** DataNodes run, and none has failed this write, yet none takes it; or a quota on space. */
   private static final Pattern NO_ROOM =
       Pattern.compile(
@@ -64,7 +69,9 @@ record Hdfs(
       URI cluster = root.toUri().getHost() != null ? root.toUri() : FileSystem.getDefaultUri(given);
       countFailovers(settings, cluster.getHost());
       client.initialize(cluster, settings);
-      return new Hdfs(client, client.makeQualified(root), new AtomicLong(-1), new RouterCheck());
+      var owner = new StoreOwner(UserGroupInformation.getCurrentUser().getShortUserName());
+      return new Hdfs(
+          client, client.makeQualified(root), new AtomicLong(-1), new RouterCheck(), owner);
     } catch (IOException | IllegalArgumentException e) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
@@ -170,7 +177,7 @@ record Hdfs(
     try {
       touchServed();
     } catch (FileNotFoundException first) {
-      client.mkdir(resolve(SERVED), FsPermission.getDirDefault());
+      makeFolder(SERVED);
       // This is no missing store, and so must not pass for one.
       if (!call("confirm the state of", "", false, this::touchServed)) {
         throw new IOException("the store has just been replaced");
@@ -204,6 +211,12 @@ record Hdfs(
         return;
       }
     }
+  }
+
+  boolean makeFolder(String folder) throws IOException {
+    boolean exists = client.mkdir(resolve(folder), FsPermission.getDirDefault());
+    owner.bequeath(this, folder);
+    return exists;
   }
 
   HdfsFileStatus status(String path) throws IOException {

@@ -33,7 +33,6 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
-import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.security.AccessControlException;
@@ -68,7 +67,8 @@ final class HdfsStorage implements FolderStorage {
     boolean sharesCluster = store != null && store.client().getUri().equals(hdfs.client().getUri());
     barriers =
         sharesCluster
-            ? new Hdfs(hdfs.client(), store.root(), hdfs.failoversAtBarrier(), hdfs.router())
+            ? new Hdfs(
+                hdfs.client(), store.root(), hdfs.failoversAtBarrier(), hdfs.router(), hdfs.owner())
             : hdfs;
     mayBeReadOnly = store != null && !sharesCluster;
     reads = new HedgedReads(hdfs, threads);
@@ -98,9 +98,8 @@ final class HdfsStorage implements FolderStorage {
 
   @Override
   public boolean makeFolder(String folder) {
-    FsPermission permission = FsPermission.getDirDefault();
-    return hdfs.call(
-        "create", folder, false, () -> hdfs.client().mkdir(hdfs.resolve(folder), permission));
+
+    return hdfs.call("create", folder, false, () -> hdfs.makeFolder(folder));
   }
 
   @Override

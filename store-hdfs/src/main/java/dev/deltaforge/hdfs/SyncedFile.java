@@ -77,6 +77,7 @@ final class SyncedFile {
 
   void finish() throws IOException {
     out.close();
+    hdfs.owner().bequeath(hdfs, path);
     if (!Folders.isDerived(path)) {
       awaitReplicas(wantedReplicas(hdfs));
     }

@@ -23,6 +23,7 @@ import dev.deltaforge.zset.SignedSegments;
 import dev.deltaforge.zset.io.NewFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.PrivilegedExceptionAction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +32,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSTestUtil;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants;
+import org.apache.hadoop.security.UserGroupInformation;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,29 @@ class HdfsStorageIT extends FolderStorageContract {
   @AfterAll
   static void stop() {
     hdfs.close();
+  }
+
+  @Test
+  void whatTheSuperuserMakesInAnotherUsersStoreIsThatUsers() throws Exception {
+    var files = hdfs.cluster.getFileSystem(hdfs.cluster.getNameNode(0).isActiveState() ? 0 : 1);
+    for (String folder : List.of("", "/logs", "/logs/charter")) {
+      var path = new org.apache.hadoop.fs.Path("/" + directory + folder);
+      files.mkdirs(path);
+      files.setOwner(path, "service", null);
+    }
+    Configuration secretive = new Configuration(hdfs.client);
+    secretive.set("fs.permissions.umask-mode", "077");
+    PrivilegedExceptionAction<FolderStorage> connect = () -> hdfs.connect(directory);
+
+    try (FolderStorage superuser = new HdfsStorage("hdfs://mini/" + directory, secretive);
+        FolderStorage service = UserGroupInformation.createRemoteUser("service").doAs(connect)) {
+      superuser.prepare("logs/upkeep/32");
+      superuser.putIfAbsent("logs/upkeep/32/32", new byte[1]);
+
+      assertThat(service.putIfAbsent("logs/upkeep/32/33", new byte[1])).isTrue();
+    }
+    var entry = new org.apache.hadoop.fs.Path("/" + directory + "/logs/upkeep/32/32");
+    assertThat(files.getFileStatus(entry).getOwner()).isEqualTo("service");
   }
 
   @Test

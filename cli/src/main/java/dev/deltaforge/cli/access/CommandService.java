@@ -47,7 +47,7 @@ public final class CommandService extends LocalService {
   private final Store store;
   private final boolean hasCluster;
 
-  /** Only a command that runs takes the cluster from the store's leading server. */
+  /** Only a command that runs takes the cluster from another, which may be frozen. */
   private final AtomicBoolean publishes;
 
   /** Opens a store. Tasks run on the Spark cluster if one is given, and otherwise on threads. */
@@ -178,7 +178,7 @@ public final class CommandService extends LocalService {
         .map(
             url ->
                 publishes
-                    ? RunnerProvider.find().connect(url, store, recordBudget)
+                    ? RunnerProvider.find().connectForOneRun(url, store, recordBudget)
                     : RunnerProvider.find().connectAsGuest(url, store, recordBudget))
         .orElseGet(
             () ->

@@ -19,10 +19,8 @@ public interface RunnerProvider {
    */
   Runner connect(String masterUrl, Store store, Optional<Duration> recordBudget, ExecutorWait wait);
 
-  /** Connects for a process that has no other to give way to. */
-  default Runner connect(String masterUrl, Store store, Optional<Duration> recordBudget) {
-    return connect(masterUrl, store, recordBudget, ExecutorWait.IN_FULL);
-  }
+  /** As {@link #connectAsGuest}, but takes the cluster from an earlier runner of this kind. */
+  Runner connectForOneRun(String masterUrl, Store store, Optional<Duration> recordBudget);
 
   /** Returns a runner that takes the cluster from nobody, and loses it to a new leader. */
   Runner connectAsGuest(String masterUrl, Store store, Optional<Duration> recordBudget);

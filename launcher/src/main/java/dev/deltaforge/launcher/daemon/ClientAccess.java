@@ -60,7 +60,7 @@ public final class ClientAccess {
     return cluster.secret().password("token " + right);
   }
 
-  public static boolean usesTls(ClusterFolder cluster) {
+  static boolean usesTls(ClusterFolder cluster) {
     return cluster.description().serveOptions().stream().anyMatch(word -> word.startsWith("--tls"));
   }
 }

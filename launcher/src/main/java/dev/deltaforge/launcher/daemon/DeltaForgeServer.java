@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /** DeltaForge's own server. The first of them also makes the store. */
@@ -78,9 +79,8 @@ public final class DeltaForgeServer extends Program {
   public String state() throws IOException {
     checkRelease();
     if (ClientAccess.usesTls(cluster)) {
-      // The launcher may not trust the certificate, so it only checks that the port is open.
-      Probe.say(daemon, "http", "");
-      return "listening";
+      // The launcher cannot check the certificate, so it must send no token.
+      return Probe.getOverTls(daemon, "/readyz").path("leader").asBoolean() ? ACTIVE : FOLLOWER;
     }
     HttpURLConnection status = Probe.request(daemon, "GET", "/v1/status");
     status.setRequestProperty("Authorization", "Bearer " + ClientAccess.token(cluster, "READ"));
@@ -88,16 +88,16 @@ public final class DeltaForgeServer extends Program {
     return Probe.get(daemon, "/healthz").path("leader").asBoolean() ? ACTIVE : FOLLOWER;
   }
 
+  /** It reads its settings again for each term as leader. */
   @Override
-  public boolean canGetStuck() {
-    return true;
+  List<String> neededFiles() {
+    return List.of("conf/" + SparkSettings.FILE, "conf/core-site.xml", "conf/hdfs-site.xml", "tmp");
   }
 
   /** The server of a store that was replaced answers nothing, and must start on the current one. */
   @Override
   public Optional<String> reasonToRestart(Disks disks) throws IOException {
-    // It reads these again for each term as leader.
-    Optional<String> lost = lostSettings(SparkSettings.FILE, "core-site.xml", "hdfs-site.xml");
+    Optional<String> lost = lostFiles();
     if (lost.isPresent() || !cluster.topology().hasHdfs()) {
       return lost;
     }

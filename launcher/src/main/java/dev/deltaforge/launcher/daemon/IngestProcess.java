@@ -1,5 +1,6 @@
 package dev.deltaforge.launcher.daemon;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.Product;
 import dev.deltaforge.launcher.catchup.Disks;
 import dev.deltaforge.launcher.description.ClusterFolder;
@@ -12,6 +13,7 @@ import dev.deltaforge.launcher.settings.HadoopSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -66,10 +68,12 @@ final class IngestProcess extends Program {
   public String state() throws IOException {
     if (isOutdated()) {
       throw new IOException("a restart, since it has another release or store");
-    } else if (ClientAccess.usesTls(cluster)) {
-      Probe.say(daemon, "http", "");
-      return "listening";
-    } else if (!Probe.get(daemon, "/healthz").path("listed").asBoolean()) {
+    }
+    JsonNode health =
+        ClientAccess.usesTls(cluster)
+            ? Probe.getOverTls(daemon, "/healthz")
+            : Probe.get(daemon, "/healthz");
+    if (!health.path("listed").asBoolean()) {
       throw new IOException("the leading server to list it");
     }
     return "listed";
@@ -77,7 +81,13 @@ final class IngestProcess extends Program {
 
   @Override
   public Optional<String> reasonToRestart(Disks disks) throws IOException {
-    return isOutdated() ? Optional.of("it has another release or store") : Optional.empty();
+    return isOutdated() ? Optional.of("it has another release or store") : lostFiles();
+  }
+
+  /** Its copies of uploads and its sorts go to the temporary folder. */
+  @Override
+  List<String> neededFiles() {
+    return List.of("conf/" + STARTED, "tmp");
   }
 
   private boolean isOutdated() throws IOException {

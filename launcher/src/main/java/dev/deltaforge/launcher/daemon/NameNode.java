@@ -69,11 +69,6 @@ public final class NameNode extends Program {
     return attribute("NameNodeStatus", "State").asText();
   }
 
-  @Override
-  public boolean canGetStuck() {
-    return true;
-  }
-
   /** A JournalNode whose name was gone at the start would otherwise never get an edit. */
   @Override
   public Optional<String> reasonToRestart(Disks disks) throws IOException {

@@ -10,9 +10,9 @@ import dev.deltaforge.launcher.process.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,20 +48,22 @@ public abstract class Program {
   /** Returns a word for what the daemon does now, or throws if it does not do its work. */
   public abstract String state() throws IOException;
 
-  /** Returns whether {@link #reasonToRestart} is worth asking every second. */
-  public boolean canGetStuck() {
-    return false;
-  }
-
   /** Returns why the running daemon must be started afresh, though it will not end by itself. */
   public Optional<String> reasonToRestart(Disks disks) throws IOException {
-    return Optional.empty();
+    return lostFiles();
   }
 
-  /** Returns a reason to restart if any of these generated settings has been deleted. */
-  final Optional<String> lostSettings(String... files) {
-    return Stream.of(files)
-        .map(cluster.conf(daemon)::resolve)
+  /** Returns what the running daemon needs in its scratch folder, and only its start makes. */
+  List<String> neededFiles() {
+    return List.of();
+  }
+
+  /**
+   * Returns a reason to restart if the daemon, which runs on this machine, has lost such a file.
+   */
+  public final Optional<String> lostFiles() {
+    return neededFiles().stream()
+        .map(cluster.scratch(daemon)::resolve)
         .filter(Files::notExists)
         .findFirst()
         .map(file -> file + " is gone");

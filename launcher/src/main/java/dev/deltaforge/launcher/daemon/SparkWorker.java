@@ -17,7 +17,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
+import java.util.List;
 
 /**
  * Starts an executor for the leading server, and one for its standby. They inherit its environment.
@@ -45,7 +45,7 @@ final class SparkWorker extends Program {
           String.join(File.pathSeparator, empty + "/", empty + "/*", JavaCommand.sparkLibraries());
       new ClassArchive(scratch.resolve(SparkSettings.CLASS_ARCHIVE), classPath).ensure();
     }
-    return SparkMaster.command(cluster, daemon, "org.apache.spark.deploy.worker.Worker")
+    return SparkMaster.command(cluster, daemon, "dev.deltaforge.standalone.PacedWorker")
         .tuned("-Xmx128m")
         .environment("JAVA_HOME", System.getProperty("java.home"))
         .environment("SPARK_HOME", conf)
@@ -63,15 +63,10 @@ final class SparkWorker extends Program {
         .arguments("--work-dir", scratch.resolve("executors"), cluster.topology().sparkUrl());
   }
 
-  @Override
-  public boolean canGetStuck() {
-    return true;
-  }
-
   /** Each executor reads these as it starts. */
   @Override
-  public Optional<String> reasonToRestart(Disks disks) {
-    return lostSettings("jars", "RELEASE", "core-site.xml", "hdfs-site.xml");
+  List<String> neededFiles() {
+    return List.of("conf/jars", "conf/RELEASE", "conf/core-site.xml", "conf/hdfs-site.xml");
   }
 
   @Override

@@ -40,11 +40,6 @@ final class ZooKeeper extends Program {
     return mode.group(1);
   }
 
-  @Override
-  public boolean canGetStuck() {
-    return true;
-  }
-
   /**
    * A peer that has promised a later epoch refuses this leader for ever, and a promise must never
    * fall. Only another election, which outbids every voter's promise, lets it back in.

@@ -8,7 +8,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -33,7 +32,6 @@ public final class JavaCommand {
 
   static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
-  private static final long LOG_BYTES = 16 << 20;
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   private final ClusterFolder cluster;
@@ -101,10 +99,7 @@ public final class JavaCommand {
 
   /** Starts the daemon, in a session of its own so that it outlives the terminal. */
   public Process start() throws IOException {
-    Path log = cluster.log(daemon);
-    if (Files.exists(log) && Files.size(log) > LOG_BYTES) {
-      Files.move(log, Path.of(log + ".old"), StandardCopyOption.REPLACE_EXISTING);
-    }
+    DaemonLog.cutIfLong(cluster.log(daemon));
     options.add(0, Processes.mark(cluster, daemon));
     tuned(cluster.description().jvm().getOrDefault(daemon.role().toString(), ""));
     return spawn(Files.isExecutable(SETSID) ? List.of(SETSID.toString()) : List.of());

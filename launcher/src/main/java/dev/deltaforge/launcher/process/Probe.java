@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.deltaforge.errors.AnyCertificate;
 import dev.deltaforge.launcher.description.Daemon;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URL;
+import javax.net.ssl.HttpsURLConnection;
 
 /** Asks a daemon a question over the network, and does not wait long. */
 public final class Probe {
@@ -24,6 +26,16 @@ public final class Probe {
     return answer(request(daemon, "GET", path));
   }
 
+  /** As {@link #get}, at a port that speaks TLS with any certificate. */
+  public static JsonNode getOverTls(Daemon daemon, String path) throws IOException {
+    var request =
+        (HttpsURLConnection)
+            request(new URL("https", daemon.host(), daemon.port("http"), path), "GET");
+    request.setSSLSocketFactory(AnyCertificate.context().getSocketFactory());
+    request.setRequestProperty("Connection", "close");
+    return answer(request);
+  }
+
   /** Returns one attribute of a management bean in one of Hadoop's daemons. */
   public static JsonNode attribute(Daemon daemon, String service, String bean, String name)
       throws IOException {
@@ -33,7 +45,10 @@ public final class Probe {
   public static JsonNode attribute(String host, int port, String service, String bean, String name)
       throws IOException {
     String path = "/jmx?get=Hadoop:service=%s,name=%s::%s".formatted(service, bean, name);
-    return answer(request(host, port, "GET", path)).path("beans").path(0).path(name);
+    return answer(request(new URL("http", host, port, path), "GET"))
+        .path("beans")
+        .path(0)
+        .path(name);
   }
 
   /** Reads an attribute that holds JSON as text. */
@@ -43,12 +58,10 @@ public final class Probe {
 
   public static HttpURLConnection request(Daemon daemon, String method, String path)
       throws IOException {
-    return request(daemon.host(), daemon.port("http"), method, path);
+    return request(new URL("http", daemon.host(), daemon.port("http"), path), method);
   }
 
-  private static HttpURLConnection request(String host, int port, String method, String path)
-      throws IOException {
-    URL url = new URL("http", host, port, path);
+  private static HttpURLConnection request(URL url, String method) throws IOException {
     var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
     connection.setRequestMethod(method);
     connection.setConnectTimeout(TIMEOUT_MILLIS);

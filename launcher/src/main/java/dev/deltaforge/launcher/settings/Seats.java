@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
  */
 public record Seats(Description description) {
   private static final int COUNT = 8;
+  private static final int EXECUTOR_PORTS = 4;
 
   /** Returns false if the description itself divides the workers into executors. */
   public boolean areUsed() {
@@ -30,6 +31,18 @@ public record Seats(Description description) {
 
   public int coresOnOffer() {
     return (areUsed() ? 2 : 1) * description.workerCores();
+  }
+
+  /** Returns how many cores one executor has. */
+  int executorCores() {
+    String given = description.settings().getOrDefault("spark.executor.cores", "").strip();
+    // Spark refuses any other value, and says why.
+    return given.matches("[1-9]\\d{0,8}") ? Integer.parseInt(given) : description.workerCores();
+  }
+
+  /** Returns false if a worker has more executors than ports for them. They then take free ones. */
+  public boolean haveFixedPorts() {
+    return coresOnOffer() < (EXECUTOR_PORTS + 1L) * executorCores();
   }
 
   SettingsFile offer(Path conf) throws IOException {

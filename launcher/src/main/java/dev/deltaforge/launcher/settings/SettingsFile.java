@@ -1,10 +1,12 @@
 package dev.deltaforge.launcher.settings;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.DiskFiles;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -57,9 +59,10 @@ final class SettingsFile {
   void writeProperties(Path file) throws IOException {
     Properties properties = new Properties();
     properties.putAll(values);
-    StringWriter text = new StringWriter();
+    // A stream gets all but ASCII escaped. ZooKeeper reads Latin-1, and Spark UTF-8.
+    var text = new ByteArrayOutputStream();
     properties.store(text, "Generated at each start. Make changes in cluster.toml.");
-    DiskFiles.write(file, text.toString());
+    DiskFiles.write(file, text.toString(US_ASCII));
   }
 
   void writeXml(Path file) throws IOException {

@@ -57,7 +57,8 @@ public final class SparkSettings {
       ClusterFolder cluster, Path conf, String host, int port, Optional<Daemon> server)
       throws IOException {
     Description description = cluster.description();
-    int cores = description.workerCores();
+    Seats seats = new Seats(description);
+    int cores = seats.executorCores();
     String executorOptions =
         String.join(
             " ",
@@ -70,12 +71,14 @@ public final class SparkSettings {
             archivesClasses(cluster) ? "-XX:SharedArchiveFile=../../../" + CLASS_ARCHIVE : "",
             description.jvm().getOrDefault("executor", ""));
     SettingsFile.defaults("spark-driver")
-        .setAll(new Seats(description).request(server))
+        .setAll(seats.request(server))
         .set("spark.authenticate.secret", cluster.secret().password("spark"))
         .set("spark.driver.host", host)
         .set("spark.driver.port", port)
         .set("spark.driver.blockManager.port", port + 1)
-        .set("spark.blockManager.port", "${env:" + EXECUTOR_PORT + "}")
+        .set(
+            "spark.blockManager.port",
+            seats.haveFixedPorts() ? "${env:" + EXECUTOR_PORT + "}" : "0")
         .set("spark.executor.memory", EXECUTOR_GIB_A_CORE * cores + "g")
         .set("spark.executor.extraJavaOptions", executorOptions.strip())
         .described(cluster, "spark")

@@ -7,6 +7,7 @@ import dev.deltaforge.launcher.daemon.Program;
 import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.DiskFiles;
+import dev.deltaforge.launcher.process.DaemonLog;
 import dev.deltaforge.launcher.process.Processes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,7 +67,7 @@ public final class DaemonSupervisor {
     try {
       Optional<ProcessHandle> inherited = Processes.of(cluster).find(daemon);
       while (inherited.filter(Processes::isRunning).isPresent()) {
-        endIfStuck(inherited.get());
+        lookAfter(inherited.get());
         Thread.sleep(BETWEEN_LOOKS.toMillis());
       }
       while (true) {
@@ -109,9 +110,8 @@ public final class DaemonSupervisor {
   /** Waits for the process to end, and throws if it keeps ending soon after its start. */
   private void awaitExit(Process process) throws InterruptedException {
     Instant started = Instant.now();
-    while (Program.of(cluster, daemon).canGetStuck()
-        && !process.waitFor(BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS)) {
-      endIfStuck(process.toHandle());
+    while (!process.waitFor(BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS)) {
+      lookAfter(process.toHandle());
     }
     int exitCode = process.waitFor();
     LOG.warn("{} ended with exit code {}. Its log is {}", daemon, exitCode, cluster.log(daemon));
@@ -122,7 +122,8 @@ public final class DaemonSupervisor {
     }
   }
 
-  private void endIfStuck(ProcessHandle process) {
+  private void lookAfter(ProcessHandle process) {
+    DaemonLog.cutIfLong(cluster.log(daemon));
     try {
       Optional<String> reason = Program.of(cluster, daemon).reasonToRestart(disks);
       if (reason.isPresent()) {

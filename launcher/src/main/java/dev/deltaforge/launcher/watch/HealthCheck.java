@@ -11,6 +11,7 @@ import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.description.Topology;
 import dev.deltaforge.launcher.process.Processes;
+import dev.deltaforge.launcher.settings.Seats;
 import dev.deltaforge.launcher.watch.ClusterStatus.Entry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +24,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Asks daemons how they are, all at once. Other machines' Spark workers are only counted. */
 final class HealthCheck {
+  private static final int MOST_WORKERS_NAMED = 10;
+
   private final ClusterFolder cluster;
   private final Topology topology;
   private final boolean allHere;
@@ -57,15 +60,8 @@ final class HealthCheck {
         topology.hasHdfs() ? find(Role.NAMENODE, NameNode.ACTIVE) : Optional.empty();
     Replicas replicas = replicas(nameNode);
     nameNode.ifPresent(this::checkStore);
-    int workers =
-        count(
-            Role.WORKER,
-            Role.MASTER,
-            SparkMaster.ACTIVE,
-            by -> new SparkMaster(cluster, by).liveWorkers());
-    if (!ClientAccess.usesTls(cluster)) {
-      find(Role.SERVER, DeltaForgeServer.ACTIVE);
-    }
+    int workers = liveWorkers();
+    find(Role.SERVER, DeltaForgeServer.ACTIVE);
     return new ClusterStatus(
         problems.isEmpty(),
         problems,
@@ -94,7 +90,12 @@ final class HealthCheck {
 
   private void ask(Daemon daemon) {
     try {
-      states.put(daemon, Program.of(cluster, daemon).state());
+      Program program = Program.of(cluster, daemon);
+      Optional<String> lost = processes.find(daemon).flatMap(runsHere -> program.lostFiles());
+      if (lost.isPresent()) {
+        throw new IOException("a restart, since " + lost.get());
+      }
+      states.put(daemon, program.state());
     } catch (IOException e) {
       obstacles.put(daemon, String.valueOf(e.getMessage()));
     }
@@ -109,23 +110,27 @@ final class HealthCheck {
     return found;
   }
 
-  /**
-   * Asks the active daemon of the role {@code counter} how many of the role {@code counted} are
-   * live.
-   */
-  private int count(Role counted, Role counter, String active, Count count) {
-    Optional<Daemon> chief = find(counter, active);
-    int all = topology.of(counted).size();
+  /** Asks the active master how many workers are live, and names the first few that are not. */
+  private int liveWorkers() {
+    Optional<SparkMaster> master =
+        find(Role.MASTER, SparkMaster.ACTIVE).map(it -> new SparkMaster(cluster, it));
+    int all = topology.of(Role.WORKER).size();
+    int live = 0;
     try {
-      int live = chief.isPresent() ? count.by(chief.get()) : 0;
+      live = master.isPresent() ? master.get().liveWorkers() : 0;
       if (live < all) {
-        problems.add(tooFew(live, all, counted));
+        problems.add(tooFew(live, all, Role.WORKER));
       }
-      return live;
+      if (live < all && master.isPresent()) {
+        master.get().missingWorkers().stream()
+            .filter(worker -> !obstacles.containsKey(worker))
+            .limit(MOST_WORKERS_NAMED)
+            .forEach(it -> problems.add("%s on %s is not live".formatted(it, it.host())));
+      }
     } catch (IOException e) {
-      problems.add(chief.get() + " is waiting for " + e.getMessage());
-      return 0;
+      problems.add("the active master is waiting for " + e.getMessage());
     }
+    return live;
   }
 
   /** A node's folder has the list with which it started, and so still counts a retired worker. */
@@ -201,12 +206,10 @@ final class HealthCheck {
         process.pid(),
         "running",
         worker.host(),
-        Map.of("executor", worker.port("executor")),
+        new Seats(cluster.description()).haveFixedPorts()
+            ? Map.of("executor", worker.port("executor"))
+            : Map.of(),
         cluster.folderOf(worker).toString(),
         cluster.scratch(worker).resolve("executors").toString());
-  }
-
-  private interface Count {
-    int by(Daemon daemon) throws IOException;
   }
 }

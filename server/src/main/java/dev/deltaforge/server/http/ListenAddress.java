@@ -25,6 +25,7 @@ public record ListenAddress(
   }
 
   public ListenAddress {
+    advertised = advertised.map(ListenAddress::callable);
     if (port < 0 || port > 0xFFFF) {
       throw new DeltaForgeException(ErrorCode.BAD_USAGE, "There is no port %d.".formatted(port));
     }
@@ -46,12 +47,29 @@ public record ListenAddress(
 
   String url(int boundPort) {
     String name =
-        advertised.orElseGet(() -> resolve(host).isAnyLocalAddress() ? machineName() : host);
+        callable(
+            advertised.orElseGet(() -> resolve(host).isAnyLocalAddress() ? machineName() : host));
     return "%s://%s:%s"
         .formatted(
             tls.isPresent() ? "https" : "http",
             name.contains(":") ? "[" + name + "]" : name,
             boundPort);
+  }
+
+  /** Java's HTTP client calls no name with an underscore, as containers have, but its address. */
+  private static String callable(String name) {
+    if (!name.contains("_")) {
+      return name;
+    }
+    try {
+      return InetAddress.getByName(name).getHostAddress();
+    } catch (UnknownHostException e) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "Others cannot call '%s', since it has an underscore. Give its address to --advertise."
+              .formatted(name),
+          e);
+    }
   }
 
   private static String machineName() {

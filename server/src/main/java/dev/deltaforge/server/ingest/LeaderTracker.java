@@ -6,6 +6,7 @@ import dev.deltaforge.server.peer.Peers;
 import dev.deltaforge.server.peer.Roster;
 import dev.deltaforge.store.io.Daemons;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -96,7 +97,9 @@ final class LeaderTracker implements AutoCloseable {
   private Optional<String> report() {
     String problem = "The servers have elected none.";
     boolean rejected = false;
-    for (String url : servers) {
+    List<String> toAsk = new ArrayList<>(servers);
+    for (int i = 0; i < toAsk.size(); i++) {
+      String url = toAsk.get(i);
       try {
         Roster.Reply reply =
             calls.ask(
@@ -111,6 +114,10 @@ final class LeaderTracker implements AutoCloseable {
           servers = Stream.concat(Stream.of(url), servers.stream()).distinct().toList();
           isListed = true;
           return Optional.empty();
+        }
+        // A server may have been added since this process started.
+        if (reply.otherLeader() != null && !toAsk.contains(reply.otherLeader())) {
+          toAsk.add(reply.otherLeader());
         }
       } catch (DeltaForgeException e) {
         problem = e.getMessage();

@@ -126,7 +126,10 @@ public final class ServerUploads implements AutoCloseable {
         Roster.Report.class,
         report ->
             new Roster.Reply(
-                roster.hear(report).orElse(null), election.leads(), roster.generation()));
+                roster.hear(report).orElse(null),
+                election.leads(),
+                roster.generation(),
+                otherLeader().orElse(null)));
   }
 
   /** Keeps the list up to date while another server leads, and else the jars' replicas. */

@@ -5,6 +5,7 @@ import static dev.deltaforge.server.http.AccessRole.ANYONE;
 import static io.javalin.http.HandlerType.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.errors.AnyCertificate;
 import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;

@@ -41,8 +41,9 @@ public final class Roster {
    *
    * @param urls null if the caller has them
    * @param leads whether the server that answers is the leader
+   * @param otherLeader the URL of the server that it takes for the leader instead, or null
    */
-  public record Reply(List<String> urls, boolean leads, String generation) {}
+  public record Reply(List<String> urls, boolean leads, String generation, String otherLeader) {}
 
   private final LongSupplier nanoTime;
 

@@ -117,6 +117,7 @@ public final class StatusRoutes {
     }
     return List.of(
         new Route(GET, "/healthz", ANYONE, limiters.checks(), this::health),
+        new StoreCheckRoute(head, this::health).route(),
         new Route(GET, "/metrics", READ, limiters.reads(), this::scrape),
         new Route(GET, "/v1/status", READ, limiters.waits(), this::status),
         new Route(GET, "/v1/activity", READ, limiters.waits(), this::activity));

@@ -14,7 +14,7 @@ class RosterTest {
 
   @BeforeEach
   void meet() {
-    follower.follow(new Roster.Reply(null, true, leader.generation()));
+    follower.follow(new Roster.Reply(null, true, leader.generation(), null));
   }
 
   @Test
@@ -41,10 +41,13 @@ class RosterTest {
     leader.hear(follower.report("a", false));
     follower.follow(
         new Roster.Reply(
-            leader.hear(follower.report(null, false)).orElseThrow(), true, leader.generation()));
+            leader.hear(follower.report(null, false)).orElseThrow(),
+            true,
+            leader.generation(),
+            null));
     seconds.set(15);
     assertThat(leader.hear(follower.report(null, false))).isEmpty();
-    follower.follow(new Roster.Reply(null, true, leader.generation()));
+    follower.follow(new Roster.Reply(null, true, leader.generation(), null));
 
     seconds.set(30);
 

@@ -28,6 +28,7 @@ import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
  */
 public final class ExecutorRegistry extends SparkListener implements RunnerState {
   private final Set<String> everAdded = new HashSet<>();
+  private final Set<String> dismissed = new HashSet<>();
   private final CompletableFuture<String> idReused = new CompletableFuture<>();
   private final Map<String, String> otherReleases = new HashMap<>();
   private final int partitions;
@@ -103,7 +104,16 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
     List<String> borrowed = membership.borrowed();
     borrowed.forEach(this::forget);
     borrowed.forEach(exclusions::forget);
+    dismissed.addAll(borrowed);
     return borrowed;
+  }
+
+  /**
+   * Returns whether an executor was given back, and so must end itself. Spark asks the cluster only
+   * once to end an executor, and that request is lost with a master.
+   */
+  public synchronized boolean isDismissed(String executor) {
+    return dismissed.contains(executor);
   }
 
   /** Returns whether this application gives executors back. */
@@ -233,6 +243,7 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
 
   @Override
   public synchronized void onExecutorRemoved(SparkListenerExecutorRemoved event) {
+    dismissed.remove(event.executorId());
     forget(event.executorId());
     exclusions.lost(event.executorId(), event.reason());
   }

@@ -155,7 +155,7 @@ final class Application implements AutoCloseable {
     return new NoExecutorException(
         """
         Spark at %s gives no executor. Nothing was published. Check that workers are up, that \
-        each offers %s of memory, and that no other application holds their cores."""
+        each offers %s of memory, and that no other application, such as a server's, holds their cores."""
             .formatted(spark.master(), conf.get("spark.executor.memory")));
   }
 

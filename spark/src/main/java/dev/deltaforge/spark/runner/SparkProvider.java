@@ -20,6 +20,11 @@ public final class SparkProvider implements RunnerProvider {
   }
 
   @Override
+  public Runner connectForOneRun(String masterUrl, Store store, Optional<Duration> recordBudget) {
+    return SparkRunner.forOneRun(masterUrl, store, settings(recordBudget));
+  }
+
+  @Override
   public Runner connectAsGuest(String masterUrl, Store store, Optional<Duration> recordBudget) {
     return SparkRunner.asGuest(masterUrl, store, settings(recordBudget));
   }

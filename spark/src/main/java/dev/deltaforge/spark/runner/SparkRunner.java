@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import org.apache.spark.SparkConf;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,11 +51,19 @@ final class SparkRunner implements Runner {
 
   /** Returns one whose application ends no other. */
   static SparkRunner asGuest(String masterUrl, Store store, SparkConf settings) {
-    SparkConf conf = Settings.forApplication(settings, masterUrl, store);
+    return named(
+        ClusterManager::guestOf, Settings.forApplication(settings, masterUrl, store), store);
+  }
+
+  /** Returns one whose application ends only others of its kind. */
+  static SparkRunner forOneRun(String masterUrl, Store store, SparkConf settings) {
+    return named(
+        ClusterManager::oneRunOf, Settings.forApplication(settings, masterUrl, store), store);
+  }
+
+  private static SparkRunner named(UnaryOperator<String> name, SparkConf conf, Store store) {
     return new SparkRunner(
-        conf.setAppName(ClusterManager.guestOf(conf.get("spark.app.name"))),
-        store,
-        ExecutorWait.IN_FULL);
+        conf.setAppName(name.apply(conf.get("spark.app.name"))), store, ExecutorWait.IN_FULL);
   }
 
   private SparkRunner(SparkConf conf, Store store, ExecutorWait wait) {

@@ -48,6 +48,11 @@ public interface ClusterManager {
     return leader + "-guest-" + UUID.randomUUID();
   }
 
+  /** Returns the name that all guests share who make one run, and who thus end each other. */
+  static String oneRunOf(String leader) {
+    return leader + "-guest-run";
+  }
+
   /** Returns the name of a standby's application, which it keeps when it comes to lead. */
   static String standbyOf(String leader) {
     return storeIn(leader) + "-standby";

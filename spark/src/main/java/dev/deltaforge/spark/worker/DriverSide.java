@@ -77,6 +77,7 @@ public final class DriverSide implements DriverPlugin {
         registry.updateFor(executor),
         registry.cachesState(executor)
             ? ExecutorMaintenance.PERIOD
-            : ExecutorMaintenance.IDLE_PERIOD);
+            : ExecutorMaintenance.IDLE_PERIOD,
+        registry.isDismissed(executor));
   }
 }

@@ -30,8 +30,10 @@ final class ExecutorMaintenance implements AutoCloseable {
    *
    * @param files those that the cache should hold, or none if they are as before
    * @param pause how long to wait before the next question
+   * @param isDismissed whether the executor was given back
    */
-  record Answer(CacheAssignment.FileList files, Duration pause) implements Serializable {}
+  record Answer(CacheAssignment.FileList files, Duration pause, boolean isDismissed)
+      implements Serializable {}
 
   private final ExecutorResources resources;
   private final CacheWarmer warmer;
@@ -56,7 +58,7 @@ final class ExecutorMaintenance implements AutoCloseable {
     try {
       while (!thread.isShutdown()) {
         // In local mode the folder lies among other programs', and the heap is the driver's.
-        if (!resources.driver().executorID().equals("driver")) {
+        if (hasOwnProcess()) {
           abandonedFolders.delete();
           if (warmer.hasHadNoTaskFor(PERIOD)) {
             heap.shrinkIfLarge();
@@ -69,12 +71,19 @@ final class ExecutorMaintenance implements AutoCloseable {
     }
   }
 
+  private boolean hasOwnProcess() {
+    return !resources.driver().executorID().equals("driver");
+  }
+
   private Duration round() {
     try {
       resources.cache().ifPresent(CachedFiles::shrinkIfDiskIsFull);
       Question question =
           new Question(resources.driver().executorID(), scratch.toFile().getUsableSpace());
       Answer answer = SparkCalls.ask(resources.driver(), question, Answer.class);
+      if (answer.isDismissed() && hasOwnProcess()) {
+        System.exit(0);
+      }
       if (!answer.files().isEmpty()) {
         warmer.want(answer.files());
       }

@@ -128,6 +128,18 @@ class ExecutorDemandTest implements ExecutorDemand.Cluster {
   }
 
   @Test
+  void executorThatOutlivesItsReturnIsToldToEndButNoHeirOfItsId() {
+    endsAtOnce = false;
+    beginLargeRun();
+    registry.workInProgress().ended(this);
+    pass(IDLE);
+
+    assertThat(running).filteredOn(registry::isDismissed).hasSize(28).hasSameElementsAs(released);
+    released.forEach(this::end);
+    assertThat(released).noneMatch(registry::isDismissed);
+  }
+
+  @Test
   void returnThatFailedIsRepeated() {
     beginLargeRun();
     registry.workInProgress().ended(this);

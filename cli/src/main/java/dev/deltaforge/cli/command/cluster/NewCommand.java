@@ -26,7 +26,7 @@ final class NewCommand extends FolderCommand {
       names = "--workers",
       paramLabel = "HOSTS",
       required = true,
-      description = "The machines that each run a DataNode and a Spark worker.")
+      description = "Four or more machines that each run a DataNode and a Spark worker.")
   String workers;
 
   @Option(names = "--first-port", paramLabel = "P", description = "Of 36 in a row. Default: 9000.")
@@ -38,9 +38,9 @@ final class NewCommand extends FolderCommand {
   public Integer call() throws IOException {
     Description hosts =
         Description.ofHosts(firstPort, Map.of("control", control, "worker", workers));
-    Path file =
-        Descriptions.create(
-            folder, Descriptions.withFixedNameNodes(hosts.with(options.description())));
+    Description description = Descriptions.withFixedNameNodes(hosts.with(options.description()));
+    Descriptions.requireSpareDataNode(description);
+    Path file = Descriptions.create(folder, description);
     Path secret = Secret.beside(file);
     return report(
         Map.of("description", file.toString(), "secret", secret.toString()),

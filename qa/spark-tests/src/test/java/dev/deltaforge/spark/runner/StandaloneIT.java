@@ -189,6 +189,10 @@ class StandaloneIT {
     assertThatThrownBy(
             () -> runner = SparkRunner.asGuest(cluster.url(), store, cluster.applicationSettings()))
         .hasMessageContaining("gives no executor");
+    assertThatThrownBy(
+            () ->
+                runner = SparkRunner.forOneRun(cluster.url(), store, cluster.applicationSettings()))
+        .hasMessageContaining("gives no executor");
 
     connect();
     leader.destroyForcibly().waitFor();

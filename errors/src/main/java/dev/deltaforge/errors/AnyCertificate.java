@@ -1,4 +1,4 @@
-package dev.deltaforge.server.peer;
+package dev.deltaforge.errors;
 
 import java.net.Socket;
 import java.security.GeneralSecurityException;
@@ -9,11 +9,15 @@ import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 
 /**
- * Lets {@link Peers} reach a port that speaks TLS, whatever its certificate. Those calls carry no
- * token, and are encrypted and authenticated by themselves. Nothing else may use this.
+ * Lets our own processes reach a port that speaks TLS, whatever its certificate. It is only for
+ * calls between peers, which are encrypted and authenticated by themselves, and for the launcher's
+ * health checks. Neither carries a token. Nothing else may use this.
  */
-final class AnyCertificate extends X509ExtendedTrustManager {
-  static SSLContext context() {
+public final class AnyCertificate extends X509ExtendedTrustManager {
+  private AnyCertificate() {}
+
+  /** Returns a context that checks no certificate. */
+  public static SSLContext context() {
     try {
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, new TrustManager[] {new AnyCertificate()}, null);

@@ -1,0 +1,44 @@
+package dev.deltaforge.standalone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LaunchesTest {
+  @TempDir Path folder;
+  private Duration now = Duration.ZERO;
+
+  @Test
+  void allCoresAreFilledAtOnceButExecutorsThatKeepFailingWait() {
+    Launches launches = new Launches(folder, 4, () -> now.toNanos());
+    for (int i = 0; i < 8; i++) {
+      assertThat(launches.admit()).isZero();
+    }
+
+    for (int i = 0; i < 100; i++) {
+      now = now.plus(launches.admit());
+    }
+
+    assertThat(now).isGreaterThan(Duration.ofMinutes(3));
+    now = now.plusMinutes(1);
+    assertThat(launches.admit()).isZero();
+  }
+
+  @Test
+  void aWorkerIsUnfitFromALaunchWithoutAFolderUntilItsDiskWorks() throws IOException {
+    Path blocked = Files.createFile(folder.resolve("executors"));
+    Launches launches = new Launches(blocked, 4, () -> 0);
+    assertThat(launches.arePossible()).isTrue();
+
+    var unused = launches.admit();
+    assertThat(launches.arePossible()).isFalse();
+
+    Files.delete(blocked);
+    assertThat(launches.arePossible()).isTrue();
+  }
+}
