@@ -6,7 +6,7 @@
 
 **Cause.** Every application of a store had one name, and ended the others of that name as a frozen leader's.
 
-**Fix.** `verify`, `export` and `submit` connect as guests, under names of their own, and end nothing. A new leader, or `run --spark`, ends guests as it ends an old leader, so that none can keep its cores.
+**Fix.** `verify`, `export` and `submit` connect as guests, under names of their own, and end nothing. A new leader ends guests as it ends an old leader, so that none can keep its cores.
 
 **Test.** `StandaloneIT.aGuestLeavesTheLeaderItsCores`.
 

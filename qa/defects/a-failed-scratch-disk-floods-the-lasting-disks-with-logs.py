@@ -2,7 +2,7 @@
 """One worker's scratch disk fails and turns read-only, and its executor ends. Spark's master then starts executors
 there hundreds of times a second, without end. The worker and the master log each try to the disks that hold HDFS and
 ZooKeeper, and no log is cut while its daemon runs. `cluster status` stays healthy. In the control the executor ends
-on a sound disk. Needs root, and mkfs.ext4."""
+on a sound disk. The worker must also be reported, and return once its disk works. Needs root, and mkfs.ext4."""
 import atexit
 import os
 import subprocess
@@ -38,9 +38,23 @@ def logged_after_an_executors_end():
 
 
 logged_after_an_executors_end() < MOST_KIB or broken("the control")
+sh("cp -a c/scratch/worker-3/conf conf")
 sh("mount -o remount,abort c/scratch/worker-3; ! mkdir c/scratch/worker-3/probe")
 grown = logged_after_an_executors_end()
-verdict(
-    grown > MOST_KIB,
-    f"the logs grew by {grown} KiB in {SECONDS} s, which is {grown * 86400 / SECONDS / 2**20:.1f} GiB a day",
-)
+if grown > MOST_KIB:
+    verdict(True, f"the logs grew by {grown} KiB in {SECONDS} s")
+
+
+def comes_true(condition):
+    end = time.time() + 150
+    while not (holds := condition()) and time.time() < end:
+        time.sleep(3)
+    say(c.status()["problems"])
+    return holds
+
+
+if not comes_true(lambda: any("worker-3" in it for it in c.status()["problems"])):
+    verdict(True, "`cluster status` does not name the worker")
+sh("umount -l c/scratch/worker-3 && mv conf c/scratch/worker-3")
+is_back = comes_true(lambda: c.status()["healthy"] and len(c.processes("executor")) == 3)
+verdict(not is_back, f"with its disk repaired, the worker has {'an' if is_back else 'no'} executor")

@@ -1,7 +1,6 @@
 package dev.deltaforge.kubernetes;
 
 import dev.deltaforge.spark.spi.ClusterManager;
-import dev.deltaforge.store.io.Daemons;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 
@@ -35,6 +34,8 @@ public final class KubernetesManager implements ClusterManager {
   /** Kubernetes cannot forget an application: the driver itself makes the pods that it lacks. */
   @Override
   public void watch(SparkContext spark, Listener listener) {
-    Daemons.named("deltaforge-pods").newThread(() -> StrandedPods.keepRemoving(spark)).start();
+    Thread thread = new Thread(() -> StrandedPods.keepRemoving(spark), "deltaforge-pods");
+    thread.setDaemon(true);
+    thread.start();
   }
 }
