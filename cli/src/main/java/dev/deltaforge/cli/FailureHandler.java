@@ -79,7 +79,8 @@ final class FailureHandler {
       return failure.getMessage()
           + (Folders.isDerived(damaged.path())
               ? "\nIt can be computed again from the kept input: use run --mode full."
-              : "\nNothing was changed. It cannot be computed again: restore it from a backup.");
+              : "\nNothing was changed. It cannot be computed again: restore it from a backup."
+                  + " If only the bodies of records are damaged, you can instead send those records again.");
     }
     if (failure instanceof DeltaForgeException) {
       return failure.getMessage();

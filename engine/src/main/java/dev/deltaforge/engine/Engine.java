@@ -223,6 +223,7 @@ public final class Engine {
       compactionBudget.addAndGet(
           next.compact(new Compactor(runner, job, store.partitions()), budget));
     } catch (RuntimeException e) {
+      store.damagedBodies().note(e);
       // The next run must learn of damage.
       if (!(e instanceof DamagedFileException)) {
         discard(next);

@@ -145,6 +145,7 @@ public final class NextVersion implements AutoCloseable {
     } catch (DamagedFileException e) {
       draft.checkNotOvertaken();
       if (choice.isFull() || !Folders.isDerived(e.path())) {
+        start.store().damagedBodies().note(e);
         throw e;
       }
       return attempt(

@@ -57,7 +57,9 @@ record Backup(
    */
   Version make() {
     FolderCopier copier = begin();
-    return copyAtRest(copier).orElseGet(() -> copyPinned(copier));
+    return store
+        .damagedBodies()
+        .noting(() -> copyAtRest(copier).orElseGet(() -> copyPinned(copier)));
   }
 
   /**

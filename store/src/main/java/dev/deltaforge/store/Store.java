@@ -67,6 +67,8 @@ public final class Store implements AutoCloseable {
   /** Null except in a view {@link #doingWithoutLostIds}. */
   private Store backupOfIds;
 
+  private final DamagedBodies damagedBodies = new DamagedBodies(this);
+
   Store(Storage storage, StoreLogs logs, Clock clock) {
     this(storage, logs, clock, Limits.ofThisProcess());
   }
@@ -512,6 +514,10 @@ public final class Store implements AutoCloseable {
   /** Returns where the sources stand. */
   public SourcePositions sources() {
     return new SourcePositions(this, logs.batches());
+  }
+
+  public DamagedBodies damagedBodies() {
+    return damagedBodies;
   }
 
   /** Returns the way to keep the versions that markers need. */

@@ -50,6 +50,7 @@ record StoreCheck(Storage storage, StoreLogs logs) {
       throw new DamagedFileException(Folders.LOGS, "it lacks batch " + published);
     }
     batches.stillLogged(0, accepted);
+    batches.checkWitnesses();
   }
 
   /** A clean-up that archives more ids deletes the files that it has compacted. */

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LostEntryTest {
   @TempDir Path folder;
@@ -21,7 +22,7 @@ class LostEntryTest {
   void noBatchGetsTheNumberOfALostOneThatWasPublished() {
     try (Store store = Store.create(new LocalStorage(folder), 2)) {
       Fixtures.advance(store, "b", 2);
-      store.storage().delete(List.of("logs/batches/0/2", "logs/batches/0/.won-2"));
+      store.storage().delete(List.of("logs/batches/0/2", witnessOf(2, store)));
     }
 
     try (Store store = Store.open(new LocalStorage(folder))) {
@@ -30,11 +31,61 @@ class LostEntryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "3, logs/batches/0/3, logs/batches/0/.won-3",
-    "32, logs/batches/32/32, logs/batches/32"
-  })
-  void theLossOfTheNewestEntryStopsWorkUntilItIsAccepted(int batches, String entry, String wayOut)
+  @ValueSource(ints = {2, 3, 32})
+  void aWriterThatNeverSawTheLostEntryDoesNotFillItsSlot(int slot) throws IOException {
+    try (Store server = Store.create(new LocalStorage(folder), 2);
+        Store other = Store.open(new LocalStorage(folder))) {
+      submit(server, "b1");
+      for (int i = 2; i <= slot; i++) {
+        submit(other, "b" + i);
+      }
+      String entry = "logs/batches/%d/%d".formatted(slot / 32 * 32, slot);
+      Files.move(folder.resolve(entry), folder.resolve("copy"));
+
+      assertThatThrownBy(() -> submit(server, "next"))
+          .hasMessageContainingAll(entry, "had confirmed batches");
+      assertThatThrownBy(server::checkLogs).hasMessageContaining(entry);
+
+      Files.move(folder.resolve("copy"), folder.resolve(entry));
+      submit(server, "next");
+      assertThat(server.accepted()).isEqualTo(slot + 1);
+      server.checkLogs();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, true", "2, false", "31, true"})
+  void aSlotThatAFirstCommitFillsAgainIsReported(int slot, boolean byABatch) throws IOException {
+    try (Store other = Store.create(new LocalStorage(folder), 2);
+        Store server = Store.open(new LocalStorage(folder))) {
+      for (int i = 1; i < slot; i++) {
+        submit(other, "b" + i);
+      }
+      assertThat(server.accepted()).isEqualTo(slot - 1);
+      submit(other, "lost");
+      String witness = witnessOf(slot, other);
+      Files.delete(folder.resolve("logs/batches/0/" + slot));
+      if (byABatch) {
+        submit(server, "b");
+      } else {
+        server.fenceUploads(1);
+      }
+
+      assertThatThrownBy(() -> submit(server, "c"))
+          .hasMessageContaining("the place of a lost entry");
+      assertThatThrownBy(() -> submit(Store.open(server.storage()), "c"))
+          .hasMessageContaining("the place of a lost entry");
+      assertThatThrownBy(server::checkLogs)
+          .hasMessageContaining("delete logs/batches/0/.won-" + slot);
+
+      Files.delete(folder.resolve(witness));
+      server.checkLogs();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, logs/batches/0/3", "32, logs/batches/32/32"})
+  void theLossOfTheNewestEntryStopsWorkUntilItIsAccepted(int batches, String entry)
       throws IOException {
     try (Store store = Store.create(new LocalStorage(folder), 2)) {
       for (int i = 0; i < batches; i++) {
@@ -44,6 +95,7 @@ class LostEntryTest {
     Files.delete(folder.resolve(entry));
 
     try (Store store = Store.open(new LocalStorage(folder))) {
+      String wayOut = batches == 32 ? "logs/batches/32" : witnessOf(batches, store);
       assertThatThrownBy(store::accepted).hasMessageContainingAll(entry, "delete " + wayOut + ",");
       assertThatThrownBy(() -> submit(store, "next")).hasMessageContaining(entry);
 
@@ -51,5 +103,13 @@ class LostEntryTest {
       submit(store, "next");
       assertThat(store.accepted()).isEqualTo(batches);
     }
+  }
+
+  private static String witnessOf(int slot, Store store) {
+    return store.storage().list("logs/batches/0").stream()
+        .filter(name -> name.startsWith(".won-" + slot + "-"))
+        .map(name -> "logs/batches/0/" + name)
+        .findAny()
+        .orElseThrow();
   }
 }

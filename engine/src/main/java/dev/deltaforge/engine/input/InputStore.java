@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.input;
 
+import java.util.function.Predicate;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.batch.BodyReader;
@@ -74,6 +75,12 @@ public final class InputStore {
       }
       BlobReader bodies = new BlobReader(reader, blobsBySet.get(set));
       return row -> bodies.prefetch(row.row(), row.length());
+    }
+
+    /** Returns what tells whether the body of one of the set's stored rows is damaged. */
+    public Predicate<Cursor> damageIn(String set, SegmentReader reader) {
+      BlobReader bodies = new BlobReader(reader, blobsBySet.getOrDefault(set, List.of()));
+      return row -> bodies.isDamaged(row.row(), row.length());
     }
 
     BlobReader bodiesOf(InputLayout input, String set, SegmentReader reader) {

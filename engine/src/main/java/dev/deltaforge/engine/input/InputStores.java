@@ -6,6 +6,7 @@ import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.shuffle.Shards;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.blob.BlobDictionary;
 import dev.deltaforge.store.blob.BlobFile;
@@ -31,12 +32,18 @@ public final class InputStores {
 
   private final Map<String, DeclaredOrder.Config> orders = new HashMap<>();
   private final Map<String, Bases> bases = new HashMap<>();
+  private final Map<String, List<InputStore.Config>> configsForRepeats = new HashMap<>();
+  private final boolean suspectsDamage;
 
   /** Throws if a later job has given one of the {@code declared} inputs another key. */
   public InputStores(Coordinator.Context run, List<InputLayout> declared, PendingInput pending) {
     this.run = run;
     this.pending = pending;
     schemas = Schemas.in(run.store());
+    suspectsDamage =
+        pending.lines() > 0
+            && !run.base().blobs().isEmpty()
+            && run.store().damagedBodies().areSuspected();
     for (InputLayout input : declared) {
       inputs.put(input.name(), input);
       if (pending.parts().containsKey(input.name())
@@ -61,7 +68,18 @@ public final class InputStores {
    * dictionary, and write that to the run's folder.
    */
   public InputStore.Config configFor(String input, int shard, boolean full) {
-    return configs.computeIfAbsent(input, name -> configsOf(inputs.get(name), full)).get(shard);
+    return configs
+        .computeIfAbsent(
+            input, name -> configsOf(name, dictionaryOf(inputs.get(name), full).orElse(null)))
+        .get(shard);
+  }
+
+  /** Returns what reads the kept bodies that pending lines repeat, if any may be damaged. */
+  public Optional<InputStore.Config> configForRepeats(String input, int shard) {
+    return suspectsDamage
+        ? Optional.of(
+            configsForRepeats.computeIfAbsent(input, name -> configsOf(name, null)).get(shard))
+        : Optional.empty();
   }
 
   /** Returns what a task needs to read order values from the input's records. */
@@ -88,13 +106,13 @@ public final class InputStores {
     change.blobs.applyTo(next);
   }
 
-  private List<InputStore.Config> configsOf(InputLayout input, boolean full) {
+  private List<InputStore.Config> configsOf(String input, BlobDictionary dictionary) {
     Shards shards = run.shards();
     List<Map<String, List<BlobFile>>> byShard = new ArrayList<>();
     for (int shard = 0; shard < shards.count(); shard++) {
       byShard.add(new HashMap<>());
     }
-    for (String set : List.of(SetNames.records(input.name()), SetNames.quarantined(input.name()))) {
+    for (String set : List.of(SetNames.records(input), SetNames.quarantined(input))) {
       for (BlobFile file : run.base().blobFiles(set)) {
         int last = shards.of(file.lastPartition());
         for (int shard = shards.of(file.firstPartition()); shard <= last; shard++) {
@@ -102,13 +120,15 @@ public final class InputStores {
         }
       }
     }
-    BlobDictionary dictionary = dictionaryOf(input, full).orElse(null);
     return byShard.stream()
         .map(blobs -> new InputStore.Config(schemas, blobs, dictionary))
         .toList();
   }
 
-  /** Returns the dictionary that the input's blob files use, or else perhaps a new one. */
+  /**
+   * Returns the dictionary that the input's blob files use, or else perhaps a new one. New bodies
+   * do without one that is known to be damaged.
+   */
   private Optional<BlobDictionary> dictionaryOf(InputLayout input, boolean full) {
     if (run.destination().isDryRun()) {
       return Optional.empty();
@@ -127,6 +147,11 @@ public final class InputStores {
                         pending.parts().getOrDefault(input.name(), List.of()),
                         // A full run also moves large bodies that are still inline.
                         full ? run.base().segments(set) : List.of(),
-                        run.destination().inputFolder()));
+                        run.destination().inputFolder()))
+        .filter(dictionary -> !suspectsDamage || isSound(dictionary));
+  }
+
+  private boolean isSound(BlobDictionary dictionary) {
+    return Damage.unlessDamaged(() -> dictionary.loadOriginal(run.store().storage())).isPresent();
   }
 }

@@ -10,6 +10,7 @@ import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Verification;
+import dev.deltaforge.store.DamagedBodies;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.State;
@@ -31,10 +32,16 @@ public record Verifier(Store store, Run run, Phases phases) {
     if (number > 0 && !version.job().equals(run.job().identity())) {
       throw cannotRecompute(version);
     }
-    Verification found = store.kept().reading(number, () -> verify(version, store.state(number)));
+    DamagedBodies bodies = store.damagedBodies();
+    boolean endsSuspicion = bodies.areSuspected() && number == store.head().number();
+    Verification found =
+        bodies.noting(
+            () -> store.kept().reading(number, () -> verify(version, store.state(number))));
     if (!found.ok()) {
       // Unless the caller holds a pin, files that are missing may only have expired.
       store.kept().require(number);
+    } else if (endsSuspicion) {
+      bodies.clear();
     }
     return found;
   }
@@ -110,6 +117,7 @@ public record Verifier(Store store, Run run, Phases phases) {
       if (e.code().blame() != ErrorCode.Blame.DATA) {
         throw e;
       }
+      store.damagedBodies().note(e);
       return List.of(e.getMessage());
     }
   }

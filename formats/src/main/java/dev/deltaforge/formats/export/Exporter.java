@@ -91,7 +91,10 @@ public final class Exporter {
         names.stream()
             .filter(name -> state.digest(SetNames.quarantined(name)).rows() > 0)
             .collect(Collectors.toSet());
-    return export(store.version(number), "input", all, inputs, partial, Format.JSONL, out);
+    Version version = store.version(number);
+    return store
+        .damagedBodies()
+        .noting(() -> export(version, "input", all, inputs, partial, Format.JSONL, out));
   }
 
   /**

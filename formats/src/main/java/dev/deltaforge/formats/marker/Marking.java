@@ -34,7 +34,7 @@ public final class Marking {
   /**
    * Starts on an upload.
    *
-   * @param head returns the number of a published version, best the newest
+   * @param head returns the number of a published version, best the newest, or 0 for no markers
    * @param lease is told of each basis that a part has begun to use
    * @param renewal prolongs any lease that the batch has
    */

@@ -94,8 +94,9 @@ public final class Markings {
         };
     AtomicBoolean isFirst = new AtomicBoolean(true);
     LongSupplier newest = () -> isFirst.getAndSet(false) ? learn(head.getAsLong()) : recentHead();
+    LongSupplier basis = () -> store.damagedBodies().areSuspected() ? 0 : newest.getAsLong();
     return new Marking(
-        lookup, seen, input.name(), store.partitions(), leastBytes, newest, lease, renewal);
+        lookup, seen, input.name(), store.partitions(), leastBytes, basis, lease, renewal);
   }
 
   /** Each upload brings a version with it, so a busy process need not look at the log. */

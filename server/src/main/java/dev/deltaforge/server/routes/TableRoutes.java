@@ -112,6 +112,7 @@ public final class TableRoutes implements AutoCloseable {
               Exporter.write(
                   split, body, format, files, table -> store.kept().table(version, table)));
     } catch (DeltaForgeException failure) {
+      store.damagedBodies().note(failure);
       store.kept().require(version);
       throw failure;
     }

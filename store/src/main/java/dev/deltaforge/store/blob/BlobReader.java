@@ -1,6 +1,7 @@
 package dev.deltaforge.store.blob;
 
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -102,6 +103,18 @@ public final class BlobReader {
     new BlobPointer(hash, base.offset(), base.storedSize(), base.rawSize(), base.fileId(), patch)
         .appendTo(row);
     return true;
+  }
+
+  /** Returns whether the store has lost the body of a stored row, even if a cache has it. */
+  public boolean isDamaged(byte[] row, int length) {
+    return BlobPointer.isIn(row, length)
+        && Damage.foundBy(
+                () -> {
+                  BlobPointer pointer = BlobPointer.in(row, length);
+                  unpack(row, length, pointer);
+                  checkStoreHas(pointer);
+                })
+            .isPresent();
   }
 
   /** A new record must not rest on bytes that only a cache still has. */

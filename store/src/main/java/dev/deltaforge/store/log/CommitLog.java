@@ -70,6 +70,14 @@ public interface CommitLog {
    */
   void leaveWitness(long number);
 
+  boolean hasWitness(long number);
+
+  /**
+   * Throws if witnesses show that an entry with a number from {@code first} to {@code last} was
+   * lost. Call it before an append that could take such an entry's place.
+   */
+  void checkWitnesses(long first, long last);
+
   /** Deletes the entries before {@code firstSpared(number)}. The number must be confirmed. */
   void dropBefore(long number);
 

@@ -1,10 +1,13 @@
 package dev.deltaforge.store.log;
 
 import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.ObjectStore;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -15,7 +18,8 @@ import java.util.regex.Pattern;
 public record Epochs(ObjectStore objects, String log) {
   static final int SIZE = 32;
 
-  private static final Pattern SLOT_OR_WITNESS = Pattern.compile("(?:\\.won-)?([0-9]{1,18})");
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
+  private static final String WITNESS = ".won-";
 
   /**
    * A listing can miss every entry if old epochs go and new ones come meanwhile, so it is tried
@@ -71,35 +75,82 @@ public record Epochs(ObjectStore objects, String log) {
     throw noEntries();
   }
 
-  /** Returns the last slot that is listed, or whose witness is, or -1. */
+  /** Returns the last slot that is listed, or whose witness is, or -1. Throws if a slot has two. */
   long lastListed() {
     long epoch = lastNumberIn(log);
-    return epoch < 0
-        ? -1
-        : objects.list(prefixOf(epoch)).stream()
-            .map(SLOT_OR_WITNESS::matcher)
-            .filter(Matcher::matches)
-            .mapToLong(name -> Long.parseLong(name.group(1)))
-            .max()
-            .orElse(-1);
+    List<String> names = epoch < 0 ? List.of() : objects.list(prefixOf(epoch));
+    lossAmong(names, epoch, Long.MAX_VALUE)
+        .ifPresent(
+            loss -> {
+              throw loss;
+            });
+    return names.stream()
+        .mapToLong(
+            name -> NUMBER.matcher(name).matches() ? Long.parseLong(name) : witnessedBy(name))
+        .max()
+        .orElse(-1);
   }
 
-  /** A backup leaves out such names, and records its logs' ends instead. */
-  String witnessOf(long slot) {
-    return prefixOf(slot) + "/.won-" + slot;
+  /**
+   * Each winner has a name of its own, so a slot that was filled twice has two. A backup leaves out
+   * such names, and records its logs' ends instead.
+   */
+  String newWitnessOf(long slot) {
+    return prefixOf(slot) + "/" + WITNESS + Folders.uniqueName(slot);
+  }
+
+  boolean hasWitness(long slot) {
+    return objects.list(prefixOf(slot)).stream().anyMatch(name -> witnessedBy(name) == slot);
   }
 
   /** Says why the last entry cannot be found. */
   DamagedFileException noLastEntry() {
     long slot = lastListed();
-    return slot < 0 || objects.size(witnessOf(slot)).isEmpty()
-        ? noEntries()
-        : new DamagedFileException(
-            new DamagedFileException(path(slot), "it is missing, and had confirmed batches"),
-            """
-            If no copy of it is left, delete %s, and have the producers send again what \
-            `deltaforge batches` then lacks."""
-                .formatted(slot % SIZE == 0 ? prefixOf(slot) : witnessOf(slot)));
+    return slot < 0 ? noEntries() : lossIn(epochOf(slot), slot).orElseGet(this::noEntries);
+  }
+
+  /** Finds a slot with two witnesses, or one from {@code first} on that has only its witness. */
+  Optional<DamagedFileException> lossIn(long epoch, long first) {
+    return lossAmong(objects.list(prefixOf(epoch)), epoch, first);
+  }
+
+  private Optional<DamagedFileException> lossAmong(List<String> listed, long epoch, long first) {
+    Set<Long> witnessed = new HashSet<>();
+    Set<String> names = new HashSet<>(listed);
+    for (String name : names) {
+      long slot = witnessedBy(name);
+      String witness = prefixOf(epoch) + "/" + name;
+      if (slot >= 0 && !witnessed.add(slot)) {
+        return Optional.of(
+            loss(
+                slot,
+                "it has taken the place of a lost entry with confirmed batches",
+                "To go on",
+                witness));
+      } else if (slot >= first
+          && !names.contains(Long.toString(slot))
+          && objects.size(path(slot)).isEmpty()) {
+        return Optional.of(
+            loss(
+                slot,
+                "it is missing, and had confirmed batches",
+                "If no copy of it is left",
+                slot == epoch ? prefixOf(epoch) : witness));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private DamagedFileException loss(long slot, String problem, String when, String toDelete) {
+    return new DamagedFileException(
+        new DamagedFileException(path(slot), problem),
+        "%s, delete %s, and have the producers send again what `deltaforge batches` then lacks."
+            .formatted(when, toDelete));
+  }
+
+  /** Returns the slot of which a file with this name is the witness, or -1. */
+  private static long witnessedBy(String name) {
+    return name.startsWith(WITNESS) ? Folders.numberIn(name.substring(WITNESS.length())) : -1;
   }
 
   /** Deletes the epochs that lie wholly before {@code slot}, oldest first. */
@@ -118,7 +169,7 @@ public record Epochs(ObjectStore objects, String log) {
   /** Returns the names under a prefix that are numbers, in order. */
   List<Long> numbersIn(String prefix) {
     return objects.list(prefix).stream()
-        .filter(name -> name.matches("[0-9]{1,18}"))
+        .filter(NUMBER.asMatchPredicate())
         .map(Long::valueOf)
         .sorted()
         .toList();

@@ -137,7 +137,24 @@ abstract class SlotLog implements CommitLog {
 
   @Override
   public void leaveWitness(long number) {
-    epochs.objects().putIfAbsent(epochs.witnessOf(number), new byte[0]);
+    epochs.objects().putIfAbsent(epochs.newWitnessOf(number), new byte[0]);
+  }
+
+  @Override
+  public boolean hasWitness(long number) {
+    return epochs.hasWitness(number);
+  }
+
+  @Override
+  public void checkWitnesses(long first, long last) {
+    for (long epoch = Epochs.epochOf(first); epoch <= last; epoch += Epochs.SIZE) {
+      Optional<DamagedFileException> loss = epochs.lossIn(epoch, first);
+      // The files of an epoch that is being dropped go in no order.
+      if (loss.isPresent() && first() <= epoch) {
+        guard.check();
+        throw loss.get();
+      }
+    }
   }
 
   @Override

@@ -214,6 +214,11 @@ public final class BatchLog implements AutoCloseable {
     return batches;
   }
 
+  /** Throws if a witness shows that an entry was lost. */
+  public void checkWitnesses() {
+    log.checkWitnesses(log.first(), log.head() + 1);
+  }
+
   /** As {@link #between}, but leaves out the batches whose entries have been cleaned up. */
   public List<Batch> stillLogged(long after, long upTo) {
     NavigableMap<Long, BatchEntry> entries = tail.upTo(log.knownHead());

@@ -103,6 +103,16 @@ final class FormatUpgrade {
     }
 
     @Override
+    public boolean hasWitness(long number) {
+      return log.hasWitness(number);
+    }
+
+    @Override
+    public void checkWitnesses(long first, long last) {
+      log.checkWitnesses(first, last);
+    }
+
+    @Override
     public long knownHead() {
       return log.knownHead();
     }

@@ -41,6 +41,9 @@ final class GroupCommitter {
 
   private final Storage storage;
   private final CommitLog log;
+
+  private volatile boolean hasJustWon;
+
   private final BatchTail tail;
   private final BatchGate gate;
   private final CoalescedCall<Proposal, Map<String, Receipt>> commits =
@@ -297,21 +300,29 @@ final class GroupCommitter {
   }
 
   private boolean append(long slot, BatchEntry entry, List<Batch> batches) {
+    // A first try, or one after a lost race, is the likeliest to lose, and a look would add to
+    // that.
+    // If it takes a lost entry's place, the slot's two witnesses stop the next commit.
+    if (hasJustWon) {
+      log.checkWitnesses(slot - 1, slot);
+    }
     boolean won =
         log.append(slot, SavedJson.write(entry), BatchEntry.encodeBody(batches))
             == CommitLog.Outcome.WON;
     if (won) {
       tail.appended(slot, entry);
-      if (!batches.isEmpty()) {
-        leaveWitness(slot);
-      }
+      leaveWitness(slot, batches);
     }
+    hasJustWon = won;
     return won;
   }
 
-  private void leaveWitness(long slot) {
+  /** An entry without batches needs one only to show that it has taken a lost entry's place. */
+  private void leaveWitness(long slot, List<Batch> batches) {
     try {
-      log.leaveWitness(slot);
+      if (!batches.isEmpty() || log.hasWitness(slot)) {
+        log.leaveWitness(slot);
+      }
     } catch (DeltaForgeException e) {
       // The batches are accepted, and their producers must be told so.
       LoggerFactory.getLogger(GroupCommitter.class).debug("Entry {} has no witness.", slot, e);

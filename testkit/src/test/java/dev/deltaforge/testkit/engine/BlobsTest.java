@@ -16,6 +16,7 @@ import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.export.Exporter;
+import dev.deltaforge.lifecycle.BackupCheck;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.quarantine.Quarantines;
 import dev.deltaforge.protocol.Mode;
@@ -106,6 +107,96 @@ class BlobsTest {
         .hasMessageContaining(file)
         .hasMessageContaining("fails its checksum");
     assertThat(store.head().number()).isEqualTo(1);
+  }
+
+  @ParameterizedTest(name = "found by {0}")
+  @ValueSource(strings = {"verify", "run", "export", "backup"})
+  void recordsThatAreSentAgainReplaceTheirDamagedBodies(String finder) throws IOException {
+    publish(0, PAGES, 1, 0);
+    overwriteBodies();
+    publish(PAGES, PAGES + 10, 1, 0);
+    Path out = folder.resolve("out");
+    assertThatThrownBy(
+            () -> {
+              switch (finder) {
+                case "verify" -> driver.engine().verify(driver.job(), 2);
+                case "run" -> driver.run(Mode.FULL);
+                case "export" ->
+                    new Exporter(store, runner(), driver.job())
+                        .exportInputs(2, List.of("pages"), out.toString());
+                default -> store.copyTo(new LocalStorage(out), BackupCheck::run);
+              }
+            })
+        .hasMessageContaining("is damaged");
+
+    submit(0, PAGES + 10, 1, 0);
+
+    assertThat(driver.run(Mode.INCREMENTAL).changedRecords()).isEqualTo(PAGES);
+    assertExact();
+  }
+
+  @Test
+  void repeatsBecomeMarkersAgainOnceTheNewestVersionIsVerified() throws IOException {
+    publish(0, 2, 1, 0);
+    damageAndFind();
+    publish(0, 1, 1, 0);
+    assertThatThrownBy(this::assertExact).hasMessageContaining("key 1 ");
+    publish(1, 2, 1, 0);
+    assertExact();
+
+    submit(0, 2, 1, 0);
+
+    assertThat(store.batches(3, 4).get(0).parts().get(0).wholeLines()).isZero();
+  }
+
+  @Test
+  void aRecordWithTooManyRowsToHoldIsRepairedToo() throws IOException {
+    List<Change> hub = List.of(Change.upsert(new Page(1, 0, 600_000, markup(1, 1))));
+    driver.submit("pages", hub);
+    driver.run();
+    damageAndFind();
+    driver.submit("pages", hub);
+    mapped.set(0);
+
+    driver.run(Mode.INCREMENTAL);
+
+    assertThat(mapped).as("the record is also mapped to retract its rows").hasValue(2);
+    assertThat(driver.engine().verify(driver.job(), 2).ok()).isTrue();
+  }
+
+  @Test
+  void soIsAQuarantinedRecord() throws IOException {
+    publish(0, 1, 1, 0);
+    Quarantines quarantines = new Quarantines(store, driver.job());
+    quarantines.quarantine(QuarantineRequest.of("pages", List.of("0")));
+    driver.run();
+    overwriteBodies();
+    assertThat(driver.engine().verify(driver.job(), 2).ok()).isFalse();
+
+    publish(0, 1, 1, 0);
+
+    assertThat(blobs()).isEmpty();
+    assertThat(new String(quarantines.record(Optional.empty(), List.of("0")), UTF_8))
+        .contains(markup(0, 1));
+  }
+
+  @Test
+  void soAreRecordsWhoseDictionaryIsLost() throws IOException {
+    useDictionaries();
+    publish(0, PAGES, 1, 0);
+    Files.delete(dictionary());
+    assertThatThrownBy(() -> driver.run(Mode.FULL)).hasMessageContaining(".dict");
+
+    submit(0, PAGES / 2, 1, 0);
+    driver.run(Mode.INCREMENTAL);
+    publish(0, PAGES, 1, 0);
+
+    assertExact();
+  }
+
+  private void damageAndFind() throws IOException {
+    overwriteBodies();
+    assertThatThrownBy(() -> driver.run(Mode.FULL)).hasMessageContaining("fails its checksum");
   }
 
   @Test
@@ -321,9 +412,9 @@ class BlobsTest {
     store.copyTo(new LocalStorage(folder.resolve("backup")));
     Files.delete(lost);
 
+    assertThatThrownBy(() -> publish(PAGES, PAGES + 1, 1, 0)).hasMessageContaining(name);
     assertThatThrownBy(() -> store.copyTo(new LocalStorage(folder.resolve("later"))))
         .hasMessageContaining(name);
-    assertThatThrownBy(() -> publish(PAGES, PAGES + 1, 1, 0)).hasMessageContaining(name);
 
     Files.copy(folder.resolve("backup").resolve(name), lost);
     assertThat(driver.run().version()).isEqualTo(2);
@@ -499,7 +590,7 @@ class BlobsTest {
 
   /** The bodies come first in their file, and the segment of pointers after them. */
   private void overwriteBodies() throws IOException {
-    for (BlobFile blobs : blobs()) {
+    for (BlobFile blobs : state().blobs().values().stream().flatMap(List::stream).toList()) {
       Path file = folder.resolve("store").resolve(blobs.file());
       byte[] bytes = Files.readAllBytes(file);
       Arrays.fill(bytes, (int) (blobs.end() - blobs.bytes()), (int) blobs.end(), (byte) 1);

@@ -32,7 +32,8 @@ import java.util.Optional;
 
 /**
  * Finds the keys whose record really changes. Only the last of a key's {@link WinningLines} counts,
- * and its fingerprint is compared with that of the kept record.
+ * and its fingerprint is compared with that of the kept record. A repeat of a record whose kept
+ * body is damaged counts as a change.
  *
  * <p>A real delete goes to the {@link Mapper} as a bare key. For a real upsert, {@link BodyFetch}
  * is asked for the body in the shard that reads its part, or the mapper is sent a {@link
@@ -120,6 +121,7 @@ public record ChangeDetector(
     private final QuarantineChangeDetector quarantines;
 
     private final WinningLines winners;
+    private final BodyRepair repairs;
     private final int supersededParts;
     private final Map<Integer, Part> partsReadInPlace;
     private final RowWriter lastLine = new RowWriter();
@@ -129,6 +131,7 @@ public record ChangeDetector(
       this.context = context;
       found = InputChange.of(context);
       winners = new WinningLines(ChangeDetector.this, context);
+      repairs = new BodyRepair(context, SetNames.records(input));
       boolean involvesQuarantine =
           context.shardInput().saved().containsKey(SetNames.quarantined(input))
               || !InputConfig.of(context).operations().marks().isEmpty();
@@ -165,7 +168,10 @@ public record ChangeDetector(
     /** Asks for the body of a line, given without its key, unless the kept row is the same. */
     void upsert(RowWriter routedKey, RowWriter line, Cursor kept) {
       if (!countIfChanged(line.bytes(), PendingScan.PLACE, kept, routedKey.length())) {
-        return;
+        if (!repairs.isMadeBy(routedKey, line)) {
+          return;
+        }
+        countUpdate(kept);
       }
       Part inPlace = partsReadInPlace.get(PendingScan.partOf(line));
       if (PendingScan.isMarker(line)) {
@@ -230,9 +236,13 @@ public record ChangeDetector(
           keyEnd + PartLayout.FINGERPRINT)) {
         return false;
       }
+      countUpdate(kept);
+      return true;
+    }
+
+    private void countUpdate(Cursor kept) {
       found.updated++;
       weigh(kept);
-      return true;
     }
 
     private void weigh(Cursor outdated) {

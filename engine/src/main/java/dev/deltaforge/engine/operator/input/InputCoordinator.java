@@ -154,7 +154,7 @@ public final class InputCoordinator
         pending.replaced().contains(input),
         swept.contains(input),
         bulk.contains(input),
-        findsKeys ? null : storeFor(operator, input, shard, full),
+        storeFor(operator, input, shard, full),
         operator instanceof ChangeDetector ? stores.orderFor(input, shard) : null,
         found.needsBases && operator.role().writes() ? stores.basesFor(input, shard) : Bases.NONE,
         salt,
@@ -282,6 +282,11 @@ public final class InputCoordinator
   }
 
   private InputStore.Config storeFor(Operator operator, String input, int shard, boolean full) {
+    if (operator instanceof ChangeDetector) {
+      return stores.configForRepeats(input, shard).orElse(null);
+    } else if (operator.role() == Operator.Role.FINDS_KEYS) {
+      return null;
+    }
     return operator instanceof BodyFetch
         ? stores.configForPending()
         : stores.configFor(input, shard, full);
@@ -317,7 +322,8 @@ public final class InputCoordinator
    * @param replaced whether the pending parts are all that the input is now to hold
    * @param sweeps whether the input needs an {@link OrderSweep}
    * @param isBulk whether they come as a {@link BulkLoad}
-   * @param store what reads the input's records. Null until the keys are found
+   * @param store what reads the input's records. Null until the keys are found, except for a {@link
+   *     ChangeDetector} that must look for damage
    * @param order what reads order values from records. Only the {@link ChangeDetector} has it
    * @param bases where the markers whose keys have changed find their bodies
    * @param salt a secret of the store's, for hashes in which crafted input must not be able to

@@ -290,7 +290,13 @@ public record Mapper<T>(
     }
 
     private InputVolume retract(int keyEnd) {
-      InputVolume old = map(kept.readReplaced(oldRecord), keyEnd, -1, oldFingerprint);
+      int headEnd = keyEnd + PartLayout.FINGERPRINT;
+      // A record replaces itself only if its kept body is damaged.
+      boolean isRepair =
+          Math.min(newRecord.length(), savedFingerprint.length()) >= headEnd
+              && Arrays.equals(newRecord.bytes(), 0, headEnd, savedFingerprint.bytes(), 0, headEnd);
+      InputVolume old =
+          map(isRepair ? newRecord : kept.readReplaced(oldRecord), keyEnd, -1, oldFingerprint);
       if (failed.isEmpty()
           && !Arrays.equals(
               oldFingerprint.bytes(),

@@ -31,6 +31,7 @@ final class QuarantineChangeDetector {
   private final PendingOperations operations;
   private final boolean anyQuarantined;
   private final ZSetCursor quarantined;
+  private final BodyRepair repairs;
   private final Set<String> settled = new HashSet<>();
   private final RowWriter lastLine = new RowWriter();
   private final RowWriter row = new RowWriter();
@@ -48,6 +49,7 @@ final class QuarantineChangeDetector {
     operations = InputConfig.of(context).operations();
     anyQuarantined = context.shardInput().saved().containsKey(set);
     quarantined = context.saved(set);
+    repairs = new BodyRepair(context, set);
   }
 
   /** Settles a key and returns true, unless quarantine has nothing to do with it. */
@@ -140,7 +142,8 @@ final class QuarantineChangeDetector {
     } else if (quarantinedRow == null
         || !QuarantineNote.of(quarantinedRow).equals(note)
         || !KeyHistory.fingerprintAt(quarantinedRow.row(), key.length())
-            .equals(history.fingerprint())) {
+            .equals(history.fingerprint())
+        || (lastLine.length() > 0 && repairs.isMadeBy(key, lastLine))) {
       if (lastLine.length() > 0) {
         decider.quarantine(key, lastLine, note);
       } else {
