@@ -1,6 +1,5 @@
 package dev.deltaforge.engine.input;
 
-import java.util.function.Predicate;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.batch.BodyReader;
@@ -24,6 +23,7 @@ import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One shard of an input's current records, which a task looks up and replaces in the order of their

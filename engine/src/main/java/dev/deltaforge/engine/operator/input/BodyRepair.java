@@ -1,13 +1,13 @@
 package dev.deltaforge.engine.operator.input;
 
-import dev.deltaforge.zset.Cursor;
-import java.util.function.Predicate;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.input.InputStore;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.input.InputCoordinator.InputConfig;
 import dev.deltaforge.store.DamagedBodies;
+import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.ZSetCursor;
+import java.util.function.Predicate;
 
 /**
  * Tells which repeats of one set's records must be kept, since the set's own copy is damaged. It
