@@ -55,6 +55,37 @@ class EndlessCheckTest {
     }
   }
 
+  private static final class Deadlocked {
+    static {
+      new CompletableFuture<>().join();
+    }
+
+    static void load() {}
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aCheckWhoseStaticInitializerNeverEndsIsStopped() {
+    Input<Note> notes =
+        Input.of("notes", Note.class, "id")
+            .checkingRecords(
+                note -> {
+                  Deadlocked.load();
+                  return Optional.empty();
+                });
+    InputSchema schema = InputSchema.of(notes);
+    byte[] text = "{\"id\":\"a\"}\n".getBytes(UTF_8);
+    var lines =
+        new LineReader(
+            notes, schema, Arrays.copyOf(text, text.length + LineReader.PADDING), text.length);
+    lines.next();
+
+    try (var timer = new CallTimer(InputChecks.class, Duration.ofMillis(100))) {
+      var checks = new InputChecks<>(notes, schema, getClass().getClassLoader(), timer);
+      assertThatThrownBy(() -> checks.problemWith(lines)).hasMessageContaining("check take over");
+    }
+  }
+
   private static Optional<String> read(Socket socket) {
     try {
       return Optional.of("it said " + socket.getInputStream().read());

@@ -1,8 +1,16 @@
 package dev.deltaforge.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -33,6 +41,34 @@ class FullHeapIT {
   @Test
   void aRecordIsNamedThoughNativeCodeHoldsUpTheCollector() throws Exception {
     assertBlamed("beside native code", "-XX:+UseG1GC");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"late array", "late arrays"})
+  void aRecordIsNamedThoughRequestsMakeMuchGarbage(String behaviour) throws Exception {
+    Path store = folder.resolve("store");
+    Path jar = folder.resolve("job.jar");
+    Jars.hoard(jar);
+    Cli.run("init", store, "--pipeline", "com.example.Hoard", "--jar", jar).succeeded();
+    String line = "{\"id\": \"%s\", \"text\": \"%s\"}";
+    var sound = IntStream.range(0, 1000).mapToObj(n -> line.formatted("k".repeat(200) + n, "fine"));
+    Cli.run("submit", store, Files.write(folder.resolve("a.jsonl"), sound.toList())).succeeded();
+    Cli.run("run", store).succeeded();
+    Path bad = Files.writeString(folder.resolve("b.jsonl"), line.formatted("culprit", behaviour));
+    Cli.run("submit", store, bad).succeeded();
+    String heap = "export _JAVA_OPTIONS='-XX:+UseParallelGC -Xms256m -Xmx256m'";
+    process = Cli.startAfter(heap, "serve", store, "--port=0", "--every=off", "--json");
+    String url = Cli.parse(process.inputReader(UTF_8).readLine()).get("url").asText();
+
+    var run = CompletableFuture.supplyAsync(() -> Cli.run("run", url));
+    HttpClient http = HttpClient.newHttpClient();
+    var page = HttpRequest.newBuilder(URI.create(url + "/v1/tables/seen/rows?limit=1000")).build();
+    while (!run.isDone()) {
+      var read = http.sendAsync(page, HttpResponse.BodyHandlers.discarding());
+      CompletableFuture.anyOf(read.exceptionally(starved -> null), run).join();
+    }
+
+    run.join().failed(1, "at key culprit: it exhausted the heap");
   }
 
   private void assertBlamed(String behaviour, String options)

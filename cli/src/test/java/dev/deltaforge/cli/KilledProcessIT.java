@@ -48,7 +48,9 @@ class KilledProcessIT {
   }
 
   private Cli.Result run(Path store, String onPoison) throws IOException, InterruptedException {
-    String ownFolder = "export JAVA_TOOL_OPTIONS=-Djava.io.tmpdir=" + folder;
+    // As in a container, each process gets a new one.
+    String ownFolder =
+        "export JAVA_TOOL_OPTIONS=-Djava.io.tmpdir=" + Files.createTempDirectory(folder, "tmp");
     return Cli.finish(Cli.startAfter(ownFolder, "run", store, "--on-poison", onPoison));
   }
 }

@@ -140,6 +140,27 @@ class StoreElectionIT {
   }
 
   @Test
+  void aLeaderWhoseWritesHangGivesWayThoughItCanList() throws Exception {
+    first.writesWork = end;
+    first.election.countUploads(1);
+
+    while (!second.election.leads() || first.election.leads()) {
+      Thread.sleep(100);
+    }
+  }
+
+  @Test
+  void writesThatHangOnEveryServerChangeNothing() throws Exception {
+    first.writesWork = end;
+    second.writesWork = end;
+    first.election.countUploads(1);
+
+    second.hasWritten.get();
+    Thread.sleep(A_CHALLENGE_MILLIS);
+    assertThat(terms).containsExactly("first");
+  }
+
+  @Test
   void aLeaderThatReachesNothingStepsDown() throws Exception {
     first.storageWorks = end;
     first.linkWorks = end;
@@ -276,6 +297,8 @@ class StoreElectionIT {
     private boolean closed;
     final StoreElection election;
     volatile CompletableFuture<Void> storageWorks = CompletableFuture.completedFuture(null);
+    final CompletableFuture<Void> hasWritten = new CompletableFuture<>();
+    volatile CompletableFuture<Void> writesWork = CompletableFuture.completedFuture(null);
     volatile CompletableFuture<Void> linkWorks = CompletableFuture.completedFuture(null);
 
     Node(String name, String store, String token) {
@@ -284,6 +307,10 @@ class StoreElectionIT {
           Intercepted.storage(
               (proxy, method, arguments) -> {
                 CompletableFuture.anyOf(storageWorks, end).join();
+                if (method.getName().equals("putIfAbsent") && ((byte[]) arguments[1]).length > 0) {
+                  hasWritten.complete(null);
+                  CompletableFuture.anyOf(writesWork, end).join();
+                }
                 // A late call must not change files while the test's are deleted.
                 synchronized (this) {
                   if (closed) {

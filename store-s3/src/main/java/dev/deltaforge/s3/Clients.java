@@ -14,6 +14,7 @@ import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
@@ -23,6 +24,7 @@ import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.utils.AttributeMap;
 
 /** Sets the SDK up. Only the SDK ever sees the credentials. */
 final class Clients {
@@ -33,6 +35,8 @@ final class Clients {
       BackoffStrategy.exponentialDelay(Duration.ofMillis(25), Duration.ofSeconds(2));
   private static final BackoffStrategy BACKOFF_IF_THROTTLED =
       BackoffStrategy.exponentialDelay(Duration.ofMillis(100), Duration.ofSeconds(10));
+
+  private static final Duration SILENCE = Duration.ofSeconds(10);
 
   private static S3Client shared;
 
@@ -49,12 +53,7 @@ final class Clients {
   /** Returns a builder that lacks only the server's address and the credentials. */
   static S3ClientBuilder builder() {
     return S3Client.builder()
-        .httpClientBuilder(
-            Apache5HttpClient.builder()
-                .maxConnections(256)
-                .connectionAcquisitionTimeout(Duration.ofMinutes(1))
-                .socketTimeout(Duration.ofSeconds(10))
-                .expectContinueEnabled(false))
+        .httpClientBuilder(Clients::httpClient)
         // To ask before sending a body would cost each put another round trip. And a server that
         // does not know signed chunks saves their frames as if they were content.
         .serviceConfiguration(s3 -> s3.expectContinueEnabled(false).chunkedEncodingEnabled(false))
@@ -72,6 +71,18 @@ final class Clients {
                             // A listing that was cut off.
                             .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
                             .build()));
+  }
+
+  /** After the last write comes the wait for the reply, so writes get twice the time. */
+  private static SdkHttpClient httpClient(AttributeMap defaults) {
+    return new WriteTimeouts(
+        Apache5HttpClient.builder()
+            .maxConnections(256)
+            .connectionAcquisitionTimeout(Duration.ofMinutes(1))
+            .socketTimeout(SILENCE)
+            .expectContinueEnabled(false)
+            .buildWithDefaults(defaults),
+        SILENCE.multipliedBy(2));
   }
 
   private static S3Client fromEnvironment() {

@@ -17,16 +17,11 @@ import java.util.concurrent.atomic.AtomicReference;
  * that.
  */
 final class SourceConnector implements Connector {
-  /**
-   * A look that finds nothing, as in a folder of millions of old files, takes a fifth of a core at
-   * most.
-   */
-  private static final int REST_TO_WORK = 4;
-
   private static final int MOST_RACES = 20;
 
   private final Sources sources;
   private final ConnectorConfig config;
+  private final Rests rests = new Rests();
 
   /** The open source, while no read is using it. */
   private final AtomicReference<Source> idle = new AtomicReference<>();
@@ -111,7 +106,7 @@ final class SourceConnector implements Connector {
       source.read(intake);
       intake.finish();
       long end = System.nanoTime();
-      nextLookNanos = end + (intake.hasMoved() ? 0 : REST_TO_WORK * (end - start));
+      nextLookNanos = end + (intake.hasMoved() ? 0 : rests.nanosAfter(end - start));
       isSound = true;
     } finally {
       idle.set(source);

@@ -9,6 +9,7 @@ import dev.deltaforge.api.graph.JobFiles;
 import dev.deltaforge.api.graph.ModuleHost;
 import dev.deltaforge.api.graph.Modules;
 import dev.deltaforge.engine.job.ClassPath.Resource;
+import dev.deltaforge.engine.watch.CallTimer;
 import dev.deltaforge.engine.watch.Heap;
 import dev.deltaforge.engine.watch.HoldingHooks;
 import dev.deltaforge.engine.watch.JobClasses;
@@ -37,6 +38,7 @@ import java.nio.file.Path;
 import java.security.CodeSigner;
 import java.security.CodeSource;
 import java.security.ProtectionDomain;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Enumeration;
@@ -66,6 +68,7 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
   public static final String NAME = "job";
 
   private static final String API = Job.class.getPackageName() + ".";
+  private static final Duration SILENCE_OF_DEFINE = Duration.ofMinutes(15);
 
   static {
     registerAsParallelCapable();
@@ -320,7 +323,10 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
   public Graph graphOf(String className, Map<String, String> parameters) {
     definition = new Definition(className, parameters);
     boolean isDefined = false;
-    try (var unused = ContextLoader.set(this)) {
+    CallTimer timer = CallTimer.ofSetUp(JobLoader.class, SILENCE_OF_DEFINE);
+    timer.step();
+    try (timer;
+        var unused = ContextLoader.set(this)) {
       if (loadClass(className).getConstructor().newInstance() instanceof Job job) {
         Graph graph = Pipeline.graphOf(job, parameters, this);
         for (Modules.Entry module : graph.modules().all()) {
@@ -349,6 +355,17 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
       throw unfit(className, ours ? e.getMessage() : e.toString(), e);
     } catch (RuntimeException | LinkageError | JobHooks.ExitError e) {
       throw unfit(className, e.toString(), e);
+    } catch (ThreadDeath | OutOfMemoryError e) {
+      if (timer.hasStopped()) {
+        throw new DeltaForgeException(
+            ErrorCode.UNAVAILABLE,
+            "Cannot load the job %s: its define did not return. Look for a deadlock or an endless loop there."
+                .formatted(className),
+            e);
+      } else if (pools().directMemory().explains(e)) {
+        throw unfit(className, e.toString(), e);
+      }
+      throw e;
     } finally {
       Optional<DeltaForgeException> noted = machineFault().or(this::refusal);
       if (!isDefined || noted.isPresent()) {
@@ -484,10 +501,10 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
     return name.replace('.', '/') + ".class";
   }
 
-  private static DeltaForgeException unfit(String className, String problem, Throwable cause) {
+  private DeltaForgeException unfit(String className, String problem, Throwable cause) {
     String message =
         "Cannot load the job %s: %s.".formatted(className, problem.replaceFirst("\\.$", ""));
-    return Heap.isFaultOfJvm(cause)
+    return Heap.isFaultOfJvm(cause) && !pools().directMemory().explains(cause)
         ? new DeltaForgeException(ErrorCode.UNAVAILABLE, message, cause)
         : new UnfitJobException(message, cause);
   }

@@ -10,6 +10,9 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.errors.PoisonRecordException;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -33,10 +36,11 @@ import org.slf4j.LoggerFactory;
  * Finds a record that ends this process, as through native code or the kernel's OOM killer, at the
  * cost of three processes. It does without a driver what {@code MapAttempts} does on Spark.
  *
- * <p>While a map stage runs, it holds a locked file in the temporary folder. One that nobody holds
- * tells of a death. After one, each task writes there which record it is mapping. After another, a
- * task maps those records in isolation, and only a death there leads to blame. The files are only
- * hints, so a failure to use them is ignored. Thread-safe.
+ * <p>While a map stage runs, it holds a locked file. That is in the store if it can be, since the
+ * next process may get another temporary folder. One that nobody holds tells of a death. After one,
+ * each task writes there which record it is mapping. After another, a task maps those records in
+ * isolation, and only a death there leads to blame. The files are only hints, so a failure to use
+ * them is ignored. Thread-safe.
  */
 final class CrashLog {
   private static final Logger LOG = LoggerFactory.getLogger(CrashLog.class);
@@ -57,7 +61,7 @@ final class CrashLog {
   }
 
   private final Path scratch;
-  private final String store;
+  private final Storage store;
 
   /** The records that it has blamed, and whether a stage has since succeeded without them. */
   private final Map<UUID, Boolean> blamed = new ConcurrentHashMap<>();
@@ -71,7 +75,7 @@ final class CrashLog {
     }
   }
 
-  CrashLog(Path scratch, String store) {
+  CrashLog(Path scratch, Storage store) {
     this.scratch = scratch;
     this.store = store;
   }
@@ -79,15 +83,32 @@ final class CrashLog {
   /** Begins a map stage of the job with this identity. Returns null if it has no place to. */
   MapStage begin(String job) {
     try {
-      return new MapStage(folder(), hash(store + " " + job) + ".");
+      return new MapStage(folder(), hash(store.location() + " " + job) + ".");
     } catch (IOException | UnsupportedOperationException e) {
       LOG.debug("A record that ends this process will not be named.", e);
       return null;
     }
   }
 
-  /** Whoever could write there could have a record quarantined. */
   private Path folder() throws IOException {
+    if (store instanceof LocalStorage) {
+      Path folder = Path.of(store.location(), Folders.CRASH_NOTES);
+      try {
+        if (!Files.exists(folder, NOFOLLOW_LINKS)) {
+          store.prepare(Folders.CRASH_NOTES);
+        }
+      } catch (DeltaForgeException e) {
+        LOG.debug("The store takes no notes.", e);
+      }
+      if (Files.isDirectory(folder, NOFOLLOW_LINKS) && Files.isWritable(folder)) {
+        return folder;
+      }
+    }
+    return temporaryFolder();
+  }
+
+  /** Whoever could write there could have a record quarantined. */
+  private Path temporaryFolder() throws IOException {
     Path probe = Files.createTempDirectory(scratch, "deltaforge-");
     try {
       var user = Files.getOwner(probe);

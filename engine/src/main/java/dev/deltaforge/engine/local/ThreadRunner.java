@@ -8,6 +8,7 @@ import dev.deltaforge.engine.watch.TaskSupervisor;
 import dev.deltaforge.engine.watch.TaskThread;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.cache.DiskCache;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.io.FileIO;
 import java.lang.ref.WeakReference;
@@ -57,7 +58,7 @@ public final class ThreadRunner implements Runner {
     FileIO cached = DiskCache.fromEnvironment().wrap(store.storage(), store.id());
     ThreadRunner runner = new ThreadRunner(cached, threads, cache);
     runner.originals = runner.resources.reading(store.storage());
-    return runner.withCrashLog(store.storage().location());
+    return runner.withCrashLog(store.storage());
   }
 
   /** Uses up to this many threads, or fewer if the heap is small. */
@@ -101,9 +102,9 @@ public final class ThreadRunner implements Runner {
 
   /**
    * Has it find a record that ends the process, with the help of the next processes that work on
-   * the store at this location. Returns this runner.
+   * this store. Returns this runner.
    */
-  public ThreadRunner withCrashLog(String store) {
+  public ThreadRunner withCrashLog(Storage store) {
     crashLog = new CrashLog(resources.scratch(), store);
     return this;
   }

@@ -209,7 +209,15 @@ public final class OperatorFailures {
               .formatted(step, key, thrown.getMessage()));
     }
     Throwable cause = unwrap(thrown);
-    if (Heap.isFaultOfJvm(cause)) {
+    if (TaskMonitor.current().hasExhaustedDirectMemory(cause)) {
+      return new DeltaForgeException(
+          ErrorCode.USER_CODE,
+          """
+          The job wants too much direct memory in step '%s', at key %s: %s%s. Nothing was \
+          published, and the batches stay pending. Fix the job, or raise -XX:MaxDirectMemorySize."""
+              .formatted(step, key, cause, placeOf(cause)),
+          cause);
+    } else if (Heap.isFaultOfJvm(cause)) {
       return new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
           "The JVM failed in step '%s', at key %s: %s%s. Nothing was published, and the batches stay pending."

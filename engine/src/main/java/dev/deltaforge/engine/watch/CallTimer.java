@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /**
  * Stops a call of the job's code that does not return, where there is no task and so no {@link
@@ -17,6 +18,8 @@ public final class CallTimer implements AutoCloseable {
   private final Thread thread = Thread.currentThread();
   private final String[] callers;
   private final Duration limit;
+  private final Predicate<StackTraceElement[]> isSetUp;
+  private final SetUpProgress setUp = new SetUpProgress(thread);
   private volatile Future<?> sampling;
 
   /** Odd during a call. */
@@ -27,9 +30,20 @@ public final class CallTimer implements AutoCloseable {
   private int stops;
   private long lastPosition;
   private long stalledMillis;
+  private long setUpMillis;
 
   /** Only calls that {@code caller} makes directly are stopped. */
   public CallTimer(Class<?> caller, Duration limit) {
+    this(caller, limit, ClassInitializers::areIn);
+  }
+
+  /** Returns one for calls that only set a job up, and that may stand still for so long. */
+  public static CallTimer ofSetUp(Class<?> caller, Duration silence) {
+    return new CallTimer(caller, silence, stack -> true);
+  }
+
+  private CallTimer(Class<?> caller, Duration limit, Predicate<StackTraceElement[]> isSetUp) {
+    this.isSetUp = isSetUp;
     this.limit = limit;
     callers = new String[] {caller.getName()};
   }
@@ -72,16 +86,27 @@ public final class CallTimer implements AutoCloseable {
     }
   }
 
+  private boolean isOverdueAfterAPeriod() {
+    if (!isSetUp.test(thread.getStackTrace())) {
+      stalledMillis += PERIOD_MILLIS;
+      return stalledMillis >= limit.toMillis();
+    }
+    stalledMillis = 0;
+    setUpMillis += setUp.wasAtWork() ? PERIOD_MILLIS / SetUpProgress.PATIENCE : PERIOD_MILLIS;
+    return setUpMillis >= limit.toMillis();
+  }
+
   private synchronized void sample() {
     long now = position.get();
-    stalledMillis = now % 2 == 1 && now == lastPosition ? stalledMillis + PERIOD_MILLIS : 0;
+    boolean hasMoved = now % 2 == 0 || now != lastPosition;
     lastPosition = now;
     try {
-      if (stalledMillis < limit.toMillis()) {
-        return;
-      } else if (ClassInitializers.areIn(thread.getStackTrace())) {
+      if (hasMoved) {
         stalledMillis = 0;
-      } else if (ForcedStop.isSafe(thread, callers) && position.get() == now) {
+        setUpMillis = 0;
+      } else if (isOverdueAfterAPeriod()
+          && ForcedStop.isSafe(thread, callers)
+          && position.get() == now) {
         hasStopped = true;
         ForcedStop.stop(thread);
         if (++stops > MOST_STOPS) {

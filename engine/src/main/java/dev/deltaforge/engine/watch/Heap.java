@@ -101,7 +101,24 @@ public final class Heap {
     return most > 0 ? most : MAX_BYTES;
   }
 
-  private static long fullCollections() {
+  static void resetPeak() {
+    if (OldGeneration.POOL != null) {
+      OldGeneration.POOL.resetPeakUsage();
+    }
+  }
+
+  /**
+   * Returns a bound on what any full collection since {@link #resetPeak} has left. Such a
+   * collection moves all that lives to the old generation, if it fits.
+   */
+  static long mostLiveBytes() {
+    long peak =
+        OldGeneration.POOL == null ? MAX_BYTES : OldGeneration.POOL.getPeakUsage().getUsed();
+    long young = Math.max(0, MAX_BYTES - oldGenerationBytes());
+    return peak + young > oldGenerationBytes() ? peak + young : peak;
+  }
+
+  static long fullCollections() {
     long count = 0;
     for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
       count += FULL_COLLECTORS.contains(collector.getName()) ? collector.getCollectionCount() : 0;

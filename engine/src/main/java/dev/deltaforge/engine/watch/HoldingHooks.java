@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.MethodType;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
 import java.sql.Driver;
 import java.sql.DriverManager;
 import java.util.Map;
@@ -28,6 +29,12 @@ public final class HoldingHooks {
   public static void madePool(Object pool) {
     if (STACK.getCallerClass().getClassLoader() instanceof JobClasses job) {
       job.pools().add(pool);
+    }
+  }
+
+  public static void madeDirectBuffer(Object buffer) {
+    if (STACK.getCallerClass().getClassLoader() instanceof JobClasses job) {
+      job.pools().directMemory().add((ByteBuffer) buffer);
     }
   }
 

@@ -8,7 +8,7 @@ import org.objectweb.asm.Type;
 
 /**
  * Puts calls of {@link HoldingHooks} around those that register something with the JVM, and tells
- * {@link JobPools} of each pool or timer that is made.
+ * {@link JobPools} of each pool, timer or direct buffer that is made.
  */
 final class HoldingNotes extends MethodVisitor {
   private static final String HOOKS = Type.getInternalName(HoldingHooks.class);
@@ -96,6 +96,11 @@ final class HoldingNotes extends MethodVisitor {
               "()" + lookup,
               false);
           call("registersDriver", "(Ljava/sql/Driver;" + lookup + ")V");
+        }
+      }
+      case "allocateDirect" -> {
+        if (owner.equals("java/nio/ByteBuffer")) {
+          return "madeDirectBuffer";
         }
       }
       case "registerMBean" -> {

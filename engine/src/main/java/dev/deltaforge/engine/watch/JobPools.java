@@ -31,6 +31,7 @@ public final class JobPools {
 
   private final Set<Object> pools = Collections.newSetFromMap(new WeakHashMap<>());
   private final Map<Object, Undo> registered = new WeakHashMap<>();
+  private final DirectMemory directMemory = new DirectMemory();
   private boolean isTainted;
   private volatile boolean isClosed;
 
@@ -89,6 +90,10 @@ public final class JobPools {
     registrations.forEach(JobPools::undo);
   }
 
+  public DirectMemory directMemory() {
+    return directMemory;
+  }
+
   /** Returns whether the job's code may now fail for lack of its pools. */
   public boolean isClosed() {
     return isClosed;
@@ -136,7 +141,7 @@ public final class JobPools {
     return thread.getContextClassLoader() instanceof JobClasses job ? job.pools() : null;
   }
 
-  private static List<Thread> threads() {
+  static List<Thread> threads() {
     ThreadGroup root = Thread.currentThread().getThreadGroup();
     while (root.getParent() != null) {
       root = root.getParent();

@@ -23,15 +23,18 @@ final class StallDetector {
   private final TaskMonitor monitor;
   private final Thread task;
   private final long budgetNanos;
+  private final SetUpProgress setUp;
   private long lastSteps = -1;
   private long lastCpuNanos;
   private long samples;
   private long stalledSamples;
+  private long stalledAtLook;
 
   StallDetector(TaskMonitor monitor, Thread task, Duration budget) {
     this.monitor = monitor;
     this.task = task;
     this.budgetNanos = budget.toNanos();
+    this.setUp = new SetUpProgress(task);
   }
 
   /** Takes a sample, and returns whether the task has now stood still for too long. */
@@ -45,12 +48,15 @@ final class StallDetector {
     lastCpuNanos = cpuNanos;
     lastSteps = steps;
     samples = moved ? 0 : samples + 1;
-    if (moved || (samples % SAMPLES_A_LOOK == 0 && hasNoLimit())) {
+    boolean looks = !moved && samples % SAMPLES_A_LOOK == 0;
+    boolean setsUp = looks && ClassInitializers.areIn(task.getStackTrace()) && setUp.wasAtWork();
+    // The engine's own waits, as for a storage or a costly map, have their own deadlines.
+    if (moved || (looks && !ForcedStop.isSafe(task))) {
       stalledSamples = 0;
-      lastBusyNanos =
-          moved || ClassInitializers.areIn(task.getStackTrace())
-              ? System.nanoTime()
-              : lastBusyNanos;
+      lastBusyNanos = moved || setsUp ? System.nanoTime() : lastBusyNanos;
+    } else if (setsUp) {
+      stalledSamples = stalledAtLook + SAMPLES_A_LOOK / SetUpProgress.PATIENCE;
+      lastBusyNanos = System.nanoTime();
     } else if (computes) {
       stalledSamples++;
       lastBusyNanos = System.nanoTime();
@@ -58,16 +64,12 @@ final class StallDetector {
       // Until then it may be waiting for another task, which holds a lock or loads a model.
       stalledSamples++;
     }
+    stalledAtLook = moved || looks ? stalledSamples : stalledAtLook;
     double limit = Math.max(LEAST_LIMIT.toNanos(), (double) BUDGETS * budgetNanos);
     return stalled().toNanos() > limit + monitor.stepsInKey() * BUDGETS_A_ROW * budgetNanos;
   }
 
   Duration stalled() {
     return Duration.ofNanos(stalledSamples * Watchdog.PERIOD_NANOS);
-  }
-
-  /** Neither the engine, which may wait for a disk or a costly map, nor an initializer has one. */
-  private boolean hasNoLimit() {
-    return !ForcedStop.isSafe(task) || ClassInitializers.areIn(task.getStackTrace());
   }
 }

@@ -22,7 +22,10 @@ public final class TaskMonitor implements AutoCloseable {
       ThreadLocal.withInitial(
           () ->
               new TaskMonitor(
-                  new TaskSupervisor(null, () -> {}, null, never -> {}), false, Set.of()));
+                  new TaskSupervisor(
+                      TaskSupervisor.DEFAULT_RECORD_BUDGET, () -> {}, null, never -> {}),
+                  false,
+                  Set.of()));
 
   /** Why the record under way had to stop. */
   public enum Alarm {
@@ -331,6 +334,11 @@ public final class TaskMonitor implements AutoCloseable {
   public void noteOutOfMemory() {
     ranOutOfMemory = true;
     taint();
+  }
+
+  /** Returns whether this is a lack of direct memory that the task's own classes have caused. */
+  public boolean hasExhaustedDirectMemory(Throwable thrown) {
+    return classes != null && classes.pools().directMemory().explains(thrown);
   }
 
   boolean ranOutOfMemory() {

@@ -96,6 +96,8 @@ public record TaskSupervisor(
       return watched(attempt, true, release);
     } catch (OutOfHeapException e) {
       throw use.verdictOn(e);
+    } finally {
+      use.requests().close();
     }
   }
 

@@ -318,6 +318,39 @@ class MachineFaultsTest {
   }
 
   @Test
+  void aLackOfDirectMemoryThatOthersHoldDoesNotEndADeployment() throws IOException {
+    deployOneThatLacksDirectMemory(0, 10);
+    assertUnavailable(words::build, "direct buffer memory");
+    Files.delete(broken);
+
+    assertThat(words.build()).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2000", "900, 10"})
+  void aJobThatExhaustsDirectMemoryEndsItsDeployment(int held, int asked) throws IOException {
+    deployOneThatLacksDirectMemory(held, asked);
+    assertThatThrownBy(words::build).hasMessageContaining("direct buffer memory");
+    Files.delete(broken);
+
+    assertThat(words.build()).isEmpty();
+  }
+
+  private void deployOneThatLacksDirectMemory(int held, int asked) throws IOException {
+    deployBesideALiveJob(
+        """
+        class Kept { static Object buffer; }
+        step = rows -> rows.filter(note -> {
+          Kept.buffer = java.nio.ByteBuffer.allocateDirect(%d);
+          if (isBroken()) throw new OutOfMemoryError(
+              "Cannot reserve %d bytes of direct buffer memory (allocated: 995, limit: 1000)");
+          return true;
+        })"""
+            .formatted(held, asked));
+    Files.createFile(broken);
+  }
+
+  @Test
   void aWrongSettingOfTheProcessDoesNotEndADeployment() throws IOException {
     deployBesideALiveJob("");
     assertThatThrownBy(

@@ -33,8 +33,13 @@ class StuckTaskIT {
         record Note(String id, String text) {}
         static volatile long turns;
 
+        static class Table {
+          static { new java.util.concurrent.CompletableFuture<>().join(); }
+        }
+
         static Note read(Note note) {
           try {
+            if (note.text().equals("initializes")) new Table();
             if (note.text().equals("waits")) new java.util.concurrent.CompletableFuture<>().join();
             if (note.text().equals("reads")) Outside.start("cat").getInputStream().read();
             return note;
@@ -55,7 +60,7 @@ class StuckTaskIT {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @CsvSource({"waits, map notes", "reads, map notes", "loops, each"})
+  @CsvSource({"waits, map notes", "reads, map notes", "loops, each", "initializes, map notes"})
   void theRunFailsWithItsKeyAndTheNextOneHasAThread(String text, String step) throws IOException {
     try (Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
         ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {

@@ -2,8 +2,11 @@ package dev.deltaforge.server.election;
 
 import dev.deltaforge.server.election.ElectionFolder.Listing;
 import dev.deltaforge.server.election.ElectionFolder.Member;
+import dev.deltaforge.store.io.DiskProbe;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,14 +45,20 @@ final class Candidacy {
 
   private static final Duration SILENCE_TO_REMOVE = Duration.ofMinutes(1);
 
+  /** A leader that has been busy for so long tests its writes. */
+  private static final Duration WORK_TO_PROBE = Duration.ofSeconds(5);
+
   private final ElectionFolder folder;
   private final Member self;
   private final OtherServers peers;
   private final Terms terms;
   private final Supplier<Readiness> readiness;
+  private final BooleanSupplier isBusy;
+  private final WriteProbe writes;
   private volatile boolean wantsListing = true;
   private volatile boolean hasFailed;
   private final Timer inStep = new Timer();
+  private final Timer inWork = new Timer();
   private final Timer sinceListing = new Timer();
   private final Timer sinceOutage = new Timer();
   private final Timer sinceAnswer = new Timer();
@@ -66,7 +75,15 @@ final class Candidacy {
       Member self,
       OtherServers peers,
       Terms terms,
-      Supplier<Readiness> readiness) {
+      Supplier<Readiness> readiness,
+      BooleanSupplier isBusy) {
+    this.isBusy = isBusy;
+    writes =
+        new WriteProbe(
+            () -> {
+              DiskProbe.awaitAnswerOf(Path.of(System.getProperty("java.io.tmpdir")));
+              folder.probe(self);
+            });
     this.folder = folder;
     this.self = self;
     this.peers = peers;
@@ -81,7 +98,7 @@ final class Candidacy {
 
   /** Any thread may call it. */
   boolean lacksStorage() {
-    return hasFailed || inStep.exceeds(SLOW_STEP);
+    return hasFailed || inStep.exceeds(SLOW_STEP) || writes.isOverdue();
   }
 
   void step() {
@@ -108,9 +125,13 @@ final class Candidacy {
   }
 
   private void lead() {
+    inWork.runWhile(isBusy.getAsBoolean());
+    if (inWork.exceeds(WORK_TO_PROBE) && peers.live().findAny().isPresent()) {
+      writes.renew();
+    }
     if (wantsListing || sinceListing.exceeds(LEADERS_LISTING)) {
       Listing listing = list();
-      if (terms.leads()) {
+      if (terms.leads() && !writes.isOverdue()) {
         listing.challengers().forEach(folder::answer);
         peers
             .all()
@@ -149,10 +170,19 @@ final class Candidacy {
     } else if (!listing.challengers().contains(self.id())) {
       sinceChallenge.stop();
       sinceAnswer.restart();
-    } else if (unansweredFor.compareTo(timeToAnswer().plus(turn)) > 0) {
+    } else if (unansweredFor.compareTo(timeToAnswer().plus(turn)) > 0 && wouldDoBetter()) {
       LOG.warn("The leader has not answered through the store, so this server takes over.");
       claim();
     }
+  }
+
+  /** A leader that is heard may only lack its writes, and so may this server. */
+  private boolean wouldDoBetter() {
+    if (audibleLeader().isEmpty()) {
+      return true;
+    }
+    writes.renew();
+    return writes.wasLatelyAnswered();
   }
 
   private boolean isVacant() {

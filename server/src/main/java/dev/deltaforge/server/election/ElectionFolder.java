@@ -11,13 +11,14 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * The election's files in the store. All are empty, so one listing reads everything, and they can
+ * The election's files in the store. They are empty, so one listing reads everything, and they can
  * be made on a full disk. Nothing but the election depends on them.
  *
  * <ul>
  *   <li>{@code member-ID-URL}: a server, and where it listens.
  *   <li>{@code term-N}: whoever made the one with the highest number leads.
  *   <li>{@code challenge-ID}: that server asks the leader to show that it works, by deleting this.
+ *   <li>{@code probe-ID}: briefly, that server's {@link WriteProbe}. Only this has content.
  * </ul>
  */
 record ElectionFolder(Storage storage, String folder) {
@@ -25,6 +26,9 @@ record ElectionFolder(Storage storage, String folder) {
       Pattern.compile("member-(\\w+)-((?:[\\w-]{4})*(?:[\\w-]{2,3})?)");
   private static final Pattern TERM = Pattern.compile("term-(\\d{1,18})");
   private static final Pattern CHALLENGE = Pattern.compile("challenge-(\\w+)");
+
+  /** More than any one packet holds. */
+  private static final int PROBE_BYTES = 16 << 10;
 
   /** One process of a server. */
   record Member(String id, String url) {
@@ -60,7 +64,20 @@ record ElectionFolder(Storage storage, String folder) {
   }
 
   void remove(Member member) {
-    storage.delete(List.of(path(member.file())));
+    storage.delete(List.of(path(member.file()), probeOf(member)));
+  }
+
+  /** Writes a file, and deletes it. */
+  void probe(Member member) {
+    try {
+      storage.putIfAbsent(probeOf(member), new byte[PROBE_BYTES]);
+    } finally {
+      storage.delete(List.of(probeOf(member)));
+    }
+  }
+
+  private String probeOf(Member member) {
+    return path("probe-" + member.id());
   }
 
   /**

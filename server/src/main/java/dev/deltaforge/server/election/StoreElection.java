@@ -75,7 +75,7 @@ public final class StoreElection implements Election {
   public void join(String url, Peers transport, Supplier<Leader> term) {
     leaders = term;
     self = new Member(id, url);
-    candidacy = new Candidacy(folder, self, peers, terms, this::readiness);
+    candidacy = new Candidacy(folder, self, peers, terms, this::readiness, this::isBusy);
     channel.open(transport);
     channel.serve(Peer.TOPIC, PeerStatus.class, this::exchange);
     channel.serve(RequestForwarder.TOPIC, Call.class, this::execute);
@@ -290,6 +290,10 @@ public final class StoreElection implements Election {
   private Candidate candidate(Member member, PeerStatus status) {
     boolean leads = status.leadsIn(terms.current());
     return new Candidate(member.url(), leads, !leads && status.readiness() == Readiness.WARM);
+  }
+
+  private boolean isBusy() {
+    return uploads() > 0 || announced.workSeconds(Instant.now()) > 0;
   }
 
   private Readiness readiness() {

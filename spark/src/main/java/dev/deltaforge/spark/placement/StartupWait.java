@@ -1,6 +1,8 @@
 package dev.deltaforge.spark.placement;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Decides how long a new application waits for its executors. Confined to one thread.
@@ -17,10 +19,29 @@ public final class StartupWait {
   /** How long to wait for the last few preferred workers, if their standby replicas are here. */
   private static final Duration GAP_WITH_STANDBYS = Duration.ofSeconds(2);
 
+  private static final Duration TIMEOUT_AFTER_THE_LAST = Duration.ofSeconds(15);
+  private static final int STARTS_FOR_A_REPLACEMENT = 3;
+
   private int cores;
   private Duration lastArrival = Duration.ZERO;
   private long gapMillis;
   private Duration deadline = TIMEOUT_FOR_THE_FIRST;
+
+  /**
+   * Returns how long an application waits once it has lost all its executors. A new one may fare
+   * better, but would begin to count deaths anew, and so might never find a record that kills.
+   *
+   * @param startup how long the application waited for executors as it began
+   */
+  public static Duration forReplacements(boolean countsDeaths, boolean isShared, Duration startup) {
+    if (!countsDeaths) {
+      return TIMEOUT_AFTER_THE_LAST;
+    }
+    // On a shared cluster the next executor may need an image, or a new machine.
+    Duration start = isShared ? TIMEOUT_FOR_THE_FIRST : startup;
+    return Collections.max(
+        List.of(TIMEOUT_AFTER_THE_LAST, start.multipliedBy(STARTS_FOR_A_REPLACEMENT)));
+  }
 
   /**
    * Notes which preferred workers have come by now, and returns whether to wait for more. The other

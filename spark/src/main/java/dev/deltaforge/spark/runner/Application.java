@@ -41,12 +41,15 @@ final class Application implements AutoCloseable {
   private final SparkContext spark;
   private final SparkConf conf;
   private final SparkEnv environment = SparkEnv.get();
-  private final ExecutorRegistry registry = DriverSide.current().registry();
-  private final HopChoices hopChoices = DriverSide.current().hopChoices();
+  private final DriverSide driver = DriverSide.current();
+  private final ExecutorRegistry registry = driver.registry();
+  private final HopChoices hopChoices = driver.hopChoices();
   private final Semaphore backgroundTurn = new Semaphore(1, true);
 
   /** There is one only on a shared cluster. */
   private final Optional<ExecutorPool> pool;
+
+  private volatile Duration startup = Duration.ZERO;
 
   private Application(SparkContext spark, int preferredWorkers) {
     this.spark = spark;
@@ -149,6 +152,10 @@ final class Application implements AutoCloseable {
     return backgroundTurn;
   }
 
+  Duration longestWithoutExecutors() {
+    return StartupWait.forReplacements(driver.countsDeaths(), pool.isPresent(), startup);
+  }
+
   /** Stops it, since a new application may fare better, and returns what to tell the caller. */
   DeltaForgeException giveUpForLackOfExecutors() {
     close();
@@ -187,6 +194,7 @@ final class Application implements AutoCloseable {
     Duration offeredAfter = Duration.ZERO;
     while (!spark.isStopped() && !Thread.currentThread().isInterrupted()) {
       Duration waited = Duration.ofNanos(System.nanoTime() - start);
+      startup = registry.cores() == 0 ? waited : startup;
       // On a shared cluster an application may well have to queue.
       if (pool.isPresent() || !offer.hasWorkers() || registry.cores() > 0) {
         offeredAfter = waited;

@@ -28,7 +28,6 @@ import scala.runtime.BoxedUnit;
 final class SparkJob {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration LONGEST_CANCEL = Duration.ofSeconds(10);
-  private static final Duration LONGEST_WITHOUT_EXECUTORS = Duration.ofSeconds(15);
 
   private final Application application;
   private final String stage;
@@ -71,7 +70,8 @@ final class SparkJob {
 
         if (application.registry().cores() > 0) {
           lastWithExecutors = System.nanoTime();
-        } else if (System.nanoTime() - lastWithExecutors > LONGEST_WITHOUT_EXECUTORS.toNanos()) {
+        } else if (System.nanoTime() - lastWithExecutors
+            > application.longestWithoutExecutors().toNanos()) {
           throw application.giveUpForLackOfExecutors();
         }
       }

@@ -30,6 +30,11 @@ public final class DriverSide implements DriverPlugin {
     return registry;
   }
 
+  /** Returns whether it is counting the deaths of executors, to find a record that kills them. */
+  public boolean countsDeaths() {
+    return mapAttempts.hasDeaths();
+  }
+
   public HopChoices hopChoices() {
     return hopChoices;
   }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.spark.SparkConf;
 import org.apache.spark.TaskFailedReason;
@@ -23,6 +24,7 @@ final class ExecutorSide implements ExecutorPlugin {
   private ExecutorResources resources;
   private CacheWarmer warmer;
   private ExecutorMaintenance maintenance;
+  private Optional<DiskWatchdog> watchdog = Optional.empty();
   private Path scratch;
 
   @Override
@@ -51,6 +53,9 @@ final class ExecutorSide implements ExecutorPlugin {
     }
     warmer = new CacheWarmer(resources);
     maintenance = new ExecutorMaintenance(resources, warmer, scratch);
+    if (!context.executorID().equals("driver")) {
+      watchdog = Optional.of(DiskWatchdog.of(scratch));
+    }
   }
 
   @Override
@@ -70,6 +75,7 @@ final class ExecutorSide implements ExecutorPlugin {
 
   @Override
   public void shutdown() {
+    watchdog.ifPresent(DiskWatchdog::close);
     maintenance.close();
     warmer.close();
     resources.close();

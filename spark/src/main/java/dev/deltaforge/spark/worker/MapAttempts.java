@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  * reports each range of records before it maps them. If that one dies as well, the next runs in
  * isolation, and reports the records of the fatal range one by one. A record is blamed only if that
  * attempt dies on it too. An executor that dies for another reason does not do so twice in one
- * place. Confined to the thread of the driver's plugin.
+ * place. Thread-safe.
  */
 final class MapAttempts {
   /** An entry outlives its stage only if an executor died, so this is seldom reached. */
@@ -74,7 +74,7 @@ final class MapAttempts {
   }
 
   /** Returns the answer, if the report has one, and otherwise null. */
-  Instructions receive(Report report) {
+  synchronized Instructions receive(Report report) {
     Id id = report.id();
     Map<Id, Range> attempts = tasks.computeIfAbsent(id.task(), task -> new LinkedHashMap<>());
     Instructions instructions = null;
@@ -95,6 +95,13 @@ final class MapAttempts {
       tasks.remove(tasks.keySet().iterator().next());
     }
     return instructions;
+  }
+
+  /** Returns whether an executor has died in a map task that has not succeeded since. */
+  synchronized boolean hasDeaths() {
+    return tasks.values().stream()
+        .flatMap(attempts -> attempts.keySet().stream())
+        .anyMatch(id -> !isAlive.test(id.executor()));
   }
 
   private Instructions instructionsFor(Map<Id, Range> others) {

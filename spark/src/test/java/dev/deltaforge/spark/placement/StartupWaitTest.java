@@ -3,10 +3,26 @@ package dev.deltaforge.spark.placement;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StartupWaitTest {
   private final StartupWait startup = new StartupWait();
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, true, 20, 15",
+    "true, true, 2, 180",
+    "true, false, 2, 15",
+    "true, false, 20, 60"
+  })
+  void anApplicationThatCountsDeathsWaitsForSlowReplacements(
+      boolean countsDeaths, boolean isShared, int startup, int seconds) {
+    assertThat(StartupWait.forReplacements(countsDeaths, isShared, Duration.ofSeconds(startup)))
+        .hasSeconds(seconds);
+  }
 
   @Test
   void aMachineThatIsTwiceAsSlowIsWaitedFor() {

@@ -33,6 +33,9 @@ public final class Folders {
   /** For repeats, the URLs that recent batches left to fetch again. No log names these files. */
   public static final String REFETCH = "refetch";
 
+  /** Where the processes that map a local store's records were when they died. Only hints. */
+  public static final String CRASH_NOTES = "crash-notes";
+
   /** The jars of jobs. Never cleaned. */
   public static final String JOBS = "jobs";
 

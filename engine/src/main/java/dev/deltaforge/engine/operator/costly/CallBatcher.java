@@ -137,7 +137,9 @@ final class CallBatcher implements AutoCloseable {
       try {
         return call.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException stillCalling) {
-        // Check again.
+        if (caller.hasGivenUp()) {
+          return List.of();
+        }
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new DeltaForgeException(

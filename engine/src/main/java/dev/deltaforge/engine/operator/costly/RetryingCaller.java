@@ -8,6 +8,10 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Secrets;
 import dev.deltaforge.guard.GuardedLoader;
+import dev.deltaforge.store.io.ProgressDeadline;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,12 +34,18 @@ final class RetryingCaller<V, A> {
   private static final int LONGEST_QUOTE = 200;
   private static final int MOST_CAUSES = 6;
 
+  /** By default 15 minutes, since the clients of some models wait ten for an answer. */
+  private static final int BUDGETS_OF_SILENCE = 45;
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private final CostlyMap<V, A> map;
   private final AtomicReference<DeltaForgeException> failure = new AtomicReference<>();
   private final CountDownLatch stopped = new CountDownLatch(1);
   private final TaskMonitor task = TaskMonitor.current();
   private final AtomicInteger underWay = new AtomicInteger();
   private volatile boolean metTaint;
+  private volatile boolean hasGivenUp;
 
   /** Must be made on the task's thread. */
   RetryingCaller(CostlyMap<V, A> map) {
@@ -99,9 +109,33 @@ final class RetryingCaller<V, A> {
     return metTaint;
   }
 
+  /** Returns whether nobody is to wait for the calls under way, whose answers would not count. */
+  boolean hasGivenUp() {
+    return hasGivenUp;
+  }
+
+  /** A call moves whenever its thread runs, as to compute, to poll or to read part of a reply. */
+  private ProgressDeadline deadlineFor(List<V> values) {
+    long thread = Thread.currentThread().getId();
+    Duration limit = Duration.ofMillis(task.budgetMillis()).multipliedBy(BUDGETS_OF_SILENCE);
+    return ProgressDeadline.start(
+        limit,
+        () -> THREADS.getThreadCpuTime(thread),
+        () -> {
+          fail(
+              ErrorCode.UNAVAILABLE,
+              "has waited %d s for an answer".formatted(limit.toSeconds()),
+              values,
+              "Run again. If a call needs that long, raise --record-budget.");
+          // The call may hold a lock or a connection, so the next try needs fresh classes.
+          task.taint();
+          hasGivenUp = true;
+        });
+  }
+
   private List<byte[]> callOnce(List<V> values, boolean isLast) throws Exception {
     underWay.incrementAndGet();
-    try {
+    try (var unused = deadlineFor(values)) {
       if (stopped.getCount() == 0) {
         return List.of();
       }
