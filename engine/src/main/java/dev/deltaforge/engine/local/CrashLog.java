@@ -62,6 +62,7 @@ final class CrashLog {
 
   private final Path scratch;
   private final Storage store;
+  private final Place place;
 
   /** The records that it has blamed, and whether a stage has since succeeded without them. */
   private final Map<UUID, Boolean> blamed = new ConcurrentHashMap<>();
@@ -75,7 +76,15 @@ final class CrashLog {
     }
   }
 
-  CrashLog(Path scratch, Storage store) {
+  /** Where the notes are kept. */
+  enum Place {
+    STORE,
+    /** For a verification, which must leave the store as it is. */
+    TEMPORARY
+  }
+
+  CrashLog(Path scratch, Storage store, Place place) {
+    this.place = place;
     this.scratch = scratch;
     this.store = store;
   }
@@ -91,7 +100,7 @@ final class CrashLog {
   }
 
   private Path folder() throws IOException {
-    if (store instanceof LocalStorage) {
+    if (place == Place.STORE && store instanceof LocalStorage) {
       Path folder = Path.of(store.location(), Folders.CRASH_NOTES);
       try {
         if (!Files.exists(folder, NOFOLLOW_LINKS)) {

@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.local;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
@@ -39,7 +41,7 @@ public final class ThreadRunner implements Runner {
   private final Resources resources;
   private volatile Resources originals;
   private volatile Duration recordBudget = TaskSupervisor.DEFAULT_RECORD_BUDGET;
-  private volatile CrashLog crashLog;
+  private final Map<CrashLog.Place, CrashLog> crashLogs = new ConcurrentHashMap<>();
 
   /** What the tasks of all workflows draw on. */
   record Resources(
@@ -105,7 +107,9 @@ public final class ThreadRunner implements Runner {
    * this store. Returns this runner.
    */
   public ThreadRunner withCrashLog(Storage store) {
-    crashLog = new CrashLog(resources.scratch(), store);
+    for (CrashLog.Place place : CrashLog.Place.values()) {
+      crashLogs.put(place, new CrashLog(resources.scratch(), store, place));
+    }
     return this;
   }
 
@@ -125,12 +129,12 @@ public final class ThreadRunner implements Runner {
 
   @Override
   public Workflow open(JobCode job, int shards) {
-    return new View(resources, pool).open(job, shards);
+    return new View(resources, pool, CrashLog.Place.STORE).open(job, shards);
   }
 
   @Override
   public Runner uncached() {
-    return new View(originals, pool);
+    return new View(originals, pool, CrashLog.Place.TEMPORARY);
   }
 
   /**
@@ -141,7 +145,7 @@ public final class ThreadRunner implements Runner {
    */
   @Override
   public Runner background() {
-    return new View(resources, backgroundPool);
+    return new View(resources, backgroundPool, CrashLog.Place.STORE);
   }
 
   @Override
@@ -161,20 +165,22 @@ public final class ThreadRunner implements Runner {
   private final class View implements Runner {
     private final Resources own;
     private final TaskThreads ownPool;
+    private final CrashLog.Place notes;
 
-    View(Resources own, TaskThreads ownPool) {
+    View(Resources own, TaskThreads ownPool, CrashLog.Place notes) {
+      this.notes = notes;
       this.own = own;
       this.ownPool = ownPool;
     }
 
     @Override
     public Runner uncached() {
-      return new View(originals, ownPool);
+      return new View(originals, ownPool, CrashLog.Place.TEMPORARY);
     }
 
     @Override
     public Runner background() {
-      return new View(own, backgroundPool);
+      return new View(own, backgroundPool, notes);
     }
 
     @Override
@@ -195,7 +201,7 @@ public final class ThreadRunner implements Runner {
           shares ? own.withHalfTheTaskMemory() : own,
           job,
           recordBudget,
-          crashLog);
+          crashLogs.get(notes));
     }
 
     @Override
