@@ -186,9 +186,9 @@ public final class NextVersion implements AutoCloseable {
         LapsedOrder.notedIn(
             result.state(),
             job.graph().inputs(),
-            input ->
-                Batch.byInput(run.store().batches(inputVersion, run.store().accepted())).stream()
-                    .anyMatch(batch -> batch.input().equals(input) && !batch.parts().isEmpty()));
+            job.identity().equals(base.job())
+                ? List.of()
+                : run.store().batches(inputVersion, run.store().accepted()));
     draft.commit(version, published, result.written());
     return report.withVersionId(version.id());
   }

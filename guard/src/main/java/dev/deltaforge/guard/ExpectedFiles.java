@@ -6,10 +6,13 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -28,10 +31,46 @@ final class ExpectedFiles {
   private final NavigableMap<String, Long> files = new ConcurrentSkipListMap<>();
 
   private volatile boolean hasUnseenCode;
+  private final Set<Process> programs = ConcurrentHashMap.newKeySet();
+
+  /** While the job has no task and no program, the new files that it had as that began. */
+  private final Map<String, Long> unattended = new ConcurrentHashMap<>();
 
   /** Hears that the job runs native code or a program, which may remove files without a word. */
   void noteUnseenCode() {
     hasUnseenCode = true;
+  }
+
+  void noteProgram(Process program) {
+    programs.removeIf(earlier -> !earlier.isAlive());
+    programs.add(program);
+  }
+
+  /** Hears that the job's last task has ended. */
+  void noteIdle() {
+    if (hasUnseenCode && programs.stream().noneMatch(Process::isAlive)) {
+      files.forEach(
+          (name, oldFrom) -> {
+            if (System.nanoTime() - oldFrom < 0) {
+              if (exists(Path.of(name))) {
+                unattended.put(name, oldFrom);
+              } else {
+                files.remove(name, oldFrom);
+              }
+            }
+          });
+    }
+  }
+
+  /** Hears that a task begins again. The job has not removed what has vanished meanwhile. */
+  void noteBusy() {
+    unattended.forEach(
+        (name, oldFrom) -> {
+          if (!exists(Path.of(name))) {
+            files.replace(name, oldFrom, System.nanoTime());
+          }
+        });
+    unattended.clear();
   }
 
   /** Expects at a path what a call of the job has just left there. */

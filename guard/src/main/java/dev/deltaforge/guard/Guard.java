@@ -151,6 +151,10 @@ public final class Guard {
     }
   }
 
+  ExpectedFiles expectedFiles() {
+    return scratch.expected;
+  }
+
   /** Records a refusal, and returns what to throw at the code. */
   SecurityException refuse(String action, String advice) {
     String subject = policy.costly() ? "A costly map" : "The job";

@@ -273,6 +273,9 @@ final class Hooks {
     Rule inherit =
         forJob((guard, given, unused) -> given == null ? guard.variables.forProgram() : PROCEED);
     replace("java.lang.ProcessImpl", "start", "(", inherit, 1);
+    Rule started =
+        forJob((guard, program, unused) -> guard.scratchFiles.afterStart((Process) program));
+    afterwards("java.lang.ProcessImpl", "<init>", "(", started, 0);
   }
 
   private void defaults() {

@@ -40,6 +40,11 @@ final class ScratchRules {
     expected.noteUnseenCode();
   }
 
+  Object afterStart(Process program) {
+    expected.noteProgram(program);
+    return Hook.PROCEED;
+  }
+
   void beforeUse(Path path) {
     noteLoss(expected.lostOnTheWayTo(path));
   }

@@ -42,16 +42,28 @@ public sealed interface OrderEvent extends Serializable {
     }
   }
 
-  /** Returns the events of one input's pending batches, in log order. */
-  static List<OrderEvent> in(List<Batch> batches) {
+  /** Returns whether a batch shows how its input was ordered. */
+  static boolean tellsField(Batch batch) {
+    return !batch.parts().isEmpty() && OrderMark.tellsOrder(batch.content());
+  }
+
+  /**
+   * Returns the events of one input's pending batches, in log order.
+   *
+   * @param lapses after how many of the batches the input was not ordered for a while
+   */
+  static List<OrderEvent> in(List<Batch> batches, Set<Integer> lapses) {
     List<OrderEvent> events = new ArrayList<>();
     String field = null;
     int parts = 0;
-    for (Batch batch : batches) {
+    for (int place = 0; place < batches.size(); place++) {
+      Batch batch = batches.get(place);
+      if (lapses.contains(place)) {
+        field = "";
+        events.add(new Field(parts, field));
+      }
       String next = OrderMark.fieldIn(batch.content()).orElse("");
-      if (!batch.parts().isEmpty()
-          && OrderMark.tellsOrder(batch.content())
-          && !next.equals(field)) {
+      if (tellsField(batch) && !next.equals(field)) {
         field = next;
         events.add(new Field(parts, field));
       }
@@ -60,6 +72,9 @@ public sealed interface OrderEvent extends Serializable {
         events.add(new SnapshotEnd(parts + batch.parts().size()));
       }
       parts += batch.parts().size();
+    }
+    if (lapses.contains(batches.size())) {
+      events.add(new Field(parts, ""));
     }
     return List.copyOf(events);
   }

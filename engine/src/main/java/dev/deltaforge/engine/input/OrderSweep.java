@@ -33,11 +33,14 @@ public final class OrderSweep {
   }
 
   /** Notes each input's field in the state that these batches have led to. */
-  public static State notedIn(State result, PendingInput pending) {
+  public static State notedIn(State base, State result, PendingInput pending) {
     State state = result;
     for (String input : pending.operations().keySet()) {
       List<String> fields = fieldsOf(input, pending);
-      state = fields.isEmpty() ? state : LapsedOrder.clearedIn(state, input);
+      state =
+          fields.isEmpty()
+              ? state
+              : LapsedOrder.afterBatches(pending.batches().get(input), input, base, state);
       if (!fields.isEmpty() && hasStamps(input, state)) {
         state = noteOf(input).savedIn(state, swept(input, state, fields.get(fields.size() - 1)));
       }

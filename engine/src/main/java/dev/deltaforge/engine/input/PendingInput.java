@@ -34,6 +34,7 @@ import java.util.TreeSet;
  * @param superseded by input, the parts before its last snapshot, which matter only to quarantine
  * @param operations by input, where its snapshots, quarantines and releases fall among all its
  *     parts
+ * @param batches by input, in order
  * @param share what is to be mapped, if this is a slice of a full run
  */
 public record PendingInput(
@@ -41,6 +42,7 @@ public record PendingInput(
     Set<String> replaced,
     Map<String, List<Part>> superseded,
     Map<String, PendingOperations> operations,
+    Map<String, List<Batch>> batches,
     Optional<MapShare> share) {
   /** What a marker counts as in estimates of work, since its key is still compared. */
   public static final int MARKER_BYTES = 256;
@@ -63,30 +65,40 @@ public record PendingInput(
     }
     Map<String, PendingOperations> operations = new HashMap<>();
     byInput.forEach((input, own) -> operations.put(input, PendingOperations.of(own)));
-    return new PendingInput(parts, replaced, superseded, operations, Optional.empty());
+    return new PendingInput(parts, replaced, superseded, operations, byInput, Optional.empty());
   }
 
   /** Returns these lines as they apply to a state, which may have a {@link LapsedOrder}. */
   public PendingInput after(State state) {
     PendingInput all = this;
-    for (var own : operations.entrySet()) {
-      all = own.getValue().orderEvents().isEmpty() ? all : all.withBatchFor(own.getKey(), state);
+    for (var own : batches.entrySet()) {
+      Set<Integer> lapses = new HashSet<>(lapsesOf(own.getKey(), state));
+      lapses.remove(own.getValue().size());
+      all = all.withLapses(own.getKey(), lapses);
     }
     return all;
   }
 
-  /** As {@link #after}, for one input that has a batch or is about to get one. */
+  /** As {@link #after}, for one input that is about to get a batch. */
   public PendingInput withBatchFor(String input, State state) {
-    if (!LapsedOrder.isDue(input, state)) {
+    return withLapses(input, lapsesOf(input, state));
+  }
+
+  private Set<Integer> lapsesOf(String input, State state) {
+    return LapsedOrder.placesAmong(batches.getOrDefault(input, List.of()), input, state);
+  }
+
+  private PendingInput withLapses(String input, Set<Integer> lapses) {
+    if (lapses.isEmpty()) {
       return this;
     }
     Map<String, PendingOperations> all = new HashMap<>(operations);
-    all.put(input, all.getOrDefault(input, PendingOperations.EMPTY).droppingValues());
-    return new PendingInput(parts, replaced, superseded, all, share);
+    all.put(input, PendingOperations.of(batches.getOrDefault(input, List.of()), lapses));
+    return new PendingInput(parts, replaced, superseded, all, batches, share);
   }
 
   public PendingInput mapping(MapShare only) {
-    return new PendingInput(parts, replaced, superseded, operations, Optional.of(only));
+    return new PendingInput(parts, replaced, superseded, operations, batches, Optional.of(only));
   }
 
   /**
@@ -207,6 +219,11 @@ public record PendingInput(
 
     /** Returns the operations in one input's pending batches. */
     public static PendingOperations of(List<Batch> batches) {
+      return of(batches, Set.of());
+    }
+
+    /** {@code lapses} are as for {@link OrderEvent#in}. */
+    private static PendingOperations of(List<Batch> batches, Set<Integer> lapses) {
       List<Snapshot> snapshots = new ArrayList<>();
       BitSet stamped = new BitSet();
       Map<String, List<Mark>> marks = new HashMap<>();
@@ -231,6 +248,10 @@ public record PendingInput(
               .computeIfAbsent(record.key(), key -> new ArrayList<>())
               .add(new Mark(place, parts, record.fingerprint(), note));
         }
+        if (lapses.contains(place)) {
+          order = new Order("", parts, Instant.MAX);
+          orders.put(parts, order);
+        }
         Order next = order.followedBy(batch, parts);
         if (!batch.parts().isEmpty() && !next.equals(order)) {
           order = next;
@@ -239,13 +260,8 @@ public record PendingInput(
         stamped.set(parts, parts + batch.parts().size(), OrderMark.mayHaveStamps(batch.content()));
         parts += batch.parts().size();
       }
-      return new PendingOperations(snapshots, marks, orders, OrderEvent.in(batches), stamped);
-    }
-
-    private PendingOperations droppingValues() {
-      List<OrderEvent> events = new ArrayList<>(orderEvents);
-      events.add(0, new OrderEvent.Field(0, ""));
-      return new PendingOperations(snapshots, marks, orders, events, stampedParts);
+      return new PendingOperations(
+          snapshots, marks, orders, OrderEvent.in(batches, lapses), stamped);
     }
 
     /** Returns how many parts come before the last snapshot, which supersedes them. */

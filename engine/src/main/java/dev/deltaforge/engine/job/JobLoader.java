@@ -24,6 +24,7 @@ import dev.deltaforge.errors.UnfitJobException;
 import dev.deltaforge.guard.Declared;
 import dev.deltaforge.guard.Guard;
 import dev.deltaforge.guard.GuardedLoader;
+import dev.deltaforge.guard.JobActivity;
 import dev.deltaforge.guard.Policy;
 import dev.deltaforge.guard.RefusedException;
 import dev.deltaforge.zset.io.FileIO;
@@ -91,6 +92,7 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
   // Only the root's are used.
   private final Map<String, JobLoader> modules = new ConcurrentHashMap<>();
   private final JobPools pools = new JobPools();
+  private final JobActivity activity = new JobActivity();
   private volatile Definition definition;
   private volatile boolean tainted;
   private final AtomicReference<Guard> refuser = new AtomicReference<>();
@@ -165,6 +167,11 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
                 TaskMonitor.current().noteMachineFault();
               }
             });
+    running().activity.add(guard);
+  }
+
+  public JobActivity activity() {
+    return running().activity;
   }
 
   @Override

@@ -88,10 +88,16 @@ record StageTask(
 
   @Override
   public TaskResult run(TaskContext context) {
+    Graph graph = context.graph();
+    return graph.loader() instanceof JobLoader job
+        ? job.activity().during(() -> run(context, graph))
+        : run(context, graph);
+  }
+
+  private TaskResult run(TaskContext context, Graph graph) {
     long wallStart = System.nanoTime();
     RequestMeter.Span requests = RequestMeter.Span.start();
     long cpuStart = cpuNanos();
-    Graph graph = context.graph();
     TaskMonitor.current().computesWith(graph.loader());
     Plan plan = Plan.of(graph);
     FileIO store = EngineFiles.of(context.files());

@@ -16,13 +16,18 @@ import dev.deltaforge.guard.GuardedLoader;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -207,9 +212,6 @@ class MachineFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the loss of a new file is taken for the program's doing",
-      withExceptions = AssertionError.class)
   void aJobThatStartsProgramsIsLoadedAgainForANewFileToo() throws IOException {
     askWithAProgram(
         """
@@ -223,6 +225,52 @@ class MachineFaultsTest {
 
     words.run();
     assertThat(words.words()).doesNotContain("guess");
+  }
+
+  @Test
+  void aProgramMayDeleteTheFileOfAnEarlierTask() throws IOException {
+    askWithAProgram(
+        """
+        class Kept { static Path file; }
+        Path old = Kept.file;
+        Kept.file = Files.createTempFile(null, null);
+        new ProcessBuilder("rm", "-f", old == null ? "" : old.toString()).start().waitFor();
+        return new Note(note.id(), old == null || Files.exists(old) ? "kept" : "evicted");""");
+
+    words.tick("hen");
+
+    assertThat(words.words()).contains("evicted");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a loss during a task is taken for the program's doing",
+      withExceptions = AssertionError.class)
+  void aJobThatStartsProgramsNoticesALossDuringItsTask() throws Exception {
+    try (var cleaner = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var cleaning =
+          new FutureTask<>(
+              () -> {
+                try (Socket job = cleaner.accept()) {
+                  return Files.deleteIfExists(
+                      Path.of(new DataInputStream(job.getInputStream()).readUTF()));
+                }
+              });
+      new Thread(cleaning).start();
+      String function =
+          """
+        Path file = Files.createTempFile(null, null);
+        new ProcessBuilder("rm", "-f").start().waitFor();
+        try (var cleaner = new java.net.Socket(java.net.InetAddress.getLoopbackAddress(), %d)) {
+          cleaner.setSoTimeout(60_000);
+          new java.io.DataOutputStream(cleaner.getOutputStream()).writeUTF(file.toString());
+          cleaner.getInputStream().read();
+        }
+        return new Note(note.id(), Files.exists(file) ? "known" : "guess");"""
+              .formatted(cleaner.getLocalPort());
+
+      assertUnavailable(() -> askWithAProgram(function), "Something else has deleted");
+    }
   }
 
   private void askWithAProgram(String function) throws IOException {

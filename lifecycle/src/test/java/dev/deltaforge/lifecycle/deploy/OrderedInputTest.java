@@ -31,7 +31,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An ordered input, through deployments, exports and backups. */
 class OrderedInputTest {
@@ -556,14 +555,65 @@ class OrderedInputTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing tells which pending batches came after the changes",
-      withExceptions = AssertionError.class)
   void theBatchThatFollowsItIsNot() {
     changeTheOrderTwiceWithAnOlderLinePending();
     site.submit("{'id':1,'v':'new','at':2}");
 
     assertThat(published()).containsExactly("{'id':1,'v':'new'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void valuesAreDroppedOnceBetweenThoseTwoBatches(boolean runsInBetween) {
+    site.deployOrdered(ROW, "at");
+    site.submit("{'id':1,'v':'a','at':9000}", "{'id':2,'v':'b','at':9000}");
+    site.run();
+    site.submit("{'id':2,'v':'old','at':8000}", "{'id':3,'v':'c','at':9500}");
+    site.deploy(ROW);
+    site.deployOrdered(ROW, "at");
+    if (runsInBetween) {
+      site.run();
+    }
+    site.submit("{'id':1,'v':'new','at':2}");
+    site.run();
+    site.submit("{'id':1,'v':'late','at':1}", "{'id':3,'v':'new','at':2}");
+
+    assertThat(published())
+        .containsExactly("{'id':1,'v':'new'}", "{'id':2,'v':'b'}", "{'id':3,'v':'new'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theGuardsDropValuesThatAreOnlyPendingToo(boolean isSnapshot) {
+    site.deploy(ROW);
+    site.submit("{'id':1,'v':'first'}");
+    site.run();
+    site.deployOrdered(ROW, "at");
+    site.submit(AT_A_NUMBER);
+    site.deploy(ROW);
+    site.deployOrdered(ROW, "at");
+
+    if (isSnapshot) {
+      site.submit(snapshot(), "{'id':1,'v':'new','at':1}");
+    } else {
+      site.submit(AT_A_TIME);
+    }
+    assertThat(published()).containsExactly("{'id':1,'v':'new'}");
+  }
+
+  @Test
+  void aPendingRecordThatDeclaresTheFieldGivesItsKeyThatValueAgain() {
+    String row = "record Row(long id, String v, long at) {}";
+    site.deployOrdered(row, "at");
+    site.submit("{'id':2,'deleted':true,'at':9000}");
+    site.run();
+    site.submit("{'id':1,'v':'a','at':9000}");
+    site.deploy(row);
+    site.deployOrdered(row, "at");
+    site.submit("{'id':1,'v':'old','at':2}", "{'id':2,'v':'new','at':2}");
+
+    assertThat(published())
+        .containsExactly("{'id':1,'v':'a','at':9000}", "{'id':2,'v':'new','at':2}");
   }
 
   private void changeTheOrderTwiceWithAnOlderLinePending() {
