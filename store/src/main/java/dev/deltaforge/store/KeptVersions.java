@@ -5,6 +5,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.clean.LeaseReleaser;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.metadata.FullVersions;
 import dev.deltaforge.store.metadata.MendedTables;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.StoreLogs;
@@ -103,10 +104,14 @@ public final class KeptVersions {
   /**
    * Returns what the runs after one kept version, up to a later one, added to a table. Unlike the
    * difference of the two tables' segments, that has none which compaction rewrote. It is empty if
-   * one of those runs recorded no delta.
+   * one of those runs recorded no delta, or if they are more than the two tables can depend on: a
+   * reader holds a block of each.
    */
   public Optional<SignedSegments> deltas(long from, long to, String name) {
-    return from > 0 && from <= to && reading(from, () -> deltasLead(from, to))
+    return from > 0
+            && from <= to
+            && to - from <= 2 * FullVersions.MOST_DELTAS
+            && reading(from, () -> deltasLead(from, to))
         ? Optional.of(SignedSegments.of(written(from, to, Table.setOf(name))))
         : Optional.empty();
   }

@@ -36,6 +36,9 @@ public interface Channel {
     /** Returns whether it has taken the row. */
     boolean offer(byte[] row, int length, long weight);
 
+    /** Returns about how much heap its entries take. */
+    long bytes();
+
     /** Empties it. Each row comes with the number that it replaces, and is empty if they cancel. */
     void drain(ObjLongConsumer<RowWriter> rows);
   }

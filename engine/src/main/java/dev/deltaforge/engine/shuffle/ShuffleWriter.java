@@ -89,10 +89,13 @@ public final class ShuffleWriter {
     if (buffers[channel] == null) {
       open(channel);
     }
-    if (tables[channel] != null && tables[channel].offer(row, length, weight)) {
-      return;
-    }
-    if (packers[channel] == null || !packsLists || !packers[channel].offer(row, length, weight)) {
+    Channel.HashAggregate table = tables[channel];
+    long held = table == null ? 0 : table.bytes();
+    if (table != null && table.offer(row, length, weight)) {
+      bufferedBytes += table.bytes() - held;
+    } else if (packers[channel] == null
+        || !packsLists
+        || !packers[channel].offer(row, length, weight)) {
       bufferedBytes += buffers[channel].add(row, length, weight);
     }
     if (bufferedBytes > budget) {

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +53,18 @@ class OldVersionsTest {
   void close() {
     tables.close();
     publisher.close();
+  }
+
+  @Test
+  void theChangesOfALongLagOpenABoundedNumberOfFiles() throws IOException {
+    int versions = 6 * FullVersions.MOST_DELTAS;
+    publish(versions, 3);
+    publisher.store.clean(1000);
+    files.opened.clear();
+
+    // The writer audits the changes against both digests.
+    assertThat(changes(1, versions)).isNotEmpty();
+    assertThat(Set.copyOf(files.opened)).hasSizeLessThan(3 * FullVersions.MOST_DELTAS);
   }
 
   @Test

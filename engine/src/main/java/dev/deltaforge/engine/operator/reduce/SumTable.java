@@ -21,6 +21,9 @@ final class SumTable implements Channel.HashAggregate {
   private static final Hasher64 HASH = Hashing.komihash5_0();
   private static final int LONGEST_ROW = 128;
 
+  /** What an entry takes besides its key. */
+  private static final int ENTRY_BYTES = 72;
+
   /** Once it is full, it stops looking unless it takes a row for each so many that it declines. */
   private static final int MISSES_PER_HIT = 3;
 
@@ -32,6 +35,7 @@ final class SumTable implements Channel.HashAggregate {
   private final Entry[] slots;
 
   private int size;
+  private long bytes;
   private long missesLeft;
 
   /** The rows of one key whose values have one scale. */
@@ -68,6 +72,11 @@ final class SumTable implements Channel.HashAggregate {
     return isTaken;
   }
 
+  @Override
+  public long bytes() {
+    return bytes;
+  }
+
   private boolean tryToAdd(Entry entry, long weight) {
     long all = values.unscaled() * weight;
     long sum = entry.sum + all;
@@ -93,6 +102,7 @@ final class SumTable implements Channel.HashAggregate {
     }
     if (size < slots.length / 2) {
       size++;
+      bytes += ENTRY_BYTES + keyEnd;
       slots[slot] = new Entry(Arrays.copyOf(row, keyEnd), values.scale());
     }
     return slots[slot];
@@ -115,6 +125,7 @@ final class SumTable implements Channel.HashAggregate {
     }
     Arrays.fill(slots, null);
     size = 0;
+    bytes = 0;
     missesLeft = slots.length;
   }
 }

@@ -135,7 +135,9 @@ public record Totals<T>(
           .filter(filter -> !context.scope().keeps(filter.set()))
           .forEach(
               filter ->
-                  filters.add(new TopKFilter.Update<>(filter, context, set, results, cutoffs)));
+                  filters.add(
+                      new TopKFilter.Update<>(
+                          filter, context, set, results, cutoffs, topKFilters.size())));
     }
 
     void beginPrefix(byte[] prefix, int length) {

@@ -79,13 +79,16 @@ public record TopKFilter<T>(
     /**
      * Reads the rows of prefixes from {@code totalsSet}, and adds all that it saves to {@code
      * digest}.
+     *
+     * @param filters how many share the operator's memory
      */
     public Update(
         TopKFilter<T> topKFilter,
         OperatorContext context,
         String totalsSet,
         Codec<T> codec,
-        Digest.Sum digest) {
+        Digest.Sum digest,
+        int filters) {
       this.digest = digest;
       this.topKFilter = topKFilter;
       this.codec = codec;
@@ -95,7 +98,7 @@ public record TopKFilter<T>(
       cutoffChanges = context.changes(topKFilter.set());
       listLength = topKFilter.length(context.thresholds().topK().filterSpares());
       mostRows = context.thresholds().topK().filterPrefixRows();
-      mostWaitingBytes = context.memoryBytes() / 8;
+      mostWaitingBytes = context.memoryBytes() / 8 / filters;
       Ranker ranker = topKFilter.onBytes().map(Projection::ranker).orElse(this::rankDecoded);
       waiting = new RankedRows(ranker);
       saved = new RankedRows(ranker);
