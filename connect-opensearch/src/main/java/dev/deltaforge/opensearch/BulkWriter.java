@@ -98,7 +98,7 @@ final class BulkWriter implements Sink.Writer {
       } else if (tries > 0) {
         Thread.sleep(FIRST_PAUSE_MILLIS << (tries - 1));
       }
-      List<Documents.Revision> revisions = documents.reserve(waiting.keySet());
+      List<Documents.Revision> revisions = documents.reserve(waiting);
       if (!permit.holds()) {
         throw step.overtaken();
       }

@@ -5,11 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * The documents of one index. A row is only ever written over a {@link Revision} that its writer
@@ -19,6 +20,7 @@ import java.util.function.Function;
 record Documents(SearchCluster cluster, String alias) {
   private static final byte[] TOMBSTONE =
       "{\"%s\":true}".formatted(Mappings.TOMBSTONE).getBytes(UTF_8);
+  private static final byte[] NO_CHANGE = "{\"doc\":{}}".getBytes(UTF_8);
   private static final int SWEPT_AT_ONCE = 1000;
 
   /** One write of a document. No later write has the same numbers. */
@@ -31,15 +33,23 @@ record Documents(SearchCluster cluster, String alias) {
     }
   }
 
-  /** Gives each id a document, and returns their revisions, but for those that need another try. */
-  List<Revision> reserve(Collection<String> ids) throws IOException {
+  /**
+   * Gives each id a document, and returns their revisions, but for those that need another try.
+   *
+   * @param sources by id, with null for a deleted key. That is removed if it proves to be gone
+   */
+  List<Revision> reserve(Map<String, byte[]> sources) throws IOException {
     var lines = new ByteArrayOutputStream();
-    for (String id : ids) {
+    for (String id : sources.keySet()) {
       add(lines, Map.of("create", Map.of("_id", id, "pipeline", "_none")), TOMBSTONE);
     }
+    Map<Boolean, List<JsonNode>> byFailure =
+        send(lines).stream().collect(Collectors.partitioningBy(Documents::hasFailed));
+    List<JsonNode> items = new ArrayList<>(byFailure.get(false));
+    items.addAll(reserveWithFields(byFailure.get(true), sources));
     List<Revision> revisions = new ArrayList<>();
     List<String> taken = new ArrayList<>();
-    for (JsonNode item : bulk(lines)) {
+    for (JsonNode item : items) {
       if (statusOf(item) == SearchCluster.CONFLICT) {
         taken.add(item.required("_id").asText());
       } else if (statusOf(item) != SearchCluster.BUSY) {
@@ -60,7 +70,7 @@ record Documents(SearchCluster cluster, String alias) {
           Map.of("_id", it.id(), "if_seq_no", it.sequence(), "if_primary_term", it.term());
       add(lines, Map.of(source == null ? "delete" : "index", condition), source);
     }
-    return bulk(lines).stream()
+    return checked(send(lines)).stream()
         .filter(item -> statusOf(item) < 300)
         .map(item -> item.required("_id").asText())
         .toList();
@@ -86,6 +96,41 @@ record Documents(SearchCluster cluster, String alias) {
     } while (!replace(found, id -> null).isEmpty());
   }
 
+  /**
+   * No request can skip a final pipeline, which may refuse a bare tombstone. Then the tombstone
+   * gets its row's fields. A deleted key has no row, so an empty update asks for its revision.
+   */
+  private List<JsonNode> reserveWithFields(List<JsonNode> refused, Map<String, byte[]> sources)
+      throws IOException {
+    var lines = new ByteArrayOutputStream();
+    for (JsonNode item : refused) {
+      String id = item.required("_id").asText();
+      byte[] source = sources.get(id);
+      add(
+          lines,
+          Map.of(source == null ? "update" : "create", Map.of("_id", id)),
+          source == null ? NO_CHANGE : tombstoneWith(source));
+    }
+    List<JsonNode> items = new ArrayList<>();
+    for (JsonNode item : send(lines)) {
+      if (item.at("/error/type").asText().equals("document_missing_exception")) {
+        sources.remove(item.required("_id").asText());
+      } else {
+        items.add(item);
+      }
+    }
+    return checked(items);
+  }
+
+  /** Joins the two JSON objects. */
+  private static byte[] tombstoneWith(byte[] source) {
+    return ByteBuffer.allocate(source.length + TOMBSTONE.length - 1)
+        .put(source, 0, source.length - 1)
+        .put((byte) ',')
+        .put(TOMBSTONE, 1, TOMBSTONE.length - 1)
+        .array();
+  }
+
   private List<Revision> find(List<String> ids) throws IOException {
     if (ids.isEmpty()) {
       return List.of();
@@ -103,8 +148,7 @@ record Documents(SearchCluster cluster, String alias) {
             .toList();
   }
 
-  /** Throws unless each action succeeded, met a conflict, or found the cluster busy. */
-  private List<JsonNode> bulk(ByteArrayOutputStream lines) throws IOException {
+  private List<JsonNode> send(ByteArrayOutputStream lines) throws IOException {
     if (lines.size() == 0) {
       return List.of();
     }
@@ -117,20 +161,28 @@ record Documents(SearchCluster cluster, String alias) {
     if (answer.status() == SearchCluster.BUSY) {
       return List.of();
     }
-    List<JsonNode> items =
-        cluster
-            .bodyOf(answer)
-            .required("items")
-            .valueStream()
-            .flatMap(JsonNode::valueStream)
-            .toList();
+    return cluster
+        .bodyOf(answer)
+        .required("items")
+        .valueStream()
+        .flatMap(JsonNode::valueStream)
+        .toList();
+  }
+
+  private List<JsonNode> checked(List<JsonNode> items) {
     for (JsonNode item : items) {
-      int status = statusOf(item);
-      if (status >= 300 && status != SearchCluster.CONFLICT && status != SearchCluster.BUSY) {
-        throw cluster.failure(new SearchCluster.Answer(status, item.path("error").toString()));
+      if (hasFailed(item)) {
+        throw cluster.failure(
+            new SearchCluster.Answer(statusOf(item), item.path("error").toString()));
       }
     }
     return items;
+  }
+
+  /** A conflict, or a busy cluster, only calls for another try. */
+  private static boolean hasFailed(JsonNode item) {
+    int status = statusOf(item);
+    return status >= 300 && status != SearchCluster.CONFLICT && status != SearchCluster.BUSY;
   }
 
   private static int statusOf(JsonNode item) {

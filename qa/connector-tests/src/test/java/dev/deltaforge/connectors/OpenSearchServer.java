@@ -13,10 +13,15 @@ import java.util.List;
 import java.util.Map;
 import org.opensearch.common.settings.Settings;
 import org.opensearch.env.Environment;
+import org.opensearch.ingest.AbstractProcessor;
+import org.opensearch.ingest.IngestDocument;
+import org.opensearch.ingest.Processor;
 import org.opensearch.node.Node;
+import org.opensearch.plugins.IngestPlugin;
+import org.opensearch.plugins.Plugin;
 import org.opensearch.transport.Netty4Plugin;
 
-/** OpenSearch from its Maven artifacts, with no plug-in but the network's. */
+/** OpenSearch from its Maven artifacts, with the network's plug-in and one for ingest. */
 final class OpenSearchServer extends TargetServer {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -27,6 +32,28 @@ final class OpenSearchServer extends TargetServer {
   OpenSearchServer(Path folder) throws Exception {
     super(folder);
     start();
+  }
+
+  /** Has the processor {@code needs_text}, since Maven Central lacks OpenSearch's own. */
+  public static final class Ingest extends Plugin implements IngestPlugin {
+    @Override
+    public Map<String, Processor.Factory> getProcessors(Processor.Parameters parameters) {
+      return Map.of(
+          "needs_text",
+          (all, tag, description, config) ->
+              new AbstractProcessor(tag, description) {
+                @Override
+                public String getType() {
+                  return "needs_text";
+                }
+
+                @Override
+                public IngestDocument execute(IngestDocument document) {
+                  document.getFieldValue("text", String.class);
+                  return document;
+                }
+              });
+    }
   }
 
   /** Serves a folder on a port, until the test's process ends. */
@@ -42,7 +69,10 @@ final class OpenSearchServer extends TargetServer {
             .put("node.name", "test")
             .put("cluster.routing.allocation.disk.threshold_enabled", false)
             .build();
-    new Node(new Environment(settings, null), List.of(Netty4Plugin.class), true) {}.start();
+    new Node(
+        new Environment(settings, null),
+        List.of(Netty4Plugin.class, Ingest.class),
+        true) {}.start();
     System.in.readAllBytes();
     Runtime.getRuntime().halt(0);
   }

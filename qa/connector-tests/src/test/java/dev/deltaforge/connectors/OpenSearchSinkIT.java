@@ -64,6 +64,22 @@ class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
   }
 
   @Test
+  void aFinalPipelineThatNeedsAFieldStopsNoStep() throws Exception {
+    server.ask("PUT", "/_ingest/pipeline/last", "{\"processors\": [{\"needs_text\": {}}]}");
+    server.ask(
+        "PUT",
+        "/_template/last",
+        """
+        {"index_patterns": ["%sbooks.*"], "settings": {"final_pipeline": "last"}}"""
+            .formatted(name));
+    add();
+    library.publish("a", "red", "b", "hen");
+    syncAndCompare();
+    library.publish("a", null, "b", "fox", "c", "new");
+    syncAndCompare();
+  }
+
+  @Test
   void takesMoreTablesThanOneUrlCanName() throws Exception {
     library.deploy(
         "many",
