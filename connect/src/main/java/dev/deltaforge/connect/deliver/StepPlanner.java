@@ -143,7 +143,7 @@ final class StepPlanner {
   private Version nextVersion(long passed) {
     Version head = store.head();
     long choices = Math.min(sink.versionsKept(), head.number() - passed);
-    if (choices <= 1 || before.tables().isEmpty() || !keepsHeldVersion()) {
+    if (choices <= 1 || before.held().version() == 0 || !keepsHeldVersion()) {
       return head;
     }
     return store.kept().history(sink.versionsKept()).stream()

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class IcebergSinkIT extends SinkContract<IcebergCatalog> {
+  private static final int MESSAGES_UNTIL_A_RELOAD_HAS_BEGUN = 6;
+
   @Override
   IcebergCatalog start(Path home) throws Exception {
     return new IcebergCatalog(home);
@@ -91,6 +93,24 @@ class IcebergSinkIT extends SinkContract<IcebergCatalog> {
 
     assertThat(library.store.kept().oldest()).isEqualTo(2);
     assertThat(tags("books")).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void theStepAfterAnInterruptedReloadSkipsNoVersion() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    library.publish("a", "grey");
+    Gate.Hold hold = gate.holdAfter(MESSAGES_UNTIL_A_RELOAD_HAS_BEGUN);
+    CompletableFuture<?> reload = CompletableFuture.runAsync(() -> sync(/* reload= */ true));
+    hold.reached().join();
+
+    library.publish("a", "blue");
+    syncAndCompare();
+    hold.isDelivered().complete(false);
+
+    assertThatThrownBy(reload::join).hasMessageContaining(name);
+    assertThat(tags("books")).containsExactly(1L, 2L, 3L);
   }
 
   @Test
