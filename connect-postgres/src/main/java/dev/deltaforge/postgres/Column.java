@@ -49,8 +49,8 @@ record Column(String name, String type, boolean isOptional) {
   }
 
   /** Bytes compare much faster than words of a language do. */
-  String keyDeclaration() {
-    return declaration() + (type.equals(TEXT) ? " COLLATE \"C\"" : "");
+  String keyType() {
+    return type + (type.equals(TEXT) ? " COLLATE \"C\"" : "");
   }
 
   boolean fitsPrimaryKey() {

@@ -6,10 +6,12 @@ import dev.deltaforge.connect.ConnectorConfig;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
+import java.io.ByteArrayOutputStream;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,12 +23,15 @@ import java.util.concurrent.TimeUnit;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyManager;
+import org.postgresql.copy.CopyOut;
 
 /** One session, whose failures are {@link DeltaForgeException}s. */
 final class Database implements AutoCloseable {
   private static final Duration SILENCE = Duration.ofMinutes(2);
   private static final int PING_SECONDS = 10;
   private static final int LONGEST_NAME_BYTES = 63;
+  private static final int LEAST_BYTES_OF_A_ROW = 32;
 
   /** A call of the driver. */
   interface Call<T> {
@@ -74,6 +79,16 @@ final class Database implements AutoCloseable {
         });
   }
 
+  /** Runs a statement that PostgreSQL has printed, in which a question mark is an operator. */
+  void runVerbatim(String sql) {
+    call(
+        () -> {
+          try (Statement statement = connection.createStatement()) {
+            return statement.execute(sql);
+          }
+        });
+  }
+
   /** Returns the first value of a statement's first row. */
   Optional<String> value(String sql, String... parameters) {
     return run(sql, parameters).stream().findFirst().map(row -> row.get(0));
@@ -87,16 +102,20 @@ final class Database implements AutoCloseable {
     return runUnless("54000", () -> run(sql));
   }
 
-  /** Does work in the open transaction, or undoes it and returns false at this SQLSTATE. */
+  /**
+   * Does work in the open transaction, or undoes it and returns false at a SQLSTATE of this
+   * pattern.
+   */
   boolean runUnless(String state, Runnable work) {
-    String savepoint = "before_" + state;
+    String savepoint = quote("before " + state);
     run("SAVEPOINT " + savepoint);
     try {
       work.run();
       run("RELEASE " + savepoint);
       return true;
     } catch (DeltaForgeException e) {
-      if (!(e.getCause() instanceof SQLException cause) || !state.equals(cause.getSQLState())) {
+      if (!(e.getCause() instanceof SQLException cause)
+          || !Objects.toString(cause.getSQLState()).matches(state)) {
         throw e;
       }
       run("ROLLBACK TO " + savepoint);
@@ -114,7 +133,12 @@ final class Database implements AutoCloseable {
     commit();
   }
 
-  void allowFor(long rows) {
+  void allowForRowsOf(String table) {
+    String bytes = value("SELECT pg_relation_size(to_regclass(?))", table).orElseThrow();
+    allowFor(Long.parseLong(bytes) / LEAST_BYTES_OF_A_ROW);
+  }
+
+  private void allowFor(long rows) {
     call(
         () -> {
           // The server is silent while it builds an index, so each row adds a millisecond.
@@ -142,15 +166,46 @@ final class Database implements AutoCloseable {
         });
   }
 
-  /** A table that is published can change only if it has a primary key, or another identity. */
-  void identifyRows(String table) {
+  /**
+   * A table that is published can change only if it has a primary key, or another identity. Returns
+   * whether it needed one.
+   */
+  boolean identifyRows(String table) {
     String lacksIdentity =
         """
         SELECT 1 FROM pg_class c WHERE oid = to_regclass(?) AND relreplident = 'd'
         AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary)""";
-    if (value(lacksIdentity, table).isPresent()) {
+    boolean isNeeded = value(lacksIdentity, table).isPresent();
+    if (isNeeded) {
       run("ALTER TABLE %s REPLICA IDENTITY FULL".formatted(table));
     }
+    return isNeeded;
+  }
+
+  /** Returns the quoted names of a table's columns, but for those that PostgreSQL computes. */
+  List<String> storedColumns(String table) {
+    return run(
+            "SELECT attname FROM pg_attribute WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped AND attgenerated = ''",
+            table)
+        .stream()
+        .map(it -> quote(it.get(0)))
+        .toList();
+  }
+
+  /** Adds a query's rows, which must fit the heap, to a table that this transaction truncated. */
+  void copyFrozen(String query, String table) {
+    call(
+        () -> {
+          CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+          var rows = new ByteArrayOutputStream();
+          CopyOut from = copies.copyOut("COPY (" + query + ") TO STDOUT");
+          for (byte[] row = from.readFromCopy(); row != null; row = from.readFromCopy()) {
+            rows.writeBytes(row);
+          }
+          CopyIn to = copies.copyIn("COPY " + table + " FROM STDIN (FREEZE)");
+          write(to, rows.toByteArray());
+          return to.endCopy();
+        });
   }
 
   boolean hasForeignKeyTo(String table) {
@@ -236,8 +291,9 @@ final class Database implements AutoCloseable {
 
   private DeltaForgeException explained(SQLException e) {
     String state = Objects.toString(e.getSQLState(), "");
-    // Bad data, constraints, logins, dependent objects, unknown databases, rights, and limits.
-    boolean lasts = state.matches("(22|23|28|2B|3D|54)...|42501|42601|42703|08004");
+    // Bad data, constraints, logins, dependent objects (also of a type), unknown databases, rights,
+    // and limits.
+    boolean lasts = state.matches("(0A|22|23|28|2B|3D|54)...|42501|42601|42703|42804|42883|08004");
     String advice =
         state.matches("28...|08004")
             ? " The password comes from %s.".formatted(spec.passwordVariable())

@@ -3,13 +3,12 @@ package dev.deltaforge.postgres;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Gives a live table other columns in place. So it keeps its users' grants, policies, indexes and
- * triggers, and older snapshots keep their rows, which a table that is rewritten would hide.
+ * triggers, and older snapshots keep their rows.
  *
  * @param live quoted
  */
@@ -34,23 +33,28 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
             .equals(key.stream().map(Column::declaration).toList());
   }
 
-  /** Returns whether the rows have a user's column, and can be found by the wanted key. */
-  boolean hasRowsToKeep() {
+  /** Returns whether {@link #alter} may need a {@link Rewrite}. */
+  boolean mayRewrite() {
     List<Found> found = found();
-    return !found.stream().allMatch(Found::isSinks)
-        && key.stream()
-            .allMatch(
-                it -> found.stream().map(Found::declaration).anyMatch(it.declaration()::equals));
+    return !retyped(found).isEmpty() || !misplaced(found).isEmpty();
   }
 
-  void deleteRows() {
+  /** Returns the quoted names of the columns in which a user may have put values. */
+  List<String> usersColumns() {
+    return found().stream()
+        .filter(it -> it.isUsers() && !isWanted(it))
+        .map(Found::name)
+        .filter(database.storedColumns(live)::contains)
+        .toList();
+  }
+
+  void refuseIfReferredTo() {
     if (database.hasForeignKeyTo(live)) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           "All rows of %s must be replaced, and a foreign key refers to them. Nothing has changed. Drop that constraint."
               .formatted(live));
     }
-    database.run("DELETE FROM " + live);
   }
 
   /** Drops the indexes whose names begin with the sink's {@code mark}. */
@@ -70,34 +74,109 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
   }
 
   /**
-   * Leaves the wanted columns, of which new ones are null. A user's columns stay too. PostgreSQL
-   * refuses to drop one that a view or a policy uses.
+   * Leaves the wanted columns and a user's, and returns those that have no values yet. PostgreSQL
+   * refuses to drop or retype one that a view or a policy uses.
    */
-  void alter() {
+  List<Column> alter(Rewrite rewrite) {
+    List<Found> found = found();
+    found.stream()
+        .filter(it -> it.isUsers() && isWanted(it))
+        .forEach(it -> refuseIfFilled(it.name()));
+    List<Column> retyped = retyped(found);
+    List<Column> moved = canMove(misplaced(found)) ? misplaced(found) : List.of();
+    List<Column> empty = new ArrayList<>(columns);
+    empty.removeIf(it -> isIn(found, it));
+    if (retyped.isEmpty() && moved.isEmpty()) {
+      change(found, moved);
+    } else {
+      refuseIfReferredTo();
+      List<String> indexes = moved.stream().flatMap(this::indexesOn).distinct().toList();
+      empty.addAll(rewrite.run(retyped, () -> change(found, moved)));
+      indexes.forEach(database::runVerbatim);
+    }
+    return empty;
+  }
+
+  private void change(List<Found> found, List<Column> moved) {
     List<String> changes = new ArrayList<>();
-    Set<String> kept = new HashSet<>();
-    for (Found found : found()) {
-      String name = found.name();
-      if (found.isUsers() && columns.stream().map(Column::name).anyMatch(name::equals)) {
-        refuseIfFilled(name);
+    found.stream()
+        .filter(it -> it.isSinks() && !isWanted(it))
+        .forEach(it -> changes.add("DROP " + it.name()));
+    moved.forEach(it -> changes.add("DROP " + it.name()));
+    for (Column column : columns) {
+      String type = key.contains(column) ? column.keyType() : column.type();
+      if (!isIn(found, column) || moved.contains(column)) {
+        changes.add("ADD " + column.name() + " " + type);
+        continue;
       }
-      if (columns.stream().map(Column::declaration).anyMatch(found.declaration()::equals)) {
-        kept.add(name);
-        if (columns.stream().anyMatch(it -> it.name().equals(name) && it.isOptional())) {
-          changes.add("ALTER " + name + " DROP NOT NULL");
-        }
-      } else if (found.isSinks() || columns.stream().map(Column::name).anyMatch(name::equals)) {
-        changes.add("DROP " + name);
+      if (retyped(found).contains(column)) {
+        changes.add("ALTER %s TYPE %s USING NULL".formatted(column.name(), type));
+      }
+      if (column.isOptional()) {
+        changes.add("ALTER " + column.name() + " DROP NOT NULL");
       }
     }
-    columns.stream()
-        .filter(it -> !kept.contains(it.name()))
-        .forEach(
-            it ->
-                changes.add("ADD " + (key.contains(it) ? it.keyDeclaration() : it.declaration())));
     if (!changes.isEmpty()) {
       database.run("ALTER TABLE " + live + " " + String.join(", ", changes));
     }
+  }
+
+  private boolean isWanted(Found found) {
+    return columns.stream().map(Column::name).anyMatch(found.name()::equals);
+  }
+
+  private static boolean isIn(List<Found> found, Column column) {
+    return found.stream().map(Found::name).anyMatch(column.name()::equals);
+  }
+
+  private List<Column> retyped(List<Found> found) {
+    List<String> declarations = found.stream().map(Found::declaration).toList();
+    return columns.stream()
+        .filter(it -> isIn(found, it) && !declarations.contains(it.declaration()))
+        .toList();
+  }
+
+  /** A column can only be added at the end. So these must be added again, for the job's order. */
+  private List<Column> misplaced(List<Found> found) {
+    int inPlace = 0;
+    for (Found it : found) {
+      if (inPlace < columns.size() && it.name().equals(columns.get(inPlace).name())) {
+        inPlace++;
+      }
+    }
+    return columns.stream().skip(inPlace).filter(it -> isIn(found, it)).toList();
+  }
+
+  /** Returns whether nothing but plain indexes would go with these columns, or keep them. */
+  private boolean canMove(List<Column> misplaced) {
+    String isHeld =
+        """
+        SELECT 1 FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+        WHERE attrelid = to_regclass(?) AND attname = (parse_ident(?))[1] AND (
+          attacl IS NOT NULL OR attoptions IS NOT NULL OR attstattarget >= 0 OR attstorage <> typstorage
+          OR attcompression <> '' OR attcollation NOT IN (typcollation, '"C"'::regcollation::oid)
+          OR col_description(attrelid, attnum) IS NOT NULL
+          OR EXISTS (SELECT FROM pg_depend WHERE refobjid = attrelid AND refobjsubid = attnum
+            AND (classid, objid) NOT IN (SELECT tableoid, oid FROM pg_constraint WHERE conname = ?
+              UNION ALL SELECT c.tableoid, c.oid FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+              WHERE indrelid = attrelid AND indisvalid AND NOT indisclustered AND NOT indisreplident
+                AND reltablespace = 0 AND obj_description(c.oid, 'pg_class') IS NULL)))""";
+    return !database.hasForeignKeyTo(live)
+        && misplaced.stream()
+            .allMatch(it -> database.run(isHeld, live, it.name(), PostgresSink.STAMP).isEmpty());
+  }
+
+  private Stream<String> indexesOn(Column column) {
+    return database
+        .run(
+            """
+            SELECT pg_get_indexdef(objid) FROM pg_depend
+            JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
+            WHERE classid = 'pg_class'::regclass AND attrelid = to_regclass(?) AND attname = (parse_ident(?))[1]""",
+            live,
+            column.name())
+        .stream()
+        .map(it -> it.get(0));
   }
 
   private void refuseIfFilled(String name) {
@@ -124,7 +203,7 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
               coalesce(attnum = ANY (conkey), attnotnull AND NOT atthasdef AND attidentity = '')::text,
               (attnum <> ALL (conkey))::text
             FROM pg_attribute LEFT JOIN pg_constraint ON conrelid = attrelid AND conname = ?
-            WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped ORDER BY attnum DESC""",
+            WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped ORDER BY attnum""",
             PostgresSink.STAMP,
             live)
         .stream()

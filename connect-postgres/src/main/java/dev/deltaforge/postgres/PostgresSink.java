@@ -24,11 +24,14 @@ import java.util.stream.Collectors;
  *
  * <p>Each table that the sink makes has a comment with the sink's owner and the table's own name.
  * Each commit also gives the checkpoint's table and the job's tables one <em>stamp</em>. So a table
- * with another stamp was restored by itself, or belongs to a checkpoint of another prefix.
+ * with another stamp was restored by itself, or belongs to a checkpoint of another prefix. A stamp
+ * also names its table's file, which changes when the table is truncated to restore only its rows.
  */
 final class PostgresSink implements Sink {
   private static final String CHECKPOINT = "checkpoint";
   private static final String STAGING = "staging ";
+  private static final String EMPTIED = "the job lacks this table";
+  private static final String IN_FILE = ", in file ";
 
   /**
    * The constraint whose comment is the stamp. A dump has it, and unlike the table's own comment it
@@ -42,7 +45,12 @@ final class PostgresSink implements Sink {
    * @param role that of a job's table is its layout
    * @param stamp null if format 6 wrote the table last
    */
-  private record Marked(String role, boolean takesStamp, String stamp) {
+  private record Marked(String role, boolean takesStamp, String stamp, String file) {
+    /** Returns the stamp without its file, unless the table now has another. */
+    String proof() {
+      return stamp == null ? null : stamp.replaceFirst(IN_FILE + file + "$", "");
+    }
+
     boolean isStaging() {
       return role.startsWith(STAGING);
     }
@@ -81,7 +89,7 @@ final class PostgresSink implements Sink {
     Map<String, Marked> tables = ownTables();
     return fits(table, tables)
         && tables.containsKey(checkpointTable)
-        && Objects.equals(tables.get(nameOf(table)).stamp(), tables.get(checkpointTable).stamp());
+        && Objects.equals(tables.get(nameOf(table)).proof(), tables.get(checkpointTable).stamp());
   }
 
   @Override
@@ -89,6 +97,11 @@ final class PostgresSink implements Sink {
     step.tables().stream().filter(step::loads).forEach(table -> refuseIfForeign(nameOf(table)));
     endSessionsBefore(step.number());
     if (step.before() != null) {
+      if (step.tables().stream()
+          .anyMatch(
+              it -> step.loads(it) && !fits(it, ownTables()) && staged(step, it).mayRewrite())) {
+        Rewrite.awaitEarlierReaders(database, database.table(checkpointTable));
+      }
       replaceCheckpoint(step, step.before(), step.begun());
     } else {
       createCheckpoint(step);
@@ -182,7 +195,7 @@ final class PostgresSink implements Sink {
               // Without a stamp, a table of another name may be another prefix's.
               boolean isOurs = table.stamp() != null || namesOf(step).contains(name);
               if (isOurs && !name.equals(checkpointTable) && !staying.contains(name)) {
-                drop(name);
+                retire(name, table);
               }
             });
     for (SinkTable table : swapped) {
@@ -192,6 +205,23 @@ final class PostgresSink implements Sink {
                   database.table(stagingOf(step, table)),
                   Database.quote(nameOf(table)),
                   describe(table)));
+    }
+  }
+
+  /** A table with access rules is only emptied, so that it still has them if it returns. */
+  private void retire(String name, Marked table) {
+    String hasRules =
+        """
+        SELECT 1 FROM pg_class c WHERE oid = to_regclass(?) AND (relrowsecurity OR relacl IS NOT NULL
+          OR EXISTS (SELECT FROM pg_policy WHERE polrelid = c.oid)
+          OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attacl IS NOT NULL))""";
+    String live = database.table(name);
+    if (table.isStaging() || database.value(hasRules, live).isEmpty()) {
+      drop(name);
+    } else if (!table.role().equals(EMPTIED)) {
+      new LiveColumns(database, live, List.of(), List.of()).refuseIfReferredTo();
+      database.allowForRowsOf(live);
+      database.run("DELETE FROM " + live + "; " + mark(name, EMPTIED));
     }
   }
 
@@ -250,9 +280,16 @@ final class PostgresSink implements Sink {
     String stamp =
         "%s, step %d: version %d, %s"
             .formatted(checkpointTable, step.number(), step.version(), step.versionId());
+    Map<String, Marked> tables = ownTables();
     database.run(
         namesOf(step).stream()
-            .map(it -> database.comment("CONSTRAINT " + STAMP + " ON " + database.table(it), stamp))
+            .map(
+                it ->
+                    database.comment(
+                        "CONSTRAINT " + STAMP + " ON " + database.table(it),
+                        it.equals(checkpointTable)
+                            ? stamp
+                            : stamp + IN_FILE + tables.get(it).file()))
             .collect(Collectors.joining("; ")));
   }
 
@@ -332,7 +369,7 @@ final class PostgresSink implements Sink {
     for (List<String> row :
         database.run(
             """
-        SELECT relname, description, k.oid, obj_description(k.oid, 'pg_constraint') FROM pg_class c
+        SELECT relname, description, k.oid, obj_description(k.oid, 'pg_constraint'), relfilenode FROM pg_class c
         JOIN pg_description d ON objoid = c.oid AND classoid = c.tableoid AND objsubid = 0
         LEFT JOIN pg_constraint k ON conrelid = c.oid AND conname = ?
         WHERE relnamespace = to_regnamespace(?)""",
@@ -342,7 +379,8 @@ final class PostgresSink implements Sink {
       String stamp = row.get(3);
       if (row.get(1).startsWith(mark) && (stamp == null || stamp.startsWith(checkpointTable))) {
         tables.put(
-            row.get(0), new Marked(row.get(1).substring(mark.length()), row.get(2) != null, stamp));
+            row.get(0),
+            new Marked(row.get(1).substring(mark.length()), row.get(2) != null, stamp, row.get(4)));
       }
     }
     return tables;

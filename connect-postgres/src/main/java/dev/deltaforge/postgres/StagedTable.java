@@ -24,7 +24,6 @@ final class StagedTable {
   private static final String DELETED = "\"deltaforge deleted\"";
   private static final String NEW = "\"deltaforge new\"";
   private static final String UNIQUE_VIOLATION = "23505";
-  private static final int LEAST_BYTES_OF_A_ROW = 32;
 
   private final Database database;
   private final String name;
@@ -49,7 +48,9 @@ final class StagedTable {
   String createStaging(boolean isMerged) {
     // A merge must compare under the live column's collation, or it could not use the index.
     String fields =
-        list(columns, it -> key.contains(it) && !isMerged ? it.keyDeclaration() : it.declaration());
+        list(
+            columns,
+            it -> it.name() + " " + (key.contains(it) && !isMerged ? it.keyType() : it.type()));
     return "CREATE %s TABLE %s (%s, %s bigint, %s boolean, %s boolean); ALTER TABLE %2$s REPLICA IDENTITY FULL"
         .formatted(isMerged ? "UNLOGGED" : "", staging, fields, WRITER, DELETED, NEW);
   }
@@ -113,32 +114,77 @@ final class StagedTable {
     database.run("ANALYZE " + staging);
   }
 
+  boolean mayRewrite() {
+    return new LiveColumns(database, live, columns, key).mayRewrite();
+  }
+
   /** Gives a live table of another layout the staged one, and its rows. */
   void reshape() {
-    allowForLiveRows();
+    database.allowForRowsOf(live);
     // A table cannot be altered while it has deferred checks.
     database.run("SET CONSTRAINTS ALL IMMEDIATE");
     var table = new LiveColumns(database, live, columns, key);
+    var rewrite = new Rewrite(database, live, database.table(newName()));
     if (table.hasKey()) {
-      table.alter();
+      table.alter(rewrite);
       merge(/* isWhole= */ true);
-    } else if (table.hasRowsToKeep()) {
-      table.forgetKey(mark);
-      table.alter();
-      database.identifyRows(live);
-      merge(/* isWhole= */ true);
-      index(live);
     } else {
-      table.deleteRows();
-      table.forgetKey(mark);
-      table.alter();
-      database.run(
-          "INSERT INTO %1$s (%2$s) SELECT %2$s FROM %3$s"
-              .formatted(live, list(columns, Column::name), staging));
-      index(live);
+      changeKey(table, rewrite);
     }
     requireValues(live);
     database.run("ANALYZE " + live);
+  }
+
+  private void changeKey(LiveColumns table, Rewrite rewrite) {
+    List<String> usersColumns = table.usersColumns();
+    table.forgetKey(mark);
+    List<Column> empty = table.alter(rewrite);
+    boolean lackedIdentity = database.identifyRows(live);
+    if (database.storedColumns(live).size() > columns.size()) {
+      completeKeys(empty, usersColumns);
+      merge(/* isWhole= */ true);
+    } else {
+      table.refuseIfReferredTo();
+      database.run(
+          "DELETE FROM %1$s; INSERT INTO %1$s (%2$s) SELECT %2$s FROM %3$s"
+              .formatted(live, list(columns, Column::name), staging));
+    }
+    if (lackedIdentity) {
+      database.run("ALTER TABLE %s REPLICA IDENTITY DEFAULT".formatted(live));
+    }
+    index(live);
+  }
+
+  /**
+   * Fills the key's empty columns, so that each row keeps a user's values. Throws unless the rest
+   * of the key tells which row gets them.
+   */
+  private void completeKeys(List<Column> empty, List<String> usersColumns) {
+    planFor(/* isWhole= */ true);
+    List<Column> known = key.stream().filter(it -> !empty.contains(it)).toList();
+    String unclear =
+        """
+        SELECT 1 FROM (SELECT ROW(%1$s)::text, true, num_nonnulls(%2$s) > 0 FROM %3$s
+          UNION ALL SELECT ROW(%1$s)::text, false, false FROM %4$s) AS rows (known, old, filled)
+        GROUP BY known HAVING bool_or(filled) AND bool_or(NOT old) AND count(*) > 2 LIMIT 1"""
+            .formatted(list(known, Column::name), String.join(", ", usersColumns), live, staging);
+    if (!usersColumns.isEmpty() && database.value(unclear).isPresent()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The new key of %s does not tell which rows get the values of %s, which this sink did not make. Nothing has changed. Save those values, and drop their columns."
+              .formatted(live, String.join(", ", usersColumns)));
+    }
+    if (known.size() < key.size()) {
+      database.run(
+          """
+          UPDATE %1$s t SET %2$s FROM (SELECT DISTINCT ON (ROW(%3$s)::text) * FROM %4$s) s WHERE %5$s"""
+              .formatted(
+                  live,
+                  list(key, it -> it.name() + " = s." + it.name()),
+                  list(known, Column::name),
+                  staging,
+                  sameText(known)));
+    }
   }
 
   private void requireValues(String table) {
@@ -156,14 +202,14 @@ final class StagedTable {
                 && primaryKeyOf(table).isEmpty()
                 && database.runUnlessTooLong(
                     "ALTER TABLE %s ADD CONSTRAINT %s PRIMARY KEY (%s)"
-                        .formatted(table, newIndexName(), list(key, Column::name))));
+                        .formatted(table, newName(), list(key, Column::name))));
     if (!isIndexed) {
       indexHashes(table);
     }
     database.identifyRows(table);
   }
 
-  private String newIndexName() {
+  private String newName() {
     return mark + "_" + UUID.randomUUID().toString().replace("-", "");
   }
 
@@ -185,7 +231,7 @@ final class StagedTable {
   void merge(boolean isWhole) {
     planFor(isWhole);
     if (isWhole) {
-      allowForLiveRows();
+      database.allowForRowsOf(live);
     }
     if (database.runUnless(UNIQUE_VIOLATION, () -> apply(isWhole))) {
       return;
@@ -212,16 +258,7 @@ final class StagedTable {
 
   /** Returns whether a row that is deleted and inserted again would lose something of a user's. */
   private boolean rowsHaveUsersData() {
-    String attributes =
-        "SELECT 1 FROM pg_attribute WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped AND attgenerated = ''";
-    return database.hasForeignKeyTo(live) || database.run(attributes, live).size() > columns.size();
-  }
-
-  private void allowForLiveRows() {
-    long bytes =
-        Long.parseLong(
-            database.value("SELECT pg_relation_size(to_regclass(?))", live).orElseThrow());
-    database.allowFor(bytes / LEAST_BYTES_OF_A_ROW);
+    return database.hasForeignKeyTo(live) || database.storedColumns(live).size() > columns.size();
   }
 
   private void apply(boolean isWhole) {
@@ -240,7 +277,7 @@ final class StagedTable {
     boolean isPlain = seemsPlain && database.runUnlessTooLong(mergeOn(sameKey()));
     if (!isPlain) {
       if (isUnique) {
-        allowForLiveRows();
+        database.allowForRowsOf(live);
         indexHashes(live);
         database.run(
             "ALTER TABLE %s DROP CONSTRAINT %s"
@@ -292,13 +329,11 @@ final class StagedTable {
 
   private void indexHashes(String table) {
     database.run(
-        "CREATE INDEX %s ON %s (%s)"
-            .formatted(newIndexName(), table, list(key, it -> it.indexed(""))));
+        "CREATE INDEX %s ON %s (%s)".formatted(newName(), table, list(key, it -> it.indexed(""))));
     if (key.get(0).type().equals(Column.TEXT)) {
       // For readers. A radix tree takes text of any length.
       database.run(
-          "CREATE INDEX %s ON %s USING spgist (%s)"
-              .formatted(newIndexName(), table, key.get(0).name()));
+          "CREATE INDEX %s ON %s USING spgist (%s)".formatted(newName(), table, key.get(0).name()));
     }
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,7 +17,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PostgresSinkIT extends SinkContract<PostgresServer> {
   @Override
@@ -29,15 +29,6 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   @Override
   int messagesUntilRowsAreSent() {
     return 30;
-  }
-
-  /** A new column comes last. */
-  @Override
-  List<String> comparable(List<JsonNode> rows) {
-    return rows.stream()
-        .map(row -> row.propertyStream().map(Object::toString).sorted().toList().toString())
-        .sorted()
-        .toList();
   }
 
   /** Each book has one word, so both tables are of one version only if they have the same words. */
@@ -225,11 +216,151 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the column is null in an older snapshot",
-      withExceptions = AssertionError.class)
   void aReaderOfOneSnapshotKeepsItsValuesWhenAFieldChangesItsType() throws Exception {
     assertThat(textsInASnapshotFromBefore(() -> deployNumbered("id"))).containsExactly("1");
+  }
+
+  @Test
+  void aReaderOfAnEarlierVersionIsWaitedForBeforeItsRowsAreRewritten() throws Exception {
+    add();
+    library.publish("a", "1");
+    sync(false);
+    try (Connection reader = server.connect()) {
+      PostgresServer.sql(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      library.publish("a", "2");
+      sync(false);
+      deployNumbered("id");
+
+      assertThatThrownBy(() -> sync(false)).hasMessageContaining("older transactions");
+
+      assertThat(PostgresServer.sql(reader, "SELECT text FROM " + name + "books"))
+          .containsExactly("1");
+    }
+    syncAndCompare();
+  }
+
+  @Test
+  void aColumnOfAnotherTypeKeepsItsIndexesAndGrantsAndTriggersSeeOnlyChanges() throws Exception {
+    add();
+    library.publish("a", "1");
+    sync(false);
+    server.sql(
+        """
+        CREATE ROLE %1$s; GRANT SELECT (text) ON %1$sbooks TO %1$s; CREATE INDEX %1$smine ON %1$sbooks (id, text);
+        CREATE TABLE inserted (id text);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO inserted VALUES (NEW.id); RETURN NEW; END';
+        CREATE TRIGGER mine AFTER INSERT ON %1$sbooks FOR EACH ROW EXECUTE FUNCTION note()"""
+            .formatted(name));
+
+    deployNumbered("id");
+    syncAndCompare();
+
+    assertThat(
+            server.sql(
+                "SELECT to_regclass('%1$smine') WHERE has_column_privilege('%1$s', '%1$sbooks', 'text', 'SELECT')"
+                    .formatted(name)))
+        .containsExactly(name + "mine");
+    assertThat(server.sql("TABLE inserted")).containsExactly("new");
+  }
+
+  @Test
+  void aFieldChangesItsTypeThoughItsOldValuesDoNotFit() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    library.publish("a", "1");
+
+    deployNumbered("id");
+
+    syncAndCompare();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE VIEW my_%1$s AS SELECT text FROM %1$s",
+        "CREATE TABLE my_%1$s (id text REFERENCES %1$s)",
+        "GRANT SELECT (text) ON %s TO PUBLIC",
+        "ALTER TABLE %s ADD UNIQUE (text)",
+        "COMMENT ON COLUMN %s.text IS 'mine'"
+      })
+  void aNewFieldComesLastIfMovingAColumnWouldLoseSomething(String mine) throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    server.sql(mine.formatted(name + "books"));
+
+    deploySized("id");
+    sync(false);
+
+    assertThat(texts(server.rows(name + "books")))
+        .contains("{\"id\":\"a\",\"text\":\"red\",\"size\":3}");
+  }
+
+  @Test
+  void aUsersColumnOutlastsAKeyThatGainsAField() throws Exception {
+    add();
+    library.publish("a", "red", "b", "x ".repeat(3 << 20) + "y", "c", "\\.\t\n");
+    sync(false);
+    addNote("books");
+
+    deploySized("id", "size");
+    sync(false);
+
+    assertThat(server.sql("SELECT id FROM %sbooks WHERE note = 'mine'".formatted(name)))
+        .containsExactlyInAnyOrder("a", "b", "c");
+  }
+
+  @Test
+  void aKeyThatCannotFindTheRowsOfAUsersValuesStopsTheSink() throws Exception {
+    add();
+    library.publish("a", "red", "b", "grey");
+    sync(false);
+    addNote("books");
+    record Renamed(String title) {}
+    library.deploy(
+        "renamed",
+        (pipeline, books) ->
+            pipeline.output(
+                "books", books.map(Renamed.class, it -> new Renamed(it.id())), "title"));
+    library.publish("c", "hen");
+
+    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("note", "key");
+
+    server.sql("ALTER TABLE %sbooks DROP note".formatted(name));
+    syncAndCompare();
+  }
+
+  @Test
+  void aTableThatLeavesAndReturnsKeepsItsAccessRules() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    server.sql("CREATE POLICY %1$s ON %1$sbooks USING (id = 'shown')".formatted(name));
+    library.deploy("other", (pipeline, books) -> pipeline.output("others", books, "id"));
+    library.publish("b", "hen");
+    sync(false);
+    assertThat(server.rows(name + "books")).isEmpty();
+
+    deploySized("id");
+    syncAndCompare();
+
+    assertThat(server.sql("SELECT policyname FROM pg_policies")).contains(name);
+  }
+
+  @Test
+  void aTableWhoseRowsAloneAreRestoredIsLoadedAgain() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    server.client("pg_dump", "--data-only", "-t", name + "books", "-f", folder.resolve("dump"));
+    library.publish("a", "grey");
+    sync(false);
+
+    server.sql("TRUNCATE " + name + "books");
+    server.client("psql", "-f", folder.resolve("dump"));
+
+    syncAndCompare();
   }
 
   @Test
@@ -409,9 +540,10 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     deployPrices();
     library.publish("a", "none", "b", "1");
     sync(false);
-    server.sql(
-        "INSERT INTO %1$sprices TABLE %1$sprices; ALTER TABLE %1$sprices ADD n serial PRIMARY KEY"
-            .formatted(name));
+    server.sql("ALTER TABLE %sprices ADD n serial PRIMARY KEY".formatted(name));
+    // That rewrites the table, which is then loaded again.
+    sync(false);
+    server.sql("INSERT INTO %1$sprices SELECT price, id FROM %1$sprices".formatted(name));
     library.publish("a", null);
 
     sync(false);

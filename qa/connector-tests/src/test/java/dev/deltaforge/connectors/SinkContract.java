@@ -442,15 +442,10 @@ abstract class SinkContract<S extends TargetServer> {
 
   private void compare() throws Exception {
     for (var table : library.export().entrySet()) {
-      assertThat(comparable(server.rows(name + table.getKey())))
+      assertThat(texts(server.rows(name + table.getKey())))
           .as(table.getKey())
-          .isEqualTo(comparable(table.getValue().stream().map(this::asKept).toList()));
+          .isEqualTo(texts(table.getValue().stream().map(this::asKept).toList()));
     }
-  }
-
-  /** Returns rows in a form that is equal if the target takes them for equal. */
-  List<String> comparable(List<JsonNode> rows) {
-    return texts(rows);
   }
 
   static List<String> texts(List<JsonNode> rows) {

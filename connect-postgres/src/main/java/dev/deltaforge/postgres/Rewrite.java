@@ -1,0 +1,120 @@
+package dev.deltaforge.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Changes the types and places of a locked table's columns, so that open snapshots keep its rows.
+ *
+ * <p>A snapshot always sees the newest columns. So it would find no rows after PostgreSQL's own
+ * rewrite, and nulls in a column that was dropped and added. Here the old rows are put back by
+ * {@code COPY FREEZE}, which shows them to every snapshot. That is right once {@linkplain
+ * #awaitEarlierReaders no snapshot has an earlier version}.
+ *
+ * @param live quoted
+ * @param spare the quoted name of a table that does not exist
+ */
+record Rewrite(Database database, String live, String spare) {
+  private static final String PIECE = "\"deltaforge piece\"";
+  private static final int PIECE_BYTES = 4 << 20;
+  private static final int MOST_WAIT_SECONDS = 10;
+  private static final String BAD_DATA = "22...";
+
+  /** Waits for the transactions that may not see the checkpoint's last change, or throws. */
+  static void awaitEarlierReaders(Database database, String checkpointTable) {
+    String query =
+        """
+        SELECT pid, virtualxid FROM pg_stat_activity JOIN pg_locks USING (pid)
+        WHERE virtualxid = virtualtransaction AND datname = current_database() AND pid <> pg_backend_pid()
+          AND usesysid IS NOT NULL AND pid NOT IN (SELECT pid FROM pg_stat_progress_vacuum)
+          AND age(backend_xmin) >= (SELECT age(xmin) FROM %s)"""
+            .formatted(checkpointTable);
+    List<List<String>> readers = new ArrayList<>(database.run(query));
+    for (int seconds = 0; !readers.isEmpty(); seconds++) {
+      if (seconds == MOST_WAIT_SECONDS) {
+        throw new DeltaForgeException(
+            ErrorCode.UNAVAILABLE,
+            "A table's columns must change, and the sink waits for PostgreSQL's older transactions to end. Their process ids are %s."
+                .formatted(readers.stream().map(it -> it.get(0)).collect(joining(", "))));
+      }
+      database.run("SELECT pg_sleep(1)");
+      readers.retainAll(database.run(query));
+    }
+  }
+
+  /**
+   * Returns the retyped columns that are left null, since their old values do not fit the new type.
+   *
+   * @param alteration runs while the table is empty
+   */
+  List<Column> run(List<Column> retyped, Runnable alteration) {
+    List<List<String>> switches = switches();
+    switches.forEach(it -> alter(it.get(0)));
+    List<Column> emptied = retyped.stream().filter(it -> !converts(it)).toList();
+    List<String> names = database.storedColumns(live);
+    save(names, retyped, emptied);
+    database.run("TRUNCATE ONLY " + live);
+    emptied.forEach(it -> alter("ALTER " + it.name() + " DROP NOT NULL"));
+    alteration.run();
+    restore(names.stream().filter(database.storedColumns(live)::contains).collect(joining(", ")));
+    switches.forEach(it -> alter(it.get(1)));
+    return emptied;
+  }
+
+  /** Returns how to turn off, and on again, all that would hide the rows or take them for new. */
+  private List<List<String>> switches() {
+    return database.run(
+        """
+        SELECT 'DISABLE TRIGGER ' || quote_ident(tgname),
+          CASE tgenabled WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'ENABLE' END || ' TRIGGER ' || quote_ident(tgname)
+        FROM pg_trigger WHERE tgrelid = to_regclass(?) AND NOT tgisinternal AND tgenabled IN ('O', 'A')
+        UNION ALL SELECT 'NO FORCE ROW LEVEL SECURITY', 'FORCE ROW LEVEL SECURITY'
+        FROM pg_class WHERE oid = to_regclass(?) AND relforcerowsecurity""",
+        live,
+        live);
+  }
+
+  private boolean converts(Column column) {
+    return database.runUnless(
+        BAD_DATA,
+        () -> database.run("SELECT count(%s) FROM ONLY %s".formatted(cast(column), live)));
+  }
+
+  private static String cast(Column column) {
+    return column.name() + "::text::" + column.type();
+  }
+
+  private void save(List<String> names, List<Column> retyped, List<Column> emptied) {
+    List<String> values = new ArrayList<>(names);
+    for (Column it : retyped) {
+      values.set(
+          names.indexOf(it.name()),
+          (emptied.contains(it) ? "NULL" : cast(it)) + " AS " + it.name());
+    }
+    database.run(
+        """
+        CREATE UNLOGGED TABLE %1$s AS SELECT %2$s,
+          sum(octet_length(ROW(t.*)::text)) OVER (ROWS UNBOUNDED PRECEDING) / %3$s AS %4$s FROM ONLY %5$s t;
+        CREATE INDEX ON %1$s (%4$s)"""
+            .formatted(spare, String.join(", ", values), PIECE_BYTES, PIECE, live));
+  }
+
+  /** Only rows from a client can be frozen, so they pass through this process, piece by piece. */
+  private void restore(String names) {
+    for (List<String> piece :
+        database.run("SELECT DISTINCT %s FROM %s ORDER BY 1".formatted(PIECE, spare))) {
+      database.copyFrozen(
+          "SELECT %s FROM %s WHERE %s = %s".formatted(names, spare, PIECE, piece.get(0)),
+          "%s (%s)".formatted(live, names));
+    }
+    database.run("DROP TABLE " + spare);
+  }
+
+  private void alter(String change) {
+    database.run("ALTER TABLE " + live + " " + change);
+  }
+}
