@@ -60,7 +60,7 @@ final class FolderWarehouse implements Warehouse {
             "The table at %s was made at %s, and names the files there. Use that location, or an empty one."
                 .formatted(folder.location(), found.location()));
       }
-      return Optional.of(found);
+      return Optional.of(FutureTimes.without(found));
     }
   }
 
@@ -122,14 +122,14 @@ final class FolderWarehouse implements Warehouse {
   }
 
   /**
-   * Where files can be renamed, the file is staged before its base is checked. It then goes with a
-   * folder that is dropped or replaced, and else the next writer deletes it.
+   * The file is staged before its base is checked: under another name, or in a bucket as an
+   * unfinished upload. If it outlasts a drop or a restore, the next writer removes it.
    */
   private boolean putAfter(String table, TableMetadata base, String path, byte[] json) {
-    if (storage.renameIfFree().isEmpty()) {
-      return storage.putIfAbsent(path, json);
-    }
     long number = numberIn(path, METADATA);
+    if (storage.renameIfFree().isEmpty()) {
+      return storage.putIfWanted(path, json, () -> clearsWay(table, base, number));
+    }
     String onSameBase =
         ".commit-%s-%s-"
             .formatted(number, UUID.nameUUIDFromBytes(Decision.basisOf(base).getBytes(UTF_8)));
@@ -150,6 +150,18 @@ final class FolderWarehouse implements Warehouse {
     }
     storage.delete(List.of(staged));
     return false;
+  }
+
+  /** If the base is the newest file, uploads beyond the next number are of another history. */
+  private boolean clearsWay(String table, TableMetadata base, long number) {
+    List<Storage.Unfinished> uploads = storage.unfinished(table + "/metadata");
+    if (newest(metadataFiles(table)) >= number || !isInPlace(table, base)) {
+      return false;
+    }
+    uploads.stream()
+        .filter(it -> numberIn(it.name(), METADATA) > number)
+        .forEach(it -> it.abandon().run());
+    return true;
   }
 
   private boolean moveIntoPlace(String staged, String path) {

@@ -13,6 +13,7 @@ import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.zset.io.NewFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -373,6 +374,13 @@ final class IcebergSink implements Sink {
   }
 
   private Draft draft(String name, long step) {
+    Optional<Instant> future = FutureTimes.of(get(name));
+    if (future.isPresent()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The catalog dates the last change of the table %s to %s, and takes no earlier one. Check the clocks. The sink goes on at that time, or once you drop the table."
+              .formatted(name, future.get()));
+    }
     return new Draft(get(name), folderOf(get(name)), step);
   }
 

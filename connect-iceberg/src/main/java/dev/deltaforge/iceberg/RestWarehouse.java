@@ -15,12 +15,14 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.SessionCatalog;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.NotAuthorizedException;
+import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
@@ -29,6 +31,9 @@ import org.apache.iceberg.rest.ResourcePaths;
 
 /** A namespace of a REST catalog, which says where each table's files go. */
 final class RestWarehouse implements Warehouse {
+  private static final long COMMITS_A_VERSION = 2;
+  private static final int SPARE_FILES = 16;
+
   // Files go through TableFolder. Iceberg's usual choice would need Hadoop.
   private final RESTSessionCatalog catalog =
       new RESTSessionCatalog(
@@ -41,9 +46,11 @@ final class RestWarehouse implements Warehouse {
   private final SessionCatalog.SessionContext session = SessionCatalog.SessionContext.createEmpty();
   private final Map<String, TableOperations> loaded = new ConcurrentHashMap<>();
   private final Namespace namespace;
+  private final long keptFiles;
 
   RestWarehouse(Settings settings, ConnectorConfig config) throws IOException {
     namespace = Namespace.of(settings.namespace().split("\\.", -1));
+    keptFiles = COMMITS_A_VERSION * settings.versions() + SPARE_FILES;
     try {
       catalog.initialize("deltaforge", properties(settings.location(), config));
     } catch (RuntimeException e) {
@@ -65,6 +72,12 @@ final class RestWarehouse implements Warehouse {
           remember(table, catalog.loadTable(session, TableIdentifier.of(namespace, table))));
     } catch (NoSuchTableException | NoSuchNamespaceException missing) {
       return Optional.empty();
+    } catch (NotFoundException e) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The catalog names a metadata file of %s that is gone, as after a restore from an old copy. Register the table with its newest metadata file, or drop it, and the sink loads it again. %s"
+              .formatted(TableIdentifier.of(namespace, table), e.getMessage()),
+          e);
     }
   }
 
@@ -84,7 +97,7 @@ final class RestWarehouse implements Warehouse {
   @Override
   public TableMetadata commit(String table, TableMetadata base, TableMetadata next) {
     TableOperations operations = loaded.get(table);
-    operations.commit(base, next);
+    operations.commit(base, keepingMetadata(next));
     return operations.current();
   }
 
@@ -96,6 +109,16 @@ final class RestWarehouse implements Warehouse {
   @Override
   public void close() throws IOException {
     catalog.close();
+  }
+
+  /** A catalog that is restored to any kept version must find the metadata file that it names. */
+  private TableMetadata keepingMetadata(TableMetadata table) {
+    String property = TableProperties.METADATA_PREVIOUS_VERSIONS_MAX;
+    return table.propertyAsLong(property, 0) >= keptFiles
+        ? table
+        : TableMetadata.buildFrom(table)
+            .setProperties(Map.of(property, Long.toString(keptFiles)))
+            .build();
   }
 
   private TableMetadata remember(String name, Table table) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -98,6 +99,11 @@ final class NewObject {
    * more, so that is a failure, and the task or the client writes the file again.
    */
   boolean complete(String upload, List<CompletedPart> parts) {
+    return complete(upload, parts, status -> status == 412);
+  }
+
+  /** As the other {@code complete}, but returns false for each status that {@code isLoss}. */
+  boolean complete(String upload, List<CompletedPart> parts, IntPredicate isLoss) {
     try {
       client.completeMultipartUpload(
           it ->
@@ -112,7 +118,7 @@ final class NewObject {
       if (Bucket.statusOf(e) != 0 && isOurs()) {
         return true;
       }
-      if (Bucket.statusOf(e) == 412) {
+      if (isLoss.test(Bucket.statusOf(e))) {
         return false;
       }
       throw bucket.failure("write", path, e);

@@ -19,7 +19,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -70,6 +72,43 @@ abstract class S3Contract extends StorageContract {
     server.relay().heal();
     bucket.client().close();
     assertThat(faultsLeft.get()).isNotPositive();
+  }
+
+  @Test
+  void aPutCanBeAbandonedAfterItsCheckAndNeverReplacesAFile() {
+    BooleanSupplier isAbandonedMeanwhile =
+        () -> {
+          assertThat(storage.unfinished("other")).isEmpty();
+          List<Storage.Unfinished> found = storage.unfinished("a");
+          assertThat(found).map(Storage.Unfinished::name).containsExactly("file");
+          found.get(0).abandon().run();
+          return true;
+        };
+
+    assertThat(storage.putIfWanted("a/file", SMALL, () -> false)).isFalse();
+    assertThat(storage.putIfWanted("a/file", SMALL, isAbandonedMeanwhile)).isFalse();
+    assertThat(storage.list("a")).isEmpty();
+    assertThat(storage.putIfWanted("a/file", SMALL, () -> true)).isTrue();
+    assertThat(storage.putIfWanted("a/file", new byte[1], () -> true)).isFalse();
+    assertThat(storage.size("a/file")).hasValue(SMALL.length);
+  }
+
+  @Test
+  void oneOfManyCheckedPutsWins() {
+    List<Integer> sizes = List.of(1, 2, 3, 4, 5, 6);
+    for (int round = 0; round < 20; round++) {
+      String path = "a/" + round;
+      var together = new Phaser(sizes.size());
+      List<Boolean> won =
+          storage.each(
+              sizes,
+              size ->
+                  storage.putIfWanted(
+                      path, new byte[size], () -> together.arriveAndAwaitAdvance() > 0));
+
+      assertThat(won).containsOnlyOnce(true);
+      assertThat(storage.size(path)).hasValue(sizes.get(won.indexOf(true)));
+    }
   }
 
   @ParameterizedTest

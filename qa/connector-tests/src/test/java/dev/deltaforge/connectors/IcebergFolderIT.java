@@ -71,6 +71,31 @@ class IcebergFolderIT {
   }
 
   @Test
+  void aStepUnderAFastClockStopsNoLaterOne() throws IOException {
+    add(lake, Map.of());
+    library.publish("a", "red");
+    sync();
+    var first = library.export();
+    for (Path table : files("", "")) {
+      for (Path metadata : files(table.getFileName() + "/metadata", ".json")) {
+        postdate(metadata);
+      }
+    }
+
+    library.publish("a", "grey");
+    sync();
+
+    compare(first, "v1");
+    compare(library.export(), "v2");
+  }
+
+  /** Moves the times in a metadata file far into the future. */
+  static void postdate(Path metadata) throws IOException {
+    Files.writeString(
+        metadata, Files.readString(metadata).replaceAll("(-ms\" ?: ?)(\\d)", "$11$2"));
+  }
+
+  @Test
   void eachVersionHasItsTagWhileFilesAreCompactedAndExpired() throws IOException {
     add(lake, Map.of("versions", "4", "grace", "0"));
     var random = new Random(1);

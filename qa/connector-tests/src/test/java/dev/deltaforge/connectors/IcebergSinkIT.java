@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,6 +112,52 @@ class IcebergSinkIT extends SinkContract<IcebergCatalog> {
 
     assertThatThrownBy(reload::join).hasMessageContaining(name);
     assertThat(tags("books")).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void aCatalogThatIsRestoredToAKeptVersionGoesOn() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    Path database = server.folder.resolve("catalog.db");
+    byte[] copy = Files.readAllBytes(database);
+    for (int i = 0; i < 10; i++) {
+      library.publish("a", "text" + i);
+    }
+    sync(false);
+
+    server.kill();
+    Files.write(database, copy);
+    server.start();
+
+    syncAndCompare();
+  }
+
+  @Test
+  void aTableWhoseMetadataIsGoneIsNamedAndLoadedOnceItIsDropped() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    Files.delete(Path.of(server.metadataFile(name + "books")));
+
+    assertThatADropMendsTheBooks("is gone");
+  }
+
+  @Test
+  void aTableOfTheFutureIsNamedAndLoadedOnceItIsDropped() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    IcebergFolderIT.postdate(Path.of(server.metadataFile(name + "books")));
+
+    assertThatADropMendsTheBooks("clocks");
+  }
+
+  private void assertThatADropMendsTheBooks(String cause) throws Exception {
+    library.publish("a", "grey");
+    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll(name + "books", cause, "drop");
+    server.drop(name + "books");
+    syncAndCompare();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.deltaforge.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.s3server.S3Server;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -28,16 +30,21 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A writer freezes with the third metadata file in hand, and wakes to write the fourth. */
 class FolderWarehouseTest {
   @TempDir Path lake;
+  private String location;
   private FolderWarehouse warehouse;
   private TableMetadata frozen;
 
   @BeforeEach
   void open() {
+    openAt(lake.toString());
+  }
+
+  private void openAt(String place) {
+    location = place;
     warehouse = openWarehouse();
     frozen = commitOn(commitOn(create()));
   }
@@ -67,10 +74,10 @@ class FolderWarehouseTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the stale file is the newest until its writer deletes it",
-      withExceptions = AssertionError.class)
   void readersOfABucketNeverSeeItsSnapshotEither() throws ReflectiveOperationException {
+    warehouse.close();
+    openAt(S3Server.shared().newLocation());
+
     freezeBeforeWriting("v4.metadata.json", Storage.class);
   }
 
@@ -89,7 +96,14 @@ class FolderWarehouseTest {
             } else if (method.getName().equals("renameIfFree")) {
               return InvocationHandler.invokeDefault(proxy, method);
             }
-            if (seen.isEmpty()
+            if (method.getName().equals("putIfWanted")) {
+              var check = (BooleanSupplier) arguments[2];
+              BooleanSupplier freezesAfterIt =
+                  () ->
+                      check.getAsBoolean()
+                          && seen.add(restoreAndGoOn().currentSnapshot().snapshotId());
+              arguments[2] = freezesAfterIt;
+            } else if (seen.isEmpty()
                 && method.getName().matches("put.*|move.*")
                 && Stream.of(arguments).anyMatch(it -> it.toString().endsWith(ending))) {
               seen.add(restoreAndGoOn().currentSnapshot().snapshotId());
@@ -110,13 +124,15 @@ class FolderWarehouseTest {
     assertThat(seen).as("the snapshots that readers saw").containsOnly(seen.get(0));
   }
 
-  private TableMetadata restoreAndGoOn() throws IOException {
-    Files.delete(lake.resolve("space/books/metadata/v3.metadata.json"));
+  private TableMetadata restoreAndGoOn() {
+    try (Storage storage = Storage.at(location)) {
+      storage.delete(List.of("space/books/metadata/v3.metadata.json"));
+    }
     return commitOn(warehouse.load("books").orElseThrow());
   }
 
   private FolderWarehouse openWarehouse() {
-    return new FolderWarehouse(new Settings(lake.toString(), "space", "", 1, Duration.ZERO));
+    return new FolderWarehouse(new Settings(location, "space", "", 1, Duration.ZERO));
   }
 
   private void assertThatWakingKeeps(TableMetadata newest) {

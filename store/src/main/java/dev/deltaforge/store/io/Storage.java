@@ -15,6 +15,7 @@ import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -76,6 +77,24 @@ public interface Storage extends ObjectStore {
   default Optional<BiPredicate<String, String>> renameIfFree() {
     return folders().map(it -> it::moveIfFree);
   }
+
+  /**
+   * As {@link #putIfAbsent}, unless {@code isWanted} denies it. Where possible, the file is {@link
+   * #unfinished} from before that question, so that others can stop a writer who freezes after it.
+   */
+  default boolean putIfWanted(String path, byte[] content, BooleanSupplier isWanted) {
+    return isWanted.getAsBoolean() && putIfAbsent(path, content);
+  }
+
+  /**
+   * Returns the files under a prefix that have been begun, and that {@link #list} does not show.
+   */
+  default List<Unfinished> unfinished(String prefix) {
+    return List.of();
+  }
+
+  /** A file that is being written. Once {@code abandon} has run, it is there or will never be. */
+  record Unfinished(String name, Runnable abandon) {}
 
   /** Returns the way to take a producer's files over. Without one, a batch copies them. */
   default Optional<Inbox> inbox() {
