@@ -73,7 +73,7 @@ public record ConnectorRegistry(Store store) {
                         .formatted(spec.kind(), spec.name()));
               }
               Registry.Entry entry =
-                  known != null ? known : new Registry.Entry(spec, Set.of(), null, null);
+                  known != null ? known : new Registry.Entry(spec, Set.of(), null, null, null);
               return (spec.kind() == ConnectorSpec.Kind.SINK
                       ? withConsumer(registry, spec.name(), limit, known == null)
                       : registry)
@@ -169,8 +169,25 @@ public record ConnectorRegistry(Store store) {
               failure == null
                   ? null
                   : new ConnectorStatus.Failure(since, failure.code(), failure.getMessage()),
-              entry.notices());
+              entry.notices(),
+              null);
         });
+  }
+
+  /** Shows a {@linkplain Rivalry rival} that this process is at work. */
+  void beat(ConnectorSpec spec) {
+    change(
+        spec,
+        it ->
+            new Registry.Entry(
+                spec, it.homes(), it.failure(), it.notices(), System.currentTimeMillis()));
+  }
+
+  /** Returns null if there is none. */
+  Long heartbeatOf(ConnectorSpec spec) {
+    Registry.Entry entry =
+        store.consumers().peek().connectors().get(Registry.keyOf(spec.kind(), spec.name()));
+    return entry == null ? null : entry.heartbeat();
   }
 
   /** Changes what a source's status shows besides its position and failure. */
@@ -180,7 +197,11 @@ public record ConnectorRegistry(Store store) {
         entry -> {
           Notices next = change.apply(entry.notices() == null ? Notices.NONE : entry.notices());
           return new Registry.Entry(
-              spec, entry.homes(), entry.failure(), next.equals(Notices.NONE) ? null : next);
+              spec,
+              entry.homes(),
+              entry.failure(),
+              next.equals(Notices.NONE) ? null : next,
+              entry.heartbeat());
         });
   }
 
@@ -246,7 +267,8 @@ public record ConnectorRegistry(Store store) {
   }
 
   private static Registry.Entry withHomes(Registry.Entry entry, Set<String> homes) {
-    return new Registry.Entry(entry.spec(), homes, entry.failure(), entry.notices());
+    return new Registry.Entry(
+        entry.spec(), homes, entry.failure(), entry.notices(), entry.heartbeat());
   }
 
   private static DeltaForgeException refusal(String message) {

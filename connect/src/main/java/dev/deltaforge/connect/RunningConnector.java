@@ -15,7 +15,6 @@ final class RunningConnector {
   private static final Logger LOG = LoggerFactory.getLogger(RunningConnector.class);
   private static final Duration POLL = Duration.ofSeconds(1);
   private static final int MOST_DOUBLINGS = 4;
-  private static final int MOST_DOUBLINGS_FOR_A_RIVAL = 9;
 
   /** A row or a setting that the other system refuses stays refused until somebody acts. */
   private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofSeconds(30);
@@ -93,15 +92,14 @@ final class RunningConnector {
   }
 
   private void loop() {
-    int lostRaces = 0;
+    var rivalry = new Rivalry(registry, spec);
     while (!stopped) {
       Duration pause = POLL;
       long startNanos = System.nanoTime();
       try {
         if (failuresInARow.get() > 0 || connector.seemsBehind()) {
-          catchUp(SyncOrder.NONE);
+          rivalry.tryUnlessTaken(() -> catchUp(SyncOrder.NONE));
         }
-        lostRaces = 0;
       } catch (DeltaForgeException e) {
         pause =
             e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE
@@ -109,8 +107,7 @@ final class RunningConnector {
                     .dividedBy(2)
                 : PAUSE_AFTER_REFUSAL.plusNanos(REST_TO_WORK * (System.nanoTime() - startNanos));
         if (e.code() == ErrorCode.LOST_RACE && spec.kind() == ConnectorSpec.Kind.SINK) {
-          // Each try ends its rival's step, so one of the pauses must come to outlast a step.
-          pause = pause.multipliedBy(1L << Math.min(3 * lostRaces++, MOST_DOUBLINGS_FOR_A_RIVAL));
+          rivalry.noteLostRace();
         }
       } catch (RuntimeException | Error e) {
         LOG.warn("{}", config.withoutPassword(e).getMessage());

@@ -5,6 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.client.Client;
+import dev.deltaforge.connect.Connectors;
+import dev.deltaforge.connect.deliver.Sinks;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConsumerLimit;
@@ -12,12 +19,14 @@ import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.server.service.LocalService;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.metadata.Revisions;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** How servers keep sinks and consumers. Real targets are tested in qa/connector-tests. */
@@ -68,6 +77,84 @@ class SinksTest extends ServerCase {
     release.complete(null);
     assertThat(client.syncConnector(SINK, "search", Resume.NONE).position().lagVersions()).isZero();
     assertThat(target.tables.get("words")).containsOnlyKeys("grey");
+  }
+
+  @Test
+  void aFrozenTargetLetsGoOfTheWorkersAndItsStepStillCounts() {
+    publish(Rig.client(rig.start()), "a b c d e f g h i j k l");
+    var writers = new AtomicInteger();
+    var hanging = new CompletableFuture<Void>();
+    var release = new CompletableFuture<Void>();
+    target.onWrite =
+        () -> {
+          if (writers.incrementAndGet() == 2) {
+            hanging.complete(null);
+          }
+          release.join();
+        };
+    var other = new MemorySink.Target();
+    try (Store store = Store.open(new LocalStorage(folder.resolve("store")));
+        Runner workers = new TwoShards(new ThreadRunner(store.storage(), 2));
+        var connectors =
+            new Connectors(
+                store,
+                Map.of(
+                    SINK, new Sinks(store, () -> workers, () -> rig.job, 1)),
+                variable -> null)) {
+      rig.close();
+      connectors.add(sink, null, Revisions.ALL_SEEN);
+      connectors.add(ConnectorSpec.sink("other", other.url), null, Revisions.ALL_SEEN);
+      CompletableFuture<?> load =
+          CompletableFuture.runAsync(
+              () -> connectors.sync(SINK, "search", Resume.NONE, Revisions.ALL_SEEN),
+              work -> new Thread(work).start());
+      CompletableFuture.anyOf(load, hanging).join();
+
+      connectors.sync(SINK, "other", Resume.NONE, Revisions.ALL_SEEN);
+
+      release.complete(null);
+      load.join();
+    }
+    assertThat(target.tables).isEqualTo(other.tables);
+    assertThat(target.changes).hasValue(other.changes.get());
+  }
+
+  @Test
+  void aSinkThatLosesRaceAfterRaceGoesOnOnceItsRivalIsGone() throws Exception {
+    Client client = Rig.client(rig.start());
+    var tries = new AtomicInteger();
+    var goesOn = new CompletableFuture<Void>();
+    target.onWrite =
+        () -> {
+          if (tries.incrementAndGet() <= 4) {
+            throw new DeltaForgeException(ErrorCode.LOST_RACE, "overtaken");
+          }
+          goesOn.complete(null);
+        };
+    client.addConnector(sink, null);
+    publish(client, "red");
+
+    goesOn.get();
+
+    await(() -> client.consumers().get(0).version() == 1);
+    assertThat(target.tables.get("words")).containsOnlyKeys("red");
+  }
+
+  private record TwoShards(Runner real) implements Runner {
+    @Override
+    public int shards(long inputBytes, int partitions) {
+      return 2;
+    }
+
+    @Override
+    public Workflow open(JobCode job, int shards) {
+      return real.open(job, shards);
+    }
+
+    @Override
+    public void close() {
+      real.close();
+    }
   }
 
   @Test

@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicReference;
 /**
  * Has a step's rows written, and checks them against the versions' digests. A large step goes to
  * the workers. A small one stays on threads of this process, where it waits for no other background
- * work.
+ * work. So do the tasks that workers hand back.
  */
 final class StepWriter {
   /** A connection is not worth opening for fewer bytes of the store. */
@@ -96,7 +96,22 @@ final class StepWriter {
     for (int first = 0; first < tasks.size(); first += shards) {
       checkWanted();
       List<WriteTask> wave = tasks.subList(first, Math.min(first + shards, tasks.size()));
-      results.addAll(stage.run("write to a sink", shards, wave).results());
+      List<WorkerTask.Outcome> outcomes =
+          stage
+              .run("write to a sink", shards, wave.stream().map(WorkerTask::new).toList())
+              .results();
+      List<WriteTask> handedBack = new ArrayList<>();
+      for (int i = 0; i < wave.size(); i++) {
+        if (outcomes.get(i).result() == null) {
+          handedBack.add(wave.get(i));
+        } else {
+          results.add(outcomes.get(i).result());
+        }
+      }
+      for (int i = 0; i < handedBack.size(); i += MOST_THREADS) {
+        results.addAll(
+            runHere(handedBack.subList(i, Math.min(i + MOST_THREADS, handedBack.size()))));
+      }
     }
     return results;
   }

@@ -5,8 +5,6 @@ import dev.deltaforge.connect.sink.SinkRow;
 import dev.deltaforge.connect.sink.SinkTable;
 import dev.deltaforge.connect.sink.Step;
 import dev.deltaforge.engine.scan.VersionAddress;
-import dev.deltaforge.engine.task.Task;
-import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.store.read.KeyChanges;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.io.FileIO;
@@ -23,16 +21,11 @@ import java.util.concurrent.Callable;
  */
 record WriteTask(
     int shard, SealedAddress sealed, Step step, List<StepPlanner.Feed> feeds, String store)
-    implements Task<WriteTask.Result> {
+    implements Serializable {
   private static final int ROWS_BETWEEN_CHECKS = 1024;
 
   /** Has a digest for each feed, in order. */
   record Result(List<Digest> digests, List<Sink.Receipt> receipts) implements Serializable {}
-
-  @Override
-  public Result run(TaskContext context) {
-    return write(context.files(), context::checkWanted);
-  }
 
   Result write(FileIO files, Runnable checkWanted) {
     var result = new Result(new ArrayList<>(), new ArrayList<>());

@@ -46,12 +46,14 @@ public record Registry(
    * @param homes the store's locations at which it may run. So a copy leaves the other system alone
    * @param failure null unless its last try failed
    * @param notices null unless a source has any
+   * @param heartbeat changes while a process that has a rival runs the sink; else null
    */
   public record Entry(
       ConnectorSpec spec,
       Set<String> homes,
       @JsonInclude(JsonInclude.Include.NON_NULL) ConnectorStatus.Failure failure,
-      @JsonInclude(JsonInclude.Include.NON_NULL) ConnectorStatus.Notices notices) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) ConnectorStatus.Notices notices,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Long heartbeat) {}
 
   /** Returns the key of a connector in {@link #connectors}. */
   public static String keyOf(ConnectorSpec.Kind kind, String name) {
