@@ -24,9 +24,9 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.
 - Read: a takeover places no pin in a store that 0.3.0 still serves. A cutover that changes schemas between its two catch-ups is refused after the seal.
 - Read: if all versions are lost, a replay assumes that a published automatic quarantine counted. `--skip-lost-ids` cannot tell a backup of a diverged history.
-- Read: a target that is restored to before a takeover pauses its sink, and a sealed store could load an emptied target. Seen: a `--data-only` restore of a PostgreSQL table stays stale.
+- Read: a target that is restored to before a takeover pauses its sink, and a sealed store could load an emptied target. Read: a `--data-only` restore after a `DELETE`, not a `TRUNCATE`, is an edit of rows, and needs `--reload`.
 - Read: a writer that sleeps while its store is replaced can leave a witness in the new store, which then reports damage.
-- Read: a user's own PostgreSQL column loses its values if the key gains a column. A table that leaves the job and returns loses its access rules.
+- Read: a rewrite of a PostgreSQL table does not wait for older transactions on a standby. A MinIO of several nodes may list only one node's unfinished uploads, and so miss a frozen Iceberg writer's.
 - Read: a reload can stop half-way, with old values published, if a file is damaged after its check or a topic's position was lost.
 - Read: a topic's retention that is lowered and raised again between two reads goes unnoticed. A wholly expired topic that is added without `format=debezium` escapes the check of its start.
 - Read: `rowsAtLeast` ignores the versions in the answers of `activity`, `deployments` and connectors. A captured `HttpClient`'s TLS settings and timeout are not hashed.

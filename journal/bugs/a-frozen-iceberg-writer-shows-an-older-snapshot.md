@@ -6,8 +6,8 @@
 
 **Cause.** The write had no condition on its base.
 
-**Fix.** The file is staged, its base is checked, and it is then renamed. Each writer first deletes the staged files of other histories. Still open: a bucket has no rename, and a put no condition on another object.
+**Fix.** The file is staged, its base is checked, and it is then renamed. Each writer first deletes the staged files of other histories. In a bucket the file is staged as a multipart upload, which others can abort: see [the design](../iceberg-commits-in-buckets.md).
 
-**Test.** `FolderWarehouseTest.readersNeverSeeItsSnapshotIfItFrozeBetweenItsCheckAndItsWrite`.
+**Test.** `FolderWarehouseTest.readersNeverSeeItsSnapshotIfItFrozeBetweenItsCheckAndItsWrite`, and the test after it.
 
-**Cost.** Two listings, a read and a rename for each commit.
+**Cost.** Two listings, a read and a rename for each commit. In a bucket, three requests replace the put.

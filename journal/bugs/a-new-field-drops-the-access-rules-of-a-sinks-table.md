@@ -10,4 +10,4 @@
 
 **Test.** `PostgresSinkIT.aNewFieldOrKeyKeepsTheAccessRules`.
 
-**Cost.** Readers of that table wait while its rows are merged, and no longer only for a rename. New columns come last.
+**Cost.** Readers of that table wait while its rows are merged, and no longer only for a rename.

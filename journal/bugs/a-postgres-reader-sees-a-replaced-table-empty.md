@@ -6,7 +6,7 @@
 
 **Cause.** The table that replaced the old one had only rows that were younger than the reader's snapshot.
 
-**Fix.** The table is altered in place, and never rewritten. Still open: a column whose type changes is null in such a snapshot. `ALTER … TYPE` would rewrite the table, and so hide all its rows, and no statement changes the rows that an older snapshot sees.
+**Fix.** The table is altered in place. A change of type needs [more](../postgres-rewrites.md).
 
 **Test.** `PostgresSinkIT.aReaderOfOneSnapshotKeepsItsRowsWhenTheTableGainsAField`.
 

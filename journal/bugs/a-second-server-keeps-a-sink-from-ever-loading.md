@@ -6,8 +6,8 @@
 
 **Cause.** A failed step was tried again within 8 s, and a new step always overtakes.
 
-**Fix.** A server whose step was overtaken pauses eight times as long after each such loss in a row. It learns that from the next checkpoint that it reads. A first try went by the failure's code, but OpenSearch answers an overtaken load with a 404.
+**Fix.** A server whose step was overtaken twice [waits for its rival](lost-races-pause-a-sink-for-an-hour.md). It learns that from the next checkpoint that it reads. A first try went by the failure's code, but OpenSearch answers an overtaken load with a 404.
 
 **Test.** `qa/defects/a-second-server-keeps-a-sink-from-ever-loading.py`, since it takes real processes.
 
-**Cost.** After three losses in a row, a rival that dies leaves the sink idle for minutes, unless somebody syncs it.
+**Cost.** A rival that dies leaves the sink idle for 15 s.

@@ -4,6 +4,7 @@ import static dev.deltaforge.protocol.ConnectorSpec.Kind.SINK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.client.Client;
 import dev.deltaforge.connect.Connectors;
 import dev.deltaforge.connect.deliver.Sinks;
@@ -93,13 +94,16 @@ class SinksTest extends ServerCase {
           release.join();
         };
     var other = new MemorySink.Target();
+    record Item(String id) {}
+    JobCode job =
+        JobCode.of(
+            "items", it -> it.output("items", it.input(Input.of("items", Item.class, "id")), "id"));
     try (Store store = Store.open(new LocalStorage(folder.resolve("store")));
         Runner workers = new TwoShards(new ThreadRunner(store.storage(), 2));
         var connectors =
             new Connectors(
                 store,
-                Map.of(
-                    SINK, new Sinks(store, () -> workers, () -> rig.job, 1)),
+                Map.of(SINK, new Sinks(store, () -> workers, () -> job, 1)),
                 variable -> null)) {
       rig.close();
       connectors.add(sink, null, Revisions.ALL_SEEN);

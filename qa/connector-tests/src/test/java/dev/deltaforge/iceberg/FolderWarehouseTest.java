@@ -1,5 +1,6 @@
 package dev.deltaforge.iceberg;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -78,6 +79,14 @@ class FolderWarehouseTest {
     warehouse.close();
     openAt(S3Server.shared().newLocation());
 
+    freezeBeforeWriting("v4.metadata.json", Storage.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the stale file is the newest until its writer deletes it",
+      withExceptions = AssertionError.class)
+  void norDoReadersOfABucketThatHidesUnfinishedUploads() throws ReflectiveOperationException {
     freezeBeforeWriting("v4.metadata.json", Storage.class);
   }
 
