@@ -1,6 +1,5 @@
 package dev.deltaforge.iceberg;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A writer freezes with the third metadata file in hand, and wakes to write the fourth. */
 class FolderWarehouseTest {
