@@ -3,6 +3,7 @@ package dev.deltaforge.cli;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.restore.Restore;
+import dev.deltaforge.store.RestoreFence;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.io.FileStatus;
@@ -45,20 +46,32 @@ public final class LeftBehind {
       LOG.warn("Not all of {} can be compared. {}", locations[1], e.getMessage());
     }
     lacking.forEach(it -> LOG.error("{} lacks {} of {}.", locations[0], it, locations[1]));
-    if (lacking.isEmpty()) {
-      takeOver(locations[0], locations[1]);
-    }
-    System.exit(lacking.isEmpty() ? 0 : FOUND);
+    System.exit(lacking.isEmpty() && takeOver(locations[0], locations[1]) ? 0 : FOUND);
   }
 
-  /** The launcher's fence stands for a seal, but only of the store that it has fenced. */
-  static void takeOver(String restoredLocation, String oldLocation) {
+  /**
+   * The launcher's fence stands for a seal, but only of the store that it has fenced. Returns false
+   * while a restore is in the way.
+   */
+  static boolean takeOver(String restoredLocation, String oldLocation) {
     try (Store restored = Store.open(Storage.at(restoredLocation))) {
-      restored
-          .succession()
-          .followed()
-          .filter(it -> it.location().equals(oldLocation) || isAt(it.identity(), oldLocation))
-          .ifPresent(fenced -> restored.succession().stopFollowing());
+      boolean isDone =
+          restored
+              .succession()
+              .followed()
+              .filter(it -> it.location().equals(oldLocation) || isAt(it.identity(), oldLocation))
+              .map(
+                  it ->
+                      restored
+                          .succession()
+                          .succeedFenced(it.identity(), new RestoreFence(restored)))
+              .orElse(true);
+      if (!isDone) {
+        LOG.error(
+            "{} lacks nothing, but a restore to it has not ended. If that was killed, restore with --no-catch-up.",
+            restoredLocation);
+      }
+      return isDone;
     }
   }
 

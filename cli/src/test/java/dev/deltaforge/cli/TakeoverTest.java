@@ -85,6 +85,54 @@ class TakeoverTest {
   }
 
   @Test
+  void aRepeatAfterTheLaunchersTakeoverNeitherReplacesTheLogsNorClosesTheStore() {
+    shop.catchUp().succeeded();
+    LeftBehind.takeOver(shop.restored.toString(), shop.old.toString());
+
+    try (Store served = Store.open(new LocalStorage(shop.restored));
+        Store old = Store.open(new LocalStorage(shop.old))) {
+      shop.catchUp().succeeded();
+      submit(shop.restored, "own").succeeded();
+      try (Store after = Store.open(new LocalStorage(shop.restored))) {
+        assertThat(after.identity()).isEqualTo(served.identity());
+      }
+
+      // This is the last step of a repeat that began before the takeover.
+      served.succession().follow(old);
+      submit(shop.restored, "next").succeeded();
+    }
+  }
+
+  @Test
+  void theLauncherOpensNoStoreWhoseLogsARepeatIsAboutToReplace() {
+    shop.catchUp().succeeded();
+
+    replaceLogs(
+        () -> {
+          LeftBehind.takeOver(shop.restored.toString(), shop.old.toString());
+          assertThat(submit(shop.restored, "own").err()).contains("no batch of its own");
+        });
+
+    LeftBehind.takeOver(shop.restored.toString(), shop.old.toString());
+    submit(shop.restored, "own").succeeded();
+  }
+
+  @Test
+  void aRepeatThatBeganBeforeTheLaunchersTakeoverReplacesNoLogs() {
+    shop.catchUp().succeeded();
+    LeftBehind.takeOver(shop.restored.toString(), shop.old.toString());
+
+    assertThatThrownBy(() -> replaceLogs(() -> {})).hasMessageContaining("has begun to serve");
+  }
+
+  private void replaceLogs(Runnable justBefore) {
+    try (Store old = Store.open(new LocalStorage(shop.old));
+        Store backup = Store.open(new LocalStorage(shop.backup))) {
+      old.restoreTo(new LocalStorage(shop.restored), backup, copy -> justBefore.run());
+    }
+  }
+
+  @Test
   void theLaunchersFenceOpensOnlyAStoreThatFollowsTheFencedOne() {
     shop.catchUp().succeeded();
     LeftBehind.takeOver(shop.restored.toString(), shop.backup.toString());

@@ -18,19 +18,43 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each makes a marker and then looks for the other's, so at least one of the two gives way. No
  * restore replaces the logs of a store that has published a version, so that store needs neither.
+ * The same marker keeps a restore apart from servers that {@linkplain #keepLogs begin to use} the
+ * store.
  */
 public record RestoreFence(Store restored) {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreFence.class);
   private static final String CLEANED = "cleaned";
+  private static final String KEPT = "kept-";
 
   /** Returns whether a clean-up's deletes may yet arrive, and take files that are copied now. */
   public boolean mayDelete() {
-    return restored.storage().list(Folders.LOGS).stream().anyMatch(it -> it.startsWith(CLEANED));
+    return hasMarker(CLEANED);
+  }
+
+  /** Keeps every later restore from replacing these logs, or returns false if one has begun to. */
+  boolean keepLogs() {
+    String marker = Folders.LOGS + "/" + KEPT + UUID.randomUUID();
+    restored.storage().putIfAbsent(marker, new byte[0]);
+    if (restored.storage().confirm(this::isRaised)) {
+      restored.storage().delete(List.of(marker));
+      return false;
+    }
+    return true;
+  }
+
+  private boolean hasMarker(String prefix) {
+    return restored.storage().list(Folders.LOGS).stream().anyMatch(it -> it.startsWith(prefix));
   }
 
   /** Keeps out every later clean-up by these logs, and throws if an earlier one may yet delete. */
   void raise() {
     restored.storage().putIfAbsent(fence(), new byte[0]);
+    if (restored.storage().confirm(() -> hasMarker(KEPT))) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "A cluster has begun to serve %s, so nothing was copied."
+              .formatted(restored.storage().location()));
+    }
     if (restored.storage().confirm(this::mayDelete)) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,

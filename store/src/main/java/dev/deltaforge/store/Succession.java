@@ -21,6 +21,27 @@ public final class Succession {
   /** Keeps this store from taking batches, except through this object, which replays the old. */
   public void follow(Store old) {
     batches.gate().follow(new BatchGate.Followed(old.identity(), old.storage().location()));
+    if (succeedsFenced(old)) {
+      stopFollowing();
+    }
+  }
+
+  /**
+   * Opens this store for good, once the one that it follows is fenced, and so can take no seal.
+   * Returns false, and leaves it closed, if a restore has begun to replace its logs.
+   */
+  public boolean succeedFenced(StoreIdentity old, RestoreFence restores) {
+    if (!batches.gate().succeeds(old) && !restores.keepLogs()) {
+      return false;
+    }
+    batches.gate().succeed(old);
+    stopFollowing();
+    return true;
+  }
+
+  /** Returns whether {@link #succeedFenced} has given this store the place of the old one. */
+  public boolean succeedsFenced(Store old) {
+    return batches.gate().succeeds(old.identity());
   }
 
   public Optional<BatchGate.Followed> followed() {

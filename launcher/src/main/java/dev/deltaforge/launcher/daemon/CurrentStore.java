@@ -101,6 +101,14 @@ public final class CurrentStore {
       }
       ask("DELETE", mine.folder() + UNCHECKED + "?op=DELETE");
     }
+    // The check opens only a store that follows the fenced one. Any other would refuse all batches.
+    if (ask("GET", path + "/follows?op=GETFILESTATUS").isPresent()) {
+      throw new IOException(
+          """
+          %s to take over from a store that this cluster cannot shut. Repeat its `restore` with \
+          --take-over, or if that store is gone, with --no-catch-up alone"""
+              .formatted(path));
+    }
   }
 
   private boolean isUnchecked(Claim claim) throws IOException {

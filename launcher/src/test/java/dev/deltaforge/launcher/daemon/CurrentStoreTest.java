@@ -57,6 +57,16 @@ class CurrentStoreTest {
   }
 
   @Test
+  void noServerStartsOnAStoreThatFollowsOneOutsideTheCluster() throws Exception {
+    make("/restored/follows");
+    assertThatThrownBy(() -> current.claim("/restored", compared::add))
+        .hasMessageContaining("--take-over");
+
+    folders.remove("/restored/follows");
+    current.claim("/restored", compared::add);
+  }
+
+  @Test
   void soItIsIfTheRestoredOneHasTakenItsName() throws Exception {
     rename("/store", "/given-up");
     rename("/restored", "/store");

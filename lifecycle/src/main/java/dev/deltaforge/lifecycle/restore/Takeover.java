@@ -15,16 +15,18 @@ import java.util.Optional;
  * on.
  */
 public record Takeover(Restore restore, Store old, Restore.Options options) {
-  /** Returns whether the old store names the restored one as its successor, and then opens that. */
+  /** Returns whether the restored store is the old one's successor already, and then opens that. */
   public boolean finishIfHandedOver() {
     Optional<StoreIdentity> successor = old.succession().seal().map(Seal::successor);
     try (Storage target = Storage.at(restore.location())) {
-      if (successor.isEmpty() || !Store.exists(target)) {
+      if (!Store.exists(target)) {
         return false;
       }
     }
     try (Store restored = openRestored()) {
-      boolean isSuccessor = restored.identity().equals(successor.get());
+      boolean isSuccessor =
+          successor.equals(Optional.of(restored.identity()))
+              || restored.succession().succeedsFenced(old);
       if (isSuccessor) {
         restored.succession().stopFollowing();
       }

@@ -25,6 +25,11 @@ public final class BatchGate {
    */
   private static final String SEALED = "sealed-";
 
+  /**
+   * With an identity, names the empty file that says that this store has taken that one's place.
+   */
+  private static final String SUCCEEDS = "succeeds-";
+
   private final Map<StoreIdentity, Boolean> isSealedAs = new ConcurrentHashMap<>();
   private final Storage storage;
   private final StoreIdentity identity;
@@ -52,6 +57,16 @@ public final class BatchGate {
       storage.delete(List.of(FOLLOWS));
       storage.sync("");
     }
+  }
+
+  /** Records here what a store that cannot be sealed would say in its seal. */
+  public void succeed(StoreIdentity old) {
+    storage.putIfAbsent(SUCCEEDS + old, new byte[0]);
+    storage.sync("");
+  }
+
+  public boolean succeeds(StoreIdentity old) {
+    return storage.confirm(() -> storage.size(SUCCEEDS + old)).isPresent();
   }
 
   public Optional<Followed> followed() {
