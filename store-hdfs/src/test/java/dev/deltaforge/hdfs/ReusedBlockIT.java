@@ -45,7 +45,10 @@ class ReusedBlockIT {
       hdfs.cluster.restartNameNode(1, false);
       hdfs.cluster.transitionToActive(1);
       bringBack(otherSide);
-      try (FolderStorage storage = hdfs.connect("store")) {
+      // A hedged write would take further blocks, and might keep one of those.
+      Configuration settings = new Configuration(hdfs.client);
+      settings.set("deltaforge.hdfs.hedge-write-after", "5m");
+      try (FolderStorage storage = new HdfsStorage("hdfs://mini/store", settings)) {
         write(storage, "kept", KEPT);
         assertThat(lastBlockOf(1)).isEqualTo(lostBlock);
         bringBack(cutOff);

@@ -5,9 +5,12 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
- * The largest size that a table had in each hour of the last day. Part of the store's format.
+ * The largest size that a table had in each hour, if it has been smaller ever since. Part of the
+ * store's format.
  *
  * @param byHour rows, by the hours since 1970
  */
@@ -16,21 +19,29 @@ record RecentSizes(Map<Long, Long> byHour) {
 
   private static final long HOURS = 24;
 
-  /** Adds a size that the table has had until now, and forgets those of over a day ago. */
+  /** Sizes that no longer count are kept too, in case it is the clock that has run ahead. */
+  private static final int MOST_KEPT = 7 * 24;
+
+  /** Adds a size that the table has had until now. */
   RecentSizes with(long rows, Instant now) {
     long hour = Duration.between(Instant.EPOCH, now).toHours();
-    Map<Long, Long> recent = new HashMap<>(Map.of(hour, rows));
-    byHour.forEach(
-        (then, size) -> {
-          if (then >= hour - HOURS) {
-            // A clock that was ahead must not keep a size for more than a day from now.
-            recent.merge(Math.min(then, hour), size, Math::max);
-          }
-        });
-    return new RecentSizes(recent);
+    NavigableMap<Long, Long> all = new TreeMap<>(Map.of(hour, rows));
+    // A clock that was ahead must not keep a size for more than a day from now.
+    byHour.forEach((then, size) -> all.merge(Math.min(then, hour), size, Math::max));
+    Map<Long, Long> kept = new HashMap<>();
+    long largestSince = -1;
+    for (Map.Entry<Long, Long> size : all.descendingMap().entrySet()) {
+      if (size.getValue() > largestSince && kept.size() < MOST_KEPT) {
+        largestSince = size.getValue();
+        kept.put(size.getKey(), largestSince);
+      }
+    }
+    return new RecentSizes(kept);
   }
 
+  /** Returns the largest size in the day before the last one was added. */
   long largest() {
-    return Collections.max(byHour.values());
+    var sizes = new TreeMap<>(byHour);
+    return Collections.max(sizes.tailMap(sizes.lastKey() - HOURS).values());
   }
 }

@@ -10,6 +10,13 @@ class RecentSizesTest {
   private static final Instant NOON = Instant.parse("2027-01-01T12:59:00Z");
 
   @Test
+  void aClockThatWasAheadMakesNoSizeBeForgotten() {
+    RecentSizes sizes = RecentSizes.NONE.with(100, NOON).with(92, hoursLater(1000));
+
+    assertThat(sizes.with(92, NOON).largest()).isEqualTo(100);
+  }
+
+  @Test
   void aSizeCountsForADayAndAtMostAnHourMore() {
     RecentSizes sizes = RecentSizes.NONE.with(100, NOON).with(95, NOON).with(90, hoursLater(5));
     assertThat(sizes.with(80, hoursLater(24)).largest()).isEqualTo(100);

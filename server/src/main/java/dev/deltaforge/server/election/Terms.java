@@ -65,10 +65,14 @@ final class Terms implements AutoCloseable {
     }
     current = term;
     Leader leader = leaders.get();
+    // Before anyone can see the leader, so that whoever resigns has ended the term on return.
+    var unused = leader.resignation().thenRun(() -> end(leader));
     own = new Own(term, Optional.of(leader));
     LOG.info("This server now leads.");
     onChange.run();
-    var unused = leader.resignation().thenRun(() -> end(leader));
+    if (leader.resignation().isDone()) {
+      end(leader);
+    }
   }
 
   @Override

@@ -33,7 +33,7 @@ public final class VersionRoutes {
 
   private record Pinned(long version, Instant until) {}
 
-  private record Lease(Pin pin, Instant until) {}
+  private record Lease(Pin pin, long endNanos) {}
 
   private final Service service;
   private final Store store;
@@ -99,18 +99,20 @@ public final class VersionRoutes {
         : given.requiredUpTo("version", store::peekHead);
   }
 
+  /** Always writes, since the clock may have been wrong when the pin was last written. */
   private synchronized Instant extend(long version, Duration length) {
-    Instant now = Instant.now();
-    Instant until = now.plus(length);
-    leases.values().removeIf(lease -> lease.until().isBefore(now));
+    long now = System.nanoTime();
+    leases.values().removeIf(lease -> lease.endNanos() - now < 0);
     Lease held = leases.get(version);
-    if (held == null) {
-      leases.put(version, new Lease(store.kept().pin(version, length), until));
-    } else if (held.until().isBefore(until)) {
-      held.pin().renew(length);
-      leases.put(version, new Lease(held.pin(), until));
+    Duration left =
+        Duration.ofNanos(Math.max(length.toNanos(), held == null ? 0 : held.endNanos() - now));
+    Instant until = Instant.now().plus(left);
+    if (held != null) {
+      held.pin().renew(left);
     }
-    return leases.get(version).until();
+    Pin pin = held == null ? store.kept().pin(version, left) : held.pin();
+    leases.put(version, new Lease(pin, now + left.toNanos()));
+    return until;
   }
 
   private void schema(Context request) throws IOException {
