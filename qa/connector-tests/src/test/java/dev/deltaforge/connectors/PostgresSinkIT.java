@@ -264,6 +264,35 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @Test
+  void aKeyOfAnotherTypeKeepsColumnsThatPostgresFills() throws Exception {
+    record Counted(long id, String text) {}
+    add();
+    library.publish("7", "red");
+    sync(false);
+    server.sql(
+        """
+        ALTER TABLE %1$sbooks ADD n int GENERATED ALWAYS AS IDENTITY (START 40),
+          ADD loud text GENERATED ALWAYS AS (upper(text)) STORED, FORCE ROW LEVEL SECURITY;
+        CREATE PUBLICATION %1$s FOR TABLE %1$sbooks"""
+            .formatted(name));
+    library.deploy(
+        "counted",
+        (pipeline, books) ->
+            pipeline.output(
+                "books",
+                books.map(Counted.class, it -> new Counted(Long.parseLong(it.id()), it.text())),
+                "id"));
+    library.publish("8", "hen");
+
+    sync(false);
+
+    assertThat(server.sql("SELECT t::text FROM %sbooks t ORDER BY id + 0".formatted(name)))
+        .containsExactly("(7,red,40,RED)", "(8,hen,41,HEN)");
+    assertThat(server.sql("SELECT relname FROM pg_class WHERE relforcerowsecurity"))
+        .contains(name + "books");
+  }
+
+  @Test
   void aFieldChangesItsTypeThoughItsOldValuesDoNotFit() throws Exception {
     add();
     library.publish("a", "red");
