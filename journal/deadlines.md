@@ -15,6 +15,8 @@ It counts looks and reads no clock, so a process that was frozen is not late. Th
 | a function | rows | 10 budgets | the run fails |
 | an initializer, or `define` | CPU time, which makes time count a tenth | 10 budgets, or 15 minutes | the run or the load fails |
 | a costly call | its thread's CPU time | 45 budgets | the run fails, and keeps its answers |
+| Kafka, PostgreSQL, OpenSearch, an Iceberg catalog | bytes, or the answer to a call | from 30 s | the connector fails |
+| a failed run | | pauses of up to 30 s | the same as a connector |
 | a connector after an outage | | pauses of up to 8 s | it tries for ever, and shows its failure |
 
 ## Options that lost
@@ -30,4 +32,4 @@ It counts looks and reads no clock, so a process that was frozen is not late. Th
 
 - A call to a local disk cannot be ended. A process with nobody to take over waits for its disk.
 - A costly call that keeps waking cannot be told from one that polls a slow service.
-- A user's own source or sink, and a sink's write to a connection that is open but takes no bytes. Their clients time only reads. This is by reading only.
+- A user's own source or sink has only the timeouts of its own client.

@@ -14,3 +14,14 @@
 
 **Still open on an overloaded machine.** With a load of 65 to 120 on 32 cores, the script met a silence of over 20 s in 7 of 11 runs, and in 3 of 7 on `e6e3e644`. In two logs of the collector, the heap filled within about 20 ms of a full collection, so the thread that follows the record probably gets a core too late.
 A trial that looked every millisecond, and held the task before that collection, passed 4 of 4 runs. But the load had fallen, and the unchanged code passed both runs beside it, so the trial showed nothing and was not kept.
+
+Thread dumps then showed why a late watchdog stays late. Once the heap is full, each allocation queues for the heap's lock, which is unfair, and so do `Runtime.freeMemory` and `System.gc`. That goes on for about 40 full collections.
+Three tries of a last resort, with its threads starved like the watchdog and a load of 60 to 170, were not kept:
+
+| try | longest silence of each store, in seconds |
+| --- | --- |
+| A thread that exists beforehand stops the record, without a look at its stack | 12, 30, 30, 20 |
+| It also takes no lock and allocates nothing, by throwing a ready-made error through `Thread.stop0` | 23, 28, 17, 8, 37, 11 |
+| It also resumes a task that `Suspect` holds | 5, 30, 2, 14, 2 |
+
+The likely reason is that the task itself waits for that lock inside the JVM, where no stop reaches it. To end the process would bound the silence, but would also end servers that recover.

@@ -49,11 +49,20 @@ public final class AccessCheck {
     return held;
   }
 
+  /** Returns whether a check may have to read the system's table of all sockets. */
+  boolean mayBeSlow(Request request) {
+    return tokens.isEmpty() && hasUnknownUser(request.getConnectionMetaData());
+  }
+
+  /** The warm-up's requests come from this process, by no network. */
+  private static boolean hasUnknownUser(ConnectionMetaData connection) {
+    return connection.getConnector() instanceof NetworkConnector
+        && connection.getAttribute(OF_OWN_USER) == null;
+  }
+
   private static AccessRole requireOwnUser(Request request) {
     ConnectionMetaData connection = request.getConnectionMetaData();
-    // The warm-up's requests come from this process, by no network.
-    if (connection.getConnector() instanceof NetworkConnector
-        && connection.getAttribute(OF_OWN_USER) == null) {
+    if (hasUnknownUser(connection)) {
       if (!SocketOwners.isOwnUser(
           (InetSocketAddress) connection.getRemoteSocketAddress(),
           (InetSocketAddress) connection.getLocalSocketAddress())) {

@@ -62,7 +62,7 @@ final class ShortcutHandler extends Handler.Wrapper {
     String path = request.getHttpURI().getPath();
     for (Entry entry : entries) {
       Map<String, String> names = isPlain(request, entry) ? entry.path.getPathParams(path) : null;
-      if (names != null) {
+      if (names != null && !access.mayBeSlow(request)) {
         long start = System.nanoTime();
         var unused =
             attempt(entry, names, request)
