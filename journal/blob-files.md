@@ -52,7 +52,7 @@ Builds and ticks differ by no more than the noise. Without it, kept input starts
 
 It has three costs. Every small body of an input depends on one file, so that file holds the dictionary twice. It is never trained
 again while a blob file uses it, which lets compaction copy bodies without decompressing them, but an input whose content drifts
-will lose the gain. And it keeps fragments of the sampled records after they are deleted.
+will lose the gain. And it keeps fragments of the sampled records after they are deleted. A full run on request [now replaces it](bugs/deleted-records-stay-in-the-dictionary-for-good.md).
 
 Bodies under 1 KiB stay inline, where a pointer of 48 bytes and a read of its own would weigh too much. We did not tune that size.
 

@@ -3,6 +3,7 @@ package dev.deltaforge.engine;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.compaction.Compactor;
+import dev.deltaforge.engine.input.DictionaryRenewal;
 import dev.deltaforge.engine.input.LapsedOrder;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.SampleReport;
@@ -141,7 +142,11 @@ public final class NextVersion implements AutoCloseable {
       }
       lastStart = state();
       RunResult result = phases.around(start, this::run);
-      return result.withOverdueCompactions(start.run().compactor(), lastStart, destination());
+      RunResult compacted =
+          result.withOverdueCompactions(start.run().compactor(), lastStart, destination());
+      return compacted.storedAs(
+          dictionaryRenewal(start.run())
+              .after(start.state(), start.batches(), choice.isFullOnRequest(), compacted.state()));
     } catch (DamagedFileException e) {
       draft.checkNotOvertaken();
       if (choice.isFull() || !Folders.isDerived(e.path())) {
@@ -157,6 +162,15 @@ public final class NextVersion implements AutoCloseable {
       }
       throw e;
     }
+  }
+
+  private DictionaryRenewal dictionaryRenewal(Run run) {
+    return new DictionaryRenewal(
+        run.store(),
+        run.runner().thresholds().blobs(),
+        draft.inputFolder(),
+        () -> run.store().storage().freeBytes().orElse(Long.MAX_VALUE),
+        (bodies, before) -> run.compactor().run(bodies, before, destination()));
   }
 
   /** Publishes the result of the batches that follow the base, or throws {@code LOST_RACE}. */

@@ -144,7 +144,8 @@ public final class Compactor {
     return dead.notedIn(edit.finish());
   }
 
-  private State run(InputCompaction bodies, State state, Destination destination) {
+  /** Returns a state with the same records. */
+  public State run(InputCompaction bodies, State state, Destination destination) {
     return bodies.isEmpty()
         ? state
         : bodies.run(

@@ -10,11 +10,14 @@ import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.blob.BlobDictionary;
 import dev.deltaforge.store.blob.BlobPointer;
+import dev.deltaforge.store.blob.BlobReader;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SegmentReader;
+import dev.deltaforge.zset.ZSetCursor;
 import dev.deltaforge.zset.io.FileIO;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -53,9 +56,40 @@ record DictionaryTrainer(FileIO files, Thresholds.Blobs thresholds, Schemas sche
           .info("Trained no dictionary: {}", e.getMessage());
       return Optional.empty();
     }
-    return samples.takenBytes <= thresholds.sampleBytes() / 4
+    return train(samples.bodies, folder);
+  }
+
+  /** As the other {@code train}, from the first bodies that a set has in blob files. */
+  Optional<BlobDictionary> train(State state, String set, int partitions, String folder) {
+    List<byte[]> bodies = new ArrayList<>();
+    try (SegmentReader reader = new SegmentReader(files)) {
+      ZSetCursor rows = reader.set(state.segments(set));
+      BlobReader blobs = new BlobReader(reader, state.blobFiles(set));
+      RowWriter record = new RowWriter();
+      long left = thresholds.sampleBytes();
+      for (int partition = 0; partition < partitions && left > 0; partition++) {
+        for (Cursor row = rows.selectPartition(partition); left > 0 && row.next(); ) {
+          int length = BlobPointer.recordLength(row.row(), row.length());
+          int start =
+              BlobPointer.isIn(row.row(), row.length())
+                  ? BlobPointer.in(row.row(), row.length()).headEnd(row.length())
+                  : length;
+          left -= gains(length - start) ? length : row.length();
+          if (gains(length - start)) {
+            bodies.add(
+                Arrays.copyOfRange(
+                    blobs.read(row.row(), row.length(), record).bytes(), start, length));
+          }
+        }
+      }
+    }
+    return train(bodies, folder);
+  }
+
+  private Optional<BlobDictionary> train(List<byte[]> bodies, String folder) {
+    return bodies.stream().mapToLong(body -> body.length).sum() <= thresholds.sampleBytes() / 4
         ? Optional.empty()
-        : BlobDictionary.train(samples.bodies, files, folder + "/" + UUID.randomUUID() + ".dict");
+        : BlobDictionary.train(bodies, files, folder + "/" + UUID.randomUUID() + ".dict");
   }
 
   private boolean gains(long bodyBytes) {
@@ -68,7 +102,6 @@ record DictionaryTrainer(FileIO files, Thresholds.Blobs thresholds, Schemas sche
     private final List<byte[]> bodies = new ArrayList<>();
     private final RowReader in = new RowReader();
     private long seenBytes;
-    private long takenBytes;
 
     Samples(InputLayout input) {
       this.input = input;
@@ -102,7 +135,6 @@ record DictionaryTrainer(FileIO files, Thresholds.Blobs thresholds, Schemas sche
       seenBytes += end - keyStart;
       if (gains(end - start)) {
         bodies.add(Arrays.copyOfRange(record, start, end));
-        takenBytes += end - start;
       }
     }
 

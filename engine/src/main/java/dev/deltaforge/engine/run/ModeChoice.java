@@ -19,8 +19,13 @@ import java.util.function.Supplier;
  *
  * @param jobChanged whether another job made the state, so that the run is a full one unless a
  *     phase backfills that state first
+ * @param isFullOnRequest whether the caller asked for a full run
  */
-public record ModeChoice(Mode mode, String reason, boolean jobChanged) {
+public record ModeChoice(Mode mode, String reason, boolean jobChanged, boolean isFullOnRequest) {
+  public ModeChoice(Mode mode, String reason, boolean jobChanged) {
+    this(mode, reason, jobChanged, false);
+  }
+
   public ModeChoice(Mode mode, String reason) {
     this(mode, reason, false);
   }
@@ -30,7 +35,7 @@ public record ModeChoice(Mode mode, String reason, boolean jobChanged) {
     if (head.number() > 0 && !head.job().equals(job.identity())) {
       return afterJobChange(head.job(), job, requested);
     } else if (requested == Mode.FULL) {
-      return full("a full run was asked for");
+      return fullOnRequest("a full run was asked for");
     } else if (batches.isEmpty()) {
       return new ModeChoice(Mode.NONE, "no batch is pending");
     } else if (head.number() == 0) {
@@ -46,7 +51,7 @@ public record ModeChoice(Mode mode, String reason, boolean jobChanged) {
    */
   private static ModeChoice afterJobChange(String oldIdentity, JobCode job, Mode requested) {
     String reason = "the job changed: " + JobIdentity.difference(oldIdentity, job.identity());
-    return requested == Mode.FULL ? full(reason) : new ModeChoice(requested, reason, true);
+    return requested == Mode.FULL ? fullOnRequest(reason) : new ModeChoice(requested, reason, true);
   }
 
   public static ModeChoice afterDamage(String file, State state) {
@@ -57,6 +62,10 @@ public record ModeChoice(Mode mode, String reason, boolean jobChanged) {
 
   public static ModeChoice full(String reason) {
     return new ModeChoice(Mode.FULL, reason);
+  }
+
+  private static ModeChoice fullOnRequest(String reason) {
+    return new ModeChoice(Mode.FULL, reason, /* jobChanged= */ false, /* isFullOnRequest= */ true);
   }
 
   public boolean isFull() {

@@ -119,6 +119,11 @@ public final class RunResult {
     return new RunResult(State.EMPTY, compacted, choice, totals, tasks, prelude, laterBatches);
   }
 
+  /** Returns this result with a state that has the same rows and records. */
+  public RunResult storedAs(State other) {
+    return new RunResult(kept, other, choice, totals, tasks, prelude, laterBatches);
+  }
+
   /** Returns the same result, whose report also counts earlier stages. */
   public RunResult after(Prelude earlier) {
     return new RunResult(kept, state, choice, totals, tasks, earlier.then(prelude), laterBatches);

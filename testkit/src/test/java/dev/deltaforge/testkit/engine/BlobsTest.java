@@ -1,5 +1,6 @@
 package dev.deltaforge.testkit.engine;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -533,6 +534,32 @@ class BlobsTest {
         assertThat(ByteBuffer.wrap(Files.readAllBytes(entry)).getInt(4)).isEqualTo(7);
       }
     }
+  }
+
+  @ParameterizedTest(name = "the delete is pending: {0}")
+  @ValueSource(booleans = {true, false})
+  void aFullRunOnRequestTakesDeletedTextOutOfTheDictionary(boolean isPending) throws IOException {
+    useDictionaries();
+    submit(0, PAGES, 1, 0);
+    boilerplate = "Ada Lovelace, 12 St James's Square. ".repeat(30);
+    publish(PAGES, 2 * PAGES, 1, 0);
+    Path old = dictionary();
+    driver.run(Mode.FULL);
+    assertThat(dictionary()).isEqualTo(old).content(ISO_8859_1).contains("Lovelace");
+    driver.submit("pages", Pages.range(PAGES, 2 * PAGES, Change::delete));
+    if (!isPending) {
+      driver.run();
+    }
+
+    driver.run(Mode.FULL);
+    Path renewed = dictionary();
+    driver.run(Mode.FULL);
+    store.clean(1);
+
+    assertThat(old).doesNotExist();
+    assertThat(dictionary()).isEqualTo(renewed).content(ISO_8859_1).doesNotContain("Lovelace");
+    publish(0, 10, 2, 1);
+    assertExact();
   }
 
   private void useDictionaries() {
