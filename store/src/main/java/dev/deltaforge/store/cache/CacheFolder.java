@@ -1,5 +1,10 @@
 package dev.deltaforge.store.cache;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import dev.deltaforge.store.io.Daemons;
+import dev.deltaforge.errors.NoRoom;
 import dev.deltaforge.zset.io.Descriptors;
 import java.io.File;
 import java.io.IOException;
@@ -37,6 +42,9 @@ import org.slf4j.LoggerFactory;
  * <p>A changed record costs one read of kept input, but many lookups in derived state. And a crawl
  * of web pages reads far more kept input than a cache holds. So in a full cache, kept input beyond
  * a quarter goes before any derived file that is still in use.
+ *
+ * <p>Any number of processes may share the folder. A deleted copy takes room for as long as one of
+ * them has it open, so each looks for those that the others have dropped.
  */
 public final class CacheFolder {
   private static final Logger LOG = LoggerFactory.getLogger(CacheFolder.class);
@@ -57,6 +65,15 @@ public final class CacheFolder {
   /** The cache leaves this much free for the shuffle and the store, or a tenth of a small disk. */
   private static final long DISK_RESERVE_BYTES = 4L << 30;
 
+  /** Ext4 has an inode for each 16 KiB, so copies take a quarter of them at most. */
+  private static final long ROOM_PER_COPY = 64 << 10;
+
+  private static final long COPIES_OF_A_SMALL_CACHE = 1024;
+  private static final long BLOCK_BYTES = 4096;
+  private static final int SLACK_SHARE = 16;
+  private static final Executor IN_A_SECOND =
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Daemons.pool("deltaforge-cache", 1));
+
   private final Path folder;
   private final long capacityBytes;
 
@@ -71,6 +88,10 @@ public final class CacheFolder {
   private final boolean mustBeOwn;
 
   private UserPrincipal user;
+  private boolean isWatching;
+
+  /** How many copies may be opened before the next trim. */
+  private final AtomicLong copiesUntilTrim = new AtomicLong();
 
   public CacheFolder(Path folder, long capacityBytes) {
     this(folder, capacityBytes, false);
@@ -80,7 +101,7 @@ public final class CacheFolder {
     this.mustBeOwn = mustBeOwn;
     this.folder = folder;
     this.capacityBytes = capacityBytes;
-    slackBytes = capacityBytes / 16;
+    slackBytes = capacityBytes / SLACK_SHARE;
     bytesSinceTrim = new AtomicLong(slackBytes);
   }
 
@@ -89,11 +110,24 @@ public final class CacheFolder {
   }
 
   /** Returns the copy of that name, which may be empty. */
-  synchronized CachedCopy copy(String name) throws IOException {
-    String file = name + SUFFIX;
+  CachedCopy copy(String name) throws IOException {
+    try {
+      return opened(name + SUFFIX);
+    } catch (IOException e) {
+      if (!NoRoom.explains(e)) {
+        throw e;
+      }
+      // An empty file needs only an inode, and Java cannot ask how many of those are left.
+      List<Held> copies = oldestFirst();
+      trim(copies, copies.size() / 2);
+      return opened(name + SUFFIX);
+    }
+  }
+
+  private synchronized CachedCopy opened(String file) throws IOException {
     Path path = folder.resolve(file);
     CachedCopy copy = open.get(file);
-    if (copy == null || !copy.isOpen() || !Files.exists(path)) {
+    if (copy == null || !copy.isOpen() || copy.isDeleted()) {
       close(file);
       Files.createDirectories(folder);
       if (mustBeOwn) {
@@ -101,12 +135,45 @@ public final class CacheFolder {
       }
       copy = new CachedCopy(path);
       open.put(file, copy);
+      copiesUntilTrim.decrementAndGet();
+      if (!isWatching) {
+        watchWhileAnyIsOpen();
+      }
       if (open.size() > MAX_OPEN) {
         close(open.keySet().iterator().next());
       }
     }
     Files.setLastModifiedTime(path, FileTime.from(Instant.now()));
     return copy;
+  }
+
+  private synchronized void watchWhileAnyIsOpen() {
+    isWatching = !open.isEmpty();
+    if (isWatching) {
+      IN_A_SECOND.execute(
+          () -> {
+            try {
+              closeDeleted();
+            } catch (IOException e) {
+              warnOnce(e);
+            } finally {
+              watchWhileAnyIsOpen();
+            }
+          });
+    }
+  }
+
+  private void closeDeleted() throws IOException {
+    List<CachedCopy> copies;
+    synchronized (this) {
+      open.values().removeIf(copy -> !copy.isOpen());
+      copies = List.copyOf(open.values());
+    }
+    for (CachedCopy copy : copies) {
+      if (copy.isDeleted()) {
+        copy.close();
+      }
+    }
   }
 
   private void makePrivate() throws IOException {
@@ -135,8 +202,10 @@ public final class CacheFolder {
 
   /** Makes room for a page, and puts it in {@code copy}. */
   void put(CachedCopy copy, long page, byte[] bytes, int offset, int length) throws IOException {
-    if (bytesSinceTrim.addAndGet(length) > slackBytes
-        && bytesSinceTrim.getAndSet(length) > slackBytes) {
+    long room = Math.max(length, BLOCK_BYTES);
+    if ((bytesSinceTrim.addAndGet(room) > slackBytes
+        && bytesSinceTrim.getAndSet(room) > slackBytes)
+        || (copiesUntilTrim.get() < 0 && copiesUntilTrim.getAndSet(mostCopies() / SLACK_SHARE) < 0)) {
       trim();
     }
     copy.put(page, bytes, offset, length);
@@ -178,13 +247,19 @@ public final class CacheFolder {
     return disk.getUsableSpace() - Math.min(DISK_RESERVE_BYTES, disk.getTotalSpace() / 10);
   }
 
-  private void trim() throws IOException {
+  private long mostCopies() {
+    long forTheSize = Math.max(COPIES_OF_A_SMALL_CACHE, capacityBytes / ROOM_PER_COPY);
+    return Math.min(forTheSize, folder.toFile().getTotalSpace() / ROOM_PER_COPY);
+  }
+
+  private List<Held> oldestFirst() throws IOException {
     List<Held> copies = new ArrayList<>();
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(folder, "*" + SUFFIX)) {
       for (Path path : paths) {
         try {
           String file = path.getFileName().toString();
-          copies.add(new Held(file, CachedCopy.heldBytes(path), Files.getLastModifiedTime(path)));
+          long bytes = Math.max(BLOCK_BYTES, CachedCopy.heldBytes(path));
+          copies.add(new Held(file, bytes, Files.getLastModifiedTime(path)));
         } catch (NoSuchFileException e) {
           LOG.debug("{} was dropped meanwhile", path);
         }
@@ -193,9 +268,22 @@ public final class CacheFolder {
       throw e.getCause();
     }
     copies.sort(Comparator.comparing(Held::used));
+    return copies;
+  }
+
+  private void trim() throws IOException {
+    trim(oldestFirst(), Long.MAX_VALUE);
+  }
+
+  private void trim(List<Held> copies, long mostToKeep) throws IOException {
+    closeDeleted();
+    long most = mostCopies();
+    copiesUntilTrim.set(most / SLACK_SHARE);
+    long surplus = copies.size() - Math.min(mostToKeep, most - most / SLACK_SHARE);
     long held = copies.stream().mapToLong(Held::bytes).sum();
     long limit = Math.min(capacityBytes, held + spareBytes()) - slackBytes;
-    for (Iterator<Held> next = inOrderOfEviction(copies); next.hasNext() && held > limit; ) {
+    Iterator<Held> next = inOrderOfEviction(copies);
+    for (; next.hasNext() && (held > limit || surplus > 0); surplus--) {
       Held copy = next.next();
       delete(copy.file);
       held -= copy.bytes;

@@ -1,5 +1,8 @@
 package dev.deltaforge.store.cache;
 
+import java.nio.file.Files;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -28,6 +31,7 @@ final class CachedCopy {
 
   private final Path path;
   private final FileChannel channel;
+  private final Optional<Object> inode;
   private final Map<Long, Integer> soundLengths = new ConcurrentHashMap<>();
 
   CachedCopy(Path path) throws IOException {
@@ -37,6 +41,20 @@ final class CachedCopy {
             path,
             Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    inode = inodeAt(path);
+  }
+
+  /** Returns whether its file has lost its name, and so takes room that no trim can count. */
+  boolean isDeleted() {
+    return inode.isEmpty() || !inode.equals(inodeAt(path));
+  }
+
+  private static Optional<Object> inodeAt(Path path) {
+    try {
+      return Optional.ofNullable(Files.readAttributes(path, BasicFileAttributes.class).fileKey());
+    } catch (IOException gone) {
+      return Optional.empty();
+    }
   }
 
   /** Returns about how much of the disk the copy at {@code path} takes. */

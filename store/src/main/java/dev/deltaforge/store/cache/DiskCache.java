@@ -1,5 +1,7 @@
 package dev.deltaforge.store.cache;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Folders;
@@ -21,6 +23,9 @@ import java.util.Optional;
 public record DiskCache(Optional<Path> chosenFolder, long capacityBytes) {
   private static final long PREFETCH_BYTES = Runtime.getRuntime().maxMemory() / 32;
   private static final Duration PREFETCH_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A process's runs and reads share their open copies, and what they count towards a trim. */
+  private static final Map<DiskCache, CacheFolder> FOLDERS = new ConcurrentHashMap<>();
 
   public static DiskCache fromEnvironment() {
     String mib = System.getenv().getOrDefault("DELTAFORGE_CACHE_MIB", "8192");
@@ -44,7 +49,7 @@ public record DiskCache(Optional<Path> chosenFolder, long capacityBytes) {
     if (chosenFolder.isEmpty() && !storage.location().contains("://")) {
       return storage;
     }
-    CacheFolder folder = new CacheFolder(folder(), capacityBytes, chosenFolder.isEmpty());
+    CacheFolder folder = FOLDERS.computeIfAbsent(this, it -> new CacheFolder(folder(), capacityBytes, chosenFolder.isEmpty()));
     FileIO files = new PrefetchedFiles(storage, PREFETCH_BYTES, PREFETCH_TIMEOUT);
     return new CachedFiles(files, storeId, folder, DiskCache::isWrittenByRuns);
   }

@@ -1,5 +1,6 @@
 package dev.deltaforge.store.io;
 
+import dev.deltaforge.errors.NoRoom;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
@@ -47,11 +48,11 @@ final class LocalFiles {
             cause);
   }
 
-  /** The start script has the system's messages in English. Of a failed sync Java gives none. */
+  /** Of a failed sync Java does not give the system's message. */
   private static boolean isFull(Path path, IOException cause) {
     return cause instanceof SyncFailedException
         ? path.getParent().toFile().getUsableSpace() < NEARLY_FULL_BYTES
-        : String.valueOf(cause.getMessage()).matches(".*(No space left|quota exceeded).*");
+        : NoRoom.explains(cause);
   }
 
   /** A file being written. It has no buffer: writers bring whole chunks. */

@@ -1,5 +1,6 @@
 package dev.deltaforge.store.cache;
 
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.abort;
@@ -293,6 +294,45 @@ class CachedFilesTest {
     assertThat(remote.opened).isEmpty();
     assertThat(read(files, "file1", 0, CONTENT.length)).isEqualTo(CONTENT);
     assertThat(remote.opened).hasSize(1);
+  }
+
+  @Test
+  void smallCopiesAreLimitedInNumber() throws IOException {
+    CacheFolder small = new CacheFolder(cache, 64 * MIB);
+    for (int i = 0; i < 3000; i++) {
+      small.put(small.copy("file" + i), 0, CONTENT, 0, 100);
+    }
+
+    assertThat(copies().size()).isBetween(512, 1024);
+    assertThat(small.heldBytes("file2999")).isPositive();
+  }
+
+  @Test
+  void aSmallCopyCountsAsAWholeBlock() throws IOException {
+    CacheFolder small = new CacheFolder(cache, MIB);
+    for (int i = 0; i < 600; i++) {
+      small.put(small.copy("file" + i), 0, CONTENT, 0, 100);
+    }
+
+    assertThat(copies().size()).isBetween(128, MIB / 4096);
+  }
+
+  @Test
+  @Timeout(60)
+  void anIdleProcessClosesTheCopiesThatAnotherDeletedOrReplaced() throws Exception {
+    CacheFolder idle = new CacheFolder(cache, 100 * MIB);
+    CachedCopy kept = idle.copy("kept");
+    List<CachedCopy> gone = List.of(idle.copy("deleted"), idle.copy("replaced"));
+    CacheFolder other = new CacheFolder(cache, 100 * MIB);
+
+    other.drop("deleted");
+    other.drop("replaced");
+    other.copy("replaced");
+
+    while (gone.stream().anyMatch(CachedCopy::isOpen)) {
+      Thread.sleep(20);
+    }
+    assertThat(kept.isOpen()).isTrue();
   }
 
   @Test
