@@ -341,7 +341,7 @@ public final class Engine {
       return report;
     } catch (DeltaForgeException e) {
       failedAfter = head.number();
-      if ((e.code().isLasting() && attempt.hasAll) || e instanceof DiskFullException) {
+      if ((e.code().isLasting() && attempt.hasAll) || e instanceof DiskFullException || (e.code() == ErrorCode.UNAVAILABLE && next.isMostlyWaste())) {
         // Each repeat would leave more files beside the checkpoints.
         next.giveUp();
       }

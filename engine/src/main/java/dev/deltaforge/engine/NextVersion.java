@@ -1,5 +1,6 @@
 package dev.deltaforge.engine;
 
+import dev.deltaforge.engine.slice.SliceSizes;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.compaction.Compactor;
@@ -102,6 +103,10 @@ public final class NextVersion implements AutoCloseable {
     claimed = true;
     Optional.ofNullable(compacting).ifPresent(Compactor::abandon);
     return this;
+  }
+
+  boolean isMostlyWaste() {
+    return draft.isMostlyWaste();
   }
 
   void giveUp() {
@@ -216,12 +221,21 @@ public final class NextVersion implements AutoCloseable {
   private RunResult run(Start start) {
     refuseIf(start.has(Batch.Kind.ROLLBACK), "a rollback is pending");
     refuseIf(!start.keepsAnswers() && start.hasCostlyMaps(), "the job has a costly map");
-    if (SlicedRun.isNeeded(start)) {
-      SlicedRun slices = new SlicedRun(start, draft, state());
-      RunResult result = slices.compute();
-      lastStart = slices.lastStart();
-      return result;
+    if (!SlicedRun.isPossible(start)) {
+      return inOnePiece(start);
     }
+    SliceSizes sizes = SlicedRun.sizesFor(start);
+    return sizes.search(
+        () -> inOnePiece(start),
+        bytes -> {
+          SlicedRun slices = new SlicedRun(start, draft, state(), bytes);
+          RunResult result = slices.compute(bytes < sizes.firstBytes() ? bytes : Long.MAX_VALUE);
+          lastStart = slices.lastStart();
+          return result;
+        });
+  }
+
+  private static RunResult inOnePiece(Start start) {
     return start
         .run()
         .compute(

@@ -1,5 +1,7 @@
 package dev.deltaforge.store;
 
+import java.util.ArrayList;
+import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.clean.ReservedSpace;
@@ -87,17 +89,26 @@ record Backup(
             .filter(
                 name -> name.matches("(\\.new|logs)-.*") && !installed.equals(Optional.of(name)))
             .toList());
-    FolderCopier copier =
-        makeFolders(installed.map(home -> fenceEarlierCopy()), /* ownsTarget= */ false);
-    return copyAtRest(copier).orElseGet(() -> copyPinned(copier));
+    List<String> fences = new ArrayList<>();
+    try {
+      FolderCopier copier =
+          makeFolders(installed.map(home -> fenceEarlierCopy(fences)), /* ownsTarget= */ false);
+      return copyAtRest(copier).orElseGet(() -> copyPinned(copier));
+    } catch (DiskFullException e) {
+      // Only clean-up can make the room for another try. But replaced logs must never clean up.
+      if (!copy.mayHaveReplaced()) {
+        target.delete(fences);
+      }
+      throw e;
+    }
   }
 
   /** Keeps clean-up away from the store in the target, and returns the files that it needs. */
-  private Set<String> fenceEarlierCopy() {
+  private Set<String> fenceEarlierCopy(List<String> fences) {
     StoreLogs earlier = StoreLogs.open(target);
     try (BatchLog unused = earlier.batches()) {
       Store restored = new Store(target, earlier, clock);
-      new RestoreFence(restored).raise();
+      fences.addAll(new RestoreFence(restored).raise());
       return restored.inventory().files();
     }
   }

@@ -179,6 +179,11 @@ public final class Branch implements AutoCloseable {
     return folders.mayBeNamed();
   }
 
+  /** See {@link Draft#isMostlyWaste}. */
+  public boolean isMostlyWaste() {
+    return Checkpoints.areOutweighedIn(folders);
+  }
+
   /** Has {@link #close} end the lease even if the branch has checkpoints, and deletes those. */
   public void giveUp() {
     isGivenUp = true;

@@ -1,5 +1,10 @@
 package dev.deltaforge.store;
 
+import java.util.stream.Collectors;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.store.io.FileStatus;
+import java.util.HashMap;
+import java.util.Map;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.Draft.DraftFolders;
 import dev.deltaforge.store.io.Storage;
@@ -39,6 +44,42 @@ public final class Checkpoints {
     this.manifests = manifests;
     this.limits = limits;
     last = origin;
+  }
+
+  /**
+   * Returns whether most of a shared draft's bytes came after its last checkpoint. Nobody can tell
+   * a failed try's files from those that a rival is about to commit, so they go only with the whole
+   * draft. By now, to repeat its slices costs less than the failures have.
+   */
+  static boolean areOutweighedIn(DraftFolders folders) {
+    if (!folders.isShared() || folders.mayBeNamed()) {
+      return false;
+    }
+    Storage storage = folders.storage();
+    Map<String, FileStatus> files = new HashMap<>();
+    try {
+      for (String folder : List.of(folders.input(), folders.state())) {
+        for (String name : storage.list(folder)) {
+          String path = folder + "/" + name;
+          storage.status(path).ifPresent(status -> files.put(path, status));
+        }
+      }
+    } catch (DeltaForgeException e) {
+      // A storage that is away gets no more files either.
+      return false;
+    }
+    long savedAt =
+        files.keySet().stream()
+            .filter(path -> path.contains("/" + PREFIX))
+            .mapToLong(path -> files.get(path).modifiedNanos())
+            .max()
+            .orElse(Long.MIN_VALUE);
+    Map<Boolean, Long> bytesByLateness =
+        files.values().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    it -> it.modifiedNanos() > savedAt, Collectors.summingLong(FileStatus::bytes)));
+    return bytesByLateness.get(true) > bytesByLateness.get(false);
   }
 
   public List<String> names() {

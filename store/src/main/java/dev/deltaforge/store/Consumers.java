@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.store.clean.ReservedSpace;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
@@ -128,7 +129,7 @@ public final class Consumers {
         };
     Registry after =
         seen == Revisions.NONE_SEEN
-            ? commit(check, it -> stepped(name, it, change.apply(it)))
+            ? commitOnAnyDisk(check, it -> stepped(name, it, change.apply(it)))
             : request(keyOf(name), seen, check, change);
     return statusOf(name, after.consumers().get(name));
   }
@@ -204,7 +205,12 @@ public final class Consumers {
           }
           return registry;
         };
-    return refusingForGood(key, seen, () -> commit(check, ifAdmitted));
+    return refusingForGood(key, seen, () -> commitOnAnyDisk(check, ifAdmitted));
+  }
+
+  /** The versions that a consumer is about to let go of may be what has filled the disk. */
+  private Registry commitOnAnyDisk(Consumer<RetentionState> check, UnaryOperator<Registry> change) {
+    return new ReservedSpace(store.storage()).borrowIfNeeded(() -> commit(check, change));
   }
 
   private Registry commit(Consumer<RetentionState> check, UnaryOperator<Registry> change) {

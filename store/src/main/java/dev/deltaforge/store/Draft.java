@@ -93,6 +93,11 @@ public final class Draft implements AutoCloseable {
     return new Checkpoints(folders, versions.manifests(), limits, origin());
   }
 
+  /** Returns whether failed tries have left more bytes than all its saved slices have. */
+  public boolean isMostlyWaste() {
+    return Checkpoints.areOutweighedIn(folders);
+  }
+
   /** Deletes the files of a draft that has {@link Checkpoints}, which closing it does not. */
   public void giveUp() {
     folders.giveUp();

@@ -148,9 +148,7 @@ public final class OpenDrafts {
   /** The markers stay until the version is published, since the writer may yet wake up. */
   int abandon(String name) {
     String folder = inputFolder(name);
-    if (!markUnopposed(name, ABANDONED, SEALED)
-        // The clean-up after a version deletes its markers, so a missing one proves nothing then.
-        || logs.versions().has(Folders.numberIn(folder))) {
+    if (!markUnopposed(name, ABANDONED, SEALED) || mayHaveLostMarkers(name)) {
       return 0;
     }
     List<String> garbage = new ArrayList<>();
@@ -159,6 +157,15 @@ public final class OpenDrafts {
     storage.status(stateFolder(name)).ifPresent(it -> garbage.add(stateFolder(name)));
     storage.delete(garbage);
     return garbage.size();
+  }
+
+  /**
+   * The clean-up after a version deletes its drafts' markers, so a missing one proves nothing then.
+   * But it spares a branch while that has its lease, and an ended lease never comes back.
+   */
+  private boolean mayHaveLostMarkers(String name) {
+    return logs.versions().has(Folders.numberIn(name))
+        && !logs.retentionState().get().branches().containsKey(Folders.randomPartOf(name));
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import java.util.ArrayList;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.CleanUp;
@@ -46,9 +47,15 @@ public record RestoreFence(Store restored) {
     return restored.storage().list(Folders.LOGS).stream().anyMatch(it -> it.startsWith(prefix));
   }
 
-  /** Keeps out every later clean-up by these logs, and throws if an earlier one may yet delete. */
-  void raise() {
-    restored.storage().putIfAbsent(fence(), new byte[0]);
+  /**
+   * Keeps out every later clean-up by these logs, and throws if an earlier one may yet delete.
+   * Returns the markers of this try and of those that it takes over from, but of no later one.
+   */
+  List<String> raise() {
+    List<String> markers = new ArrayList<>(markers());
+    String own = fence() + "-" + UUID.randomUUID();
+    markers.add(own);
+    restored.storage().putIfAbsent(own, new byte[0]);
     if (restored.storage().confirm(() -> hasMarker(KEPT))) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
@@ -61,6 +68,7 @@ public record RestoreFence(Store restored) {
           "A clean-up of %s may yet delete files, so none were copied. Restore to another prefix."
               .formatted(restored.storage().location()));
     }
+    return markers;
   }
 
   /** Runs a clean-up, unless a restore has begun to replace these logs. */
@@ -90,7 +98,12 @@ public record RestoreFence(Store restored) {
   }
 
   private boolean isRaised() {
-    return restored.storage().size(fence()).isPresent();
+    return !markers().isEmpty();
+  }
+
+  private List<String> markers() {
+    String prefix = fence();
+    return restored.storage().list("").stream().filter(name -> name.startsWith(prefix)).toList();
   }
 
   /** The logs that take the place of these have another identity. */

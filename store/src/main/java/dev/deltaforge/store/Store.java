@@ -553,6 +553,11 @@ public final class Store implements AutoCloseable {
         .map(folders -> new Draft(folders, logs.versions(), limits, base, null));
   }
 
+  /** Returns whether a write by this release would shut an earlier one out of the store. */
+  public boolean hasEarlierFormat() {
+    return logs.hasEarlierFormat();
+  }
+
   /** Returns the way to free the drafts of runs that were killed. */
   public OpenDrafts openDrafts() {
     return drafts;

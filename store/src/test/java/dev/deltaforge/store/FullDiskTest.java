@@ -1,5 +1,8 @@
 package dev.deltaforge.store;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import java.util.Optional;
 import static dev.deltaforge.store.Fixtures.advance;
 import static dev.deltaforge.store.Fixtures.submit;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -120,6 +123,60 @@ class FullDiskTest {
     store.clean(1);
     assertThat(folder.resolve("ids")).isNotEmptyDirectory();
     assertThat(submit(store, "more0").duplicate()).isTrue();
+  }
+
+  @Test
+  void aConsumerLetsGoOfAFullDiskEvenAfterACleanUpThatFreedNothing() throws IOException {
+    store.consumers().save("mirror", 1, store.version(1).id(), null);
+    store.clean(3);
+    long most = bytes();
+    Storage real = new LocalStorage(folder);
+    Store full =
+        Store.open(
+            Intercepted.storage(
+                (proxy, method, arguments) -> {
+                  if (method.getName().equals("folders")) {
+                    return Optional.of(proxy);
+                  } else if (method.getName().matches("putIfAbsent|replace")
+                      && bytes() + ((byte[]) arguments[1]).length > most) {
+                    throw new DiskFullException("Cannot write.", null);
+                  }
+                  return method.invoke(real, arguments);
+                }));
+    assertThat(full.clean(1).oldestKept()).isEqualTo(1);
+    Files.write(folder.resolve("what producers send"), new byte[(int) (most - bytes())]);
+
+    assertThatCode(() -> full.consumers().save("mirror", 3, store.head().id(), null))
+        .doesNotThrowAnyException();
+    Files.write(folder.resolve("and send"), new byte[(int) (most - bytes())]);
+
+    assertThat(full.clean(1).oldestKept()).isEqualTo(3);
+  }
+
+  @Test
+  void aRepeatedRestoreThatFillsTheDiskLetsCleanUpIn(@TempDir Path other) {
+    store.backupTo(new LocalStorage(other.resolve("backup"))).make();
+    Store backup = Store.open(new LocalStorage(other.resolve("backup")));
+    Path target = other.resolve("restored");
+    backup.restoreTo(new LocalStorage(target), backup, copy -> {});
+
+    assertThatThrownBy(
+            () ->
+                backup.restoreTo(
+                    new LocalStorage(target),
+                    backup,
+                    copy -> {
+                      throw new DiskFullException("Cannot write.", null);
+                    }))
+        .isInstanceOf(DiskFullException.class);
+
+    assertThat(Store.open(new LocalStorage(target)).clean(1).oldestKept()).isEqualTo(3);
+  }
+
+  private long bytes() throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      return all.filter(Files::isRegularFile).mapToLong(file -> file.toFile().length()).sum();
+    }
   }
 
   /** Opens the store on a disk that holds no more files and folders than it has now. */

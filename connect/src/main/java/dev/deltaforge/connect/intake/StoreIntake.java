@@ -271,19 +271,17 @@ final class StoreIntake implements Intake, AutoCloseable {
       accept(batch, kind, batch.files());
       return;
     }
-    Path spool = Files.createTempFile("deltaforge-source-", ".jsonl");
-    try {
-      try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(spool), 1 << 16)) {
+    SpooledLines spool = new SpooledLines();
+    try (spool) {
+      try (OutputStream out = spool.output()) {
         batch.lines().writeTo(out);
       }
-      accept(batch, kind, List.of(new LocalFile(spool.toString())));
+      accept(batch, kind, List.of(spool));
     } catch (DeltaForgeException e) {
       String records =
           "the records from %s to %s"
               .formatted(new TreeMap<>(position()), new TreeMap<>(batch.position()));
-      throw e.reworded(e.getMessage().replace(spool.toString(), records));
-    } finally {
-      Files.deleteIfExists(spool);
+      throw e.reworded(e.getMessage().replace(spool.name(), records));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.input;
 
+import java.util.List;
 import java.io.Serializable;
 
 /**
@@ -9,17 +10,18 @@ import java.io.Serializable;
  * @param from the first of the slice's shares
  * @param until the one after its last
  * @param bytesEach about how large a share is
+ * @param smallInputs those whose records are all in the first share
  */
-public record MapShare(int from, int until, int count, long bytesEach) implements Serializable {
+public record MapShare(int from, int until, int count, long bytesEach, List<String> smallInputs) implements Serializable {
   /** For a slice that only changes the kept records. */
-  public static final MapShare NOTHING = new MapShare(0, 0, 1, 0);
+  public static final MapShare NOTHING = new MapShare(0, 0, 1, 0, List.of());
 
   /** So many neighbours stay together, since their bodies lie side by side. */
   private static final int NEIGHBOURS = 64;
 
   /** Returns whether it has the record at this place in a partition. */
-  public boolean includes(int partition, long place) {
-    long share = (partition + place / NEIGHBOURS) % count;
+  public boolean includes(String input, int partition, long place) {
+    long share = smallInputs.contains(input) ? 0 : (partition + place / NEIGHBOURS) % count;
     return from <= share && share < until;
   }
 

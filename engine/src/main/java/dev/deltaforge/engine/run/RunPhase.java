@@ -82,7 +82,11 @@ public interface RunPhase {
     }
 
     public boolean hasCostlyMaps() {
-      return !CostlyVersions.mapsOf(job().graph()).isEmpty();
+      return hasCostlyMaps(job());
+    }
+
+    public static boolean hasCostlyMaps(JobCode job) {
+      return !CostlyVersions.mapsOf(job.graph()).isEmpty();
     }
 
     public boolean has(Batch.Kind kind) {

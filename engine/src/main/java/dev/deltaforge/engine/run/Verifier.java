@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.engine.slice.Rerun;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.scan.VersionScan;
@@ -91,10 +92,7 @@ public record Verifier(Store store, Run run, Phases phases) {
   }
 
   private Verification verify(Version version, State state) {
-    State expected =
-        run.compute(
-                state, PendingInput.of(List.of()), ModeChoice.full("verify"), Destination.NOWHERE)
-            .state();
+    State expected = new Rerun(run, state).compute();
     List<Verification.Comparison> tables =
         version.tables().stream().map(table -> compare(table, state, expected)).toList();
     List<String> damage = allDamage(version, state);

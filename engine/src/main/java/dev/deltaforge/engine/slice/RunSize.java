@@ -21,15 +21,19 @@ public final class RunSize {
     this.runner = runner;
   }
 
+  /** Returns how many bytes the scratch disks alone allow. */
+  long bytesForScratch() {
+    long least = limits.runBytes(runner.cores()) / MOST_SHRINKING + 1;
+    return Math.max(runner.scratchBytes() / SCRATCH_PER_BYTE, least);
+  }
+
   public boolean fits(long rawBytes) {
     return rawBytes <= limits.runBytesPerCore() / MOST_SHRINKING || rawBytes <= bytes();
   }
 
   long bytes() {
     if (bytes == 0) {
-      long most = limits.runBytes(runner.cores());
-      long room = runner.scratchBytes() / SCRATCH_PER_BYTE;
-      bytes = Math.min(most, Math.max(room, most / MOST_SHRINKING + 1));
+      bytes = Math.min(limits.runBytes(runner.cores()), bytesForScratch());
     }
     return bytes;
   }

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SlicedRun {
   private static final Logger LOG = LoggerFactory.getLogger(SlicedRun.class);
-  private static final ModeChoice LATER = new ModeChoice(Mode.INCREMENTAL, "much is pending");
+  static final ModeChoice LATER = new ModeChoice(Mode.INCREMENTAL, "much is pending");
 
   private final Start start;
   private final Draft draft;
@@ -52,39 +52,58 @@ public final class SlicedRun {
   /** Those of the slice under way. */
   private DeferredRecords deferred;
 
-  /** What a checkpoint notes besides its state. */
-  record Summary(Prelude slices, DeferredRecords deferred) {}
+  /**
+   * What a checkpoint notes besides its state.
+   *
+   * @param smallInputs those that the first share has mapped wholly
+   */
+  record Summary(Prelude slices, DeferredRecords deferred, List<String> smallInputs) {
+    Summary {
+      smallInputs = smallInputs == null ? List.of() : smallInputs;
+    }
+  }
 
   /** What a slice does, and where it leads. */
   private record Slice(
       List<Batch> batches, Optional<MapShare> share, ModeChoice choice, Position end) {}
 
   /** {@code origin} is the draft's state from before any phase. */
-  public SlicedRun(Start start, Draft draft, State origin) {
+  public SlicedRun(Start start, Draft draft, State origin, long sliceBytes) {
     this.start = start;
     this.draft = draft;
     this.origin = origin;
     checkpoints = draft.checkpoints();
     pieces = new Pieces(start.batches(), identityOf(start));
-    sliceBytes = sizeOf(start).bytes();
+    this.sliceBytes = sliceBytes;
   }
 
   /** The answers of a costly map would be lost with a checkpoint, so its job has no slices. */
-  public static boolean isNeeded(Start start) {
-    long pending = start.batches().stream().mapToLong(Batch::recordBytes).sum();
-    return !sizeOf(start).fits(pending + (start.choice().isFull() ? keptBytes(start) : 0))
-        && !start.choice().jobChanged()
-        && !start.hasCostlyMaps();
+  public static boolean isPossible(Start start) {
+    return !start.choice().jobChanged() && !start.hasCostlyMaps();
   }
 
-  /** Returns the result of the whole run. */
-  public RunResult compute() {
+  /** Returns the sizes with which to try a run. */
+  public static SliceSizes sizesFor(Start start) {
+    boolean isFull = start.choice().isFull();
+    long pending = start.batches().stream().mapToLong(Batch::recordBytes).sum();
+    long whole = pending + (isFull ? keptBytes(start) : 0);
+    RunSize size = new RunSize(start.store(), start.run().runner());
+    return new SliceSizes(whole, size.fits(whole) ? whole : size.bytes(), isFull);
+  }
+
+  /**
+   * Returns the result of the whole run.
+   *
+   * @param mostShareBytes a checkpoint with larger shares still to map is of no use
+   */
+  public RunResult compute(long mostShareBytes) {
     while (true) {
       List<Position> saved =
           checkpoints.names().stream()
               .flatMap(it -> Position.named(it, pieces).stream())
               // Only a slice that runs has a result.
               .filter(it -> !isEnd(it))
+              .filter(it -> it.mapped() == it.shares() || bytesAt(it) / it.shares() <= mostShareBytes)
               .toList();
       Position first = saved.stream().max(Position.BY_PROGRESS).orElse(Position.START);
       try {
@@ -118,7 +137,7 @@ public final class SlicedRun {
     position = first;
     reached =
         first.equals(Position.START)
-            ? new Saved<>(start.state(), new Summary(Prelude.NONE, DeferredRecords.NONE))
+            ? new Saved<>(start.state(), new Summary(Prelude.NONE, DeferredRecords.NONE, List.of()))
             : checkpoints.read(first.nameIn(pieces), Summary.class);
     while (true) {
       Slice slice = next(sliceBytes);
@@ -139,16 +158,18 @@ public final class SlicedRun {
         ModeChoice whole = start.choice().isOpen() ? LATER : start.choice();
         return result.afterSlices(reached.summary().slices, whole.mode(), whole.reason());
       }
-      save(result, slice.end);
+      save(result, slice);
     }
   }
 
-  private void save(RunResult result, Position end) {
+  private void save(RunResult result, Slice slice) {
+    Position end = slice.end;
+    List<String> small = slice.share.map(MapShare::smallInputs).orElse(List.of());
     RunResult compacted =
         result.withOverdueCompactions(start.run().compactor(), lastStart(), start.destination());
     position = end;
     Prelude slices = result.addedTo(reached.summary().slices);
-    reached = new Saved<>(compacted.state(), new Summary(slices, deferred));
+    reached = new Saved<>(compacted.state(), new Summary(slices, deferred, small));
     checkpoints.save(end.nameIn(pieces), reached);
     LOG.info("Slice {} of version {} is saved.", slices.stages().size(), draft.number());
   }
@@ -156,11 +177,15 @@ public final class SlicedRun {
   private Slice next(long mostBytes) {
     ModeChoice choice = position.mapped() == 0 && start.choice().isFull() ? start.choice() : LATER;
     if (isMapping()) {
-      long bytes = keptBytes(start) + pieces.bytesBefore(position.pieces());
+      long bytes = bytesAt(position);
       int count =
           position.shares() > 0 ? position.shares() : Math.toIntExact(bytes / sliceBytes + 1);
       int until = mostBytes > sliceBytes ? count : position.mapped() + 1;
-      MapShare share = new MapShare(position.mapped(), until, count, bytes / count + 1);
+      List<String> small =
+          position.mapped() > 0
+              ? reached.summary().smallInputs
+              : SmallInputs.in(reached.state(), start.job(), count, sliceBytes);
+      MapShare share = new MapShare(position.mapped(), until, count, bytes / count + 1, small);
       return new Slice(
           List.of(), Optional.of(share), choice, new Position(position.pieces(), until, count));
     }
@@ -229,7 +254,7 @@ public final class SlicedRun {
     return CostModel.inputBytesIn(start.state());
   }
 
-  private static RunSize sizeOf(Start start) {
-    return new RunSize(start.store(), start.run().runner());
+  private long bytesAt(Position at) {
+    return keptBytes(start) + pieces.bytesBefore(at.pieces());
   }
 }

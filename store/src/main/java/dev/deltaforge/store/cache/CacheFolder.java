@@ -78,7 +78,7 @@ public final class CacheFolder {
   private final long capacityBytes;
 
   /** The room that a trim leaves, and so how much is written before the next. */
-  private final long slackBytes;
+  private volatile long slackBytes;
 
   private final AtomicLong bytesSinceTrim;
   private final AtomicBoolean warned = new AtomicBoolean();
@@ -277,6 +277,7 @@ public final class CacheFolder {
 
   private void trim(List<Held> copies, long mostToKeep) throws IOException {
     closeDeleted();
+    slackBytes = Math.min(capacityBytes, folder.toFile().getTotalSpace()) / SLACK_SHARE;
     long most = mostCopies();
     copiesUntilTrim.set(most / SLACK_SHARE);
     long surplus = copies.size() - Math.min(mostToKeep, most - most / SLACK_SHARE);

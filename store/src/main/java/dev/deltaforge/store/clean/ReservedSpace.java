@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 public record ReservedSpace(Storage storage) {
   private static final String PATH = Folders.LOGS + "/reserve";
   private static final int BYTES = 256 << 10;
+  private static final int STEPS = 16;
 
   /** A DataNode takes no file unless a whole block fits, and the smallest has 1 MiB. */
   private static final int BYTES_ON_HDFS = 4 << 20;
@@ -27,23 +28,56 @@ public record ReservedSpace(Storage storage) {
     try {
       result = work.get();
     } catch (DiskFullException e) {
-      storage.delete(INODES);
-      storage.delete(List.of(PATH));
-      result = work.get();
+      return spend(work);
     }
     refill();
     return result;
   }
 
-  /** Makes what is missing of the reserve, as far as there is room. */
-  public void refill() {
-    // A bucket does not fill up.
-    storage.folders().ifPresent(ReservedSpace::refill);
+  /**
+   * As {@link #spendIfNeeded}, for a commit that frees nothing itself, but may let clean-up do so.
+   * Half of the reserve is left for that.
+   */
+  public <T> T borrowIfNeeded(Supplier<T> commit) {
+    try {
+      return commit.get();
+    } catch (DiskFullException e) {
+      if (storage.size(PATH).orElse(0) < wantedBytes(storage) / 2) {
+        throw e;
+      }
+      return spend(commit);
+    }
   }
 
-  private static void refill(FolderStorage storage) {
+  /** What the work leaves of the reserve is taken back, or the next uploads would get it. */
+  private <T> T spend(Supplier<T> work) {
+    storage.delete(INODES);
+    storage.delete(List.of(PATH));
+    T result = work.get();
+    int whole = wantedBytes(storage);
+    int bytes = whole;
+    while (!refill(bytes) && bytes > whole / STEPS) {
+      bytes -= whole / STEPS;
+    }
+    return result;
+  }
+
+  private static int wantedBytes(Storage storage) {
+    return storage.location().startsWith("hdfs://") ? BYTES_ON_HDFS : BYTES;
+  }
+
+  /** Makes what is missing of the reserve, as far as there is room. */
+  public void refill() {
+    refill(wantedBytes(storage));
+  }
+
+  /** Returns false if so much does not fit. A bucket does not fill up, and needs none. */
+  private boolean refill(int wanted) {
+    return storage.folders().map(folders -> refill(folders, wanted)).orElse(true);
+  }
+
+  private static boolean refill(FolderStorage storage, int wanted) {
     try {
-      int wanted = storage.location().startsWith("hdfs://") ? BYTES_ON_HDFS : BYTES;
       OptionalLong size = storage.size(PATH);
       if (size.orElse(0) < wanted) {
         // Zeros would take no room on a file system that compresses.
@@ -60,6 +94,8 @@ public record ReservedSpace(Storage storage) {
       }
     } catch (DeltaForgeException e) {
       // The work is done, and the next clean-up tries again. HDFS frees room only a little later.
+      return !(e instanceof DiskFullException);
     }
+    return true;
   }
 }

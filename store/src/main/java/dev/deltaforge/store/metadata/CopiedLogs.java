@@ -44,6 +44,8 @@ public final class CopiedLogs {
   /** The home that is not in use, or null if the target has no late requests. */
   private String otherHome;
 
+  private boolean mayHaveReplaced;
+
   /** Where each log began in the last update. */
   private final Map<String, Long> firstSlots = new TreeMap<>();
 
@@ -179,8 +181,14 @@ public final class CopiedLogs {
   /** Puts them in the place of an earlier copy's logs. */
   public void replaceInstalled(Instant now) {
     seal(now);
+    mayHaveReplaced = true;
     logs.replace(home);
     deleteOtherHome();
+  }
+
+  /** Returns false if the target surely has its earlier logs. */
+  public boolean mayHaveReplaced() {
+    return mayHaveReplaced;
   }
 
   private void deleteOtherHome() {

@@ -35,8 +35,6 @@ class BoundedRunsTest {
           pipeline.output(
               "words", Scoring.words(pipeline).filter(BoundedRunsTest::isSound), "note", "word");
   private static final Limits TWO_BATCHES = new Limits(1000, 2, 1 << 30, 1000, 4096);
-  private static final AtomicInteger WORDS_OF_THE_WORKFLOW = new AtomicInteger();
-  private static final AtomicInteger MOST_WORDS_OF_A_WORKFLOW = new AtomicInteger();
 
   @TempDir Path folder;
   private Store store;
@@ -99,17 +97,21 @@ class BoundedRunsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "verify is not sliced", withExceptions = AssertionError.class)
   void verifyTakesNoMoreThanItsWorkersHaveRoomToShuffle() {
     store = Drivers.newStore(folder, 7, new Limits(1000, 1000, 100_000, 1000, 4096));
-    driver = new JobDriver(WORDS, store, new Cramped(new ThreadRunner(store.storage(), 1), 10_000));
+    AtomicInteger words = new AtomicInteger();
+    AtomicInteger mostWords = new AtomicInteger();
+    Job counting =
+        pipeline -> pipeline.output("words", Scoring.words(pipeline).filter(it -> mostWords.accumulateAndGet(words.incrementAndGet(), Math::max) > 0), "note", "word");
+    Runner threads = new BeforeEachWorkflow(new ThreadRunner(store.storage(), 1), () -> words.set(0));
+    driver = new JobDriver(counting, store, new Cramped(threads, 10_000));
     submit(IntStream.range(0, 20).mapToObj(i -> "x".repeat(1000 + i)).toArray(String[]::new));
     long version = driver.run().version();
-    MOST_WORDS_OF_A_WORKFLOW.set(0);
+    mostWords.set(0);
 
-    driver.engine().verify(driver.job(), version);
+    assertThat(driver.engine().verify(driver.job(), version).ok()).isTrue();
 
-    assertThat(MOST_WORDS_OF_A_WORKFLOW).hasValueBetween(1, 10);
+    assertThat(mostWords).hasValueBetween(1, 10);
   }
 
   private record Cramped(Runner runner, long scratchBytes) implements Runner {
@@ -120,7 +122,6 @@ class BoundedRunsTest {
 
     @Override
     public Workflow open(JobCode job, int shards) {
-      WORDS_OF_THE_WORKFLOW.set(0);
       return runner.open(job, shards);
     }
 
@@ -160,7 +161,6 @@ class BoundedRunsTest {
   }
 
   static boolean isSound(Scoring.Word word) {
-    MOST_WORDS_OF_A_WORKFLOW.accumulateAndGet(WORDS_OF_THE_WORKFLOW.incrementAndGet(), Math::max);
     if (word.word().equals("poison")) {
       throw new IllegalArgumentException("poison");
     }

@@ -229,6 +229,26 @@ class SlicedRunsTest {
   }
 
   @Test
+  void aBuildThatFillsTheDiskFreesItAtOnceThoughTheOldJobHasPublished() throws IOException {
+    driver.submit("notes", notes("old", NOTES));
+    driver.run();
+    List<Path> published = files();
+    killAfter(3, this::cutOverWithPending);
+    List<Path> ofTheBuild = new ArrayList<>(files());
+    ofTheBuild.removeAll(published);
+    driver.submit("notes", List.of(note(1, "meanwhile")));
+    driver.run();
+    beforeSlice =
+        () -> {
+          throw new DiskFullException("No room.", null);
+        };
+
+    assertThatThrownBy(this::cutOverWithPending).isInstanceOf(DiskFullException.class);
+
+    assertThat(ofTheBuild).isNotEmpty().allMatch(file -> file.toFile().length() == 0);
+  }
+
+  @Test
   void aRollbackGoesOnFromItsLastSliceToo() throws IOException {
     for (String word : List.of("old", "new")) {
       driver.submit("notes", notes(word, NOTES));

@@ -1,0 +1,83 @@
+package dev.deltaforge.engine.slice;
+
+import org.slf4j.LoggerFactory;
+import dev.deltaforge.errors.DiskFullException;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.engine.cost.CostModel;
+import dev.deltaforge.engine.run.RunPhase.Start;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.engine.input.MapShare;
+import dev.deltaforge.engine.input.PendingInput;
+import dev.deltaforge.engine.run.ModeChoice;
+import dev.deltaforge.engine.run.Run;
+import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.store.Branch;
+import dev.deltaforge.store.Draft;
+import java.util.List;
+
+/**
+ * Computes a state again from its kept input, for the digests alone. That writes nothing if it fits
+ * the scratch disks. Otherwise it goes in slices, whose files lie on a branch until it ends.
+ */
+public record Rerun(Run run, State state) {
+  private static final ModeChoice FULL = ModeChoice.full("verify");
+
+  /** Returns a state whose new files do not exist. */
+  public State compute() {
+    if (Start.hasCostlyMaps(run.job()) || run.store().hasEarlierFormat()) {
+      // A branch would shut the earlier release out of its store.
+      return inOnePiece();
+    }
+    long room = new RunSize(run.store(), run.runner()).bytesForScratch();
+    return new SliceSizes(CostModel.inputBytesIn(state), room, /* isFull= */ true)
+        .search(this::inOnePiece, this::inSlicesOf);
+  }
+
+  private State inOnePiece() {
+    return run.compute(state, PendingInput.of(List.of()), FULL, Destination.NOWHERE).state();
+  }
+
+  private State inSlicesOf(long sliceBytes) {
+    Branch branch;
+    try {
+      branch = run.store().branch();
+    } catch (DeltaForgeException e) {
+      return withoutWriting(e);
+    }
+    try (branch) {
+      Draft draft = branch.draft(branch.base());
+      return inSlicesOf(sliceBytes, new Destination(draft.inputFolder(), draft.stateFolder()), branch);
+    } catch (DiskFullException e) {
+      return withoutWriting(e);
+    }
+  }
+
+  private State inSlicesOf(long sliceBytes, Destination destination, Branch branch) {
+    long bytes = CostModel.inputBytesIn(state);
+    int count = Math.toIntExact(bytes / sliceBytes + 1);
+    List<String> small = SmallInputs.in(state, run.job(), count, sliceBytes);
+    State reached = state;
+    try {
+      for (int next = 0; next < count; next++) {
+        var share = new MapShare(next, next + 1, count, bytes / count + 1, small);
+        PendingInput pending = PendingInput.of(List.of()).mapping(share);
+        reached =
+            run.compute(reached, pending, next == 0 ? FULL : SlicedRun.LATER, destination)
+                .withOverdueCompactions(run.compactor(), reached, destination)
+                .state();
+      }
+      return reached;
+    } catch (DeltaForgeException e) {
+      // A file that went with a lost lease is no damage.
+      branch.checkHeld();
+      throw e;
+    }
+  }
+
+  /** The store may be read-only or full, and the work may fit after all. */
+  private State withoutWriting(DeltaForgeException cause) {
+    LoggerFactory.getLogger(Rerun.class)
+        .warn("The store cannot hold slices, so the check takes none. {}", cause.getMessage());
+    return inOnePiece();
+  }
+}
