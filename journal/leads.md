@@ -12,7 +12,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Seen: the runbook's way to an older version's quarantined records fails if the backup's newer job cannot process that version. No test shows that an explicit `--keep` overrides the hold on a restored store, though it does.
 - Read: an upgrade on a disk without free inodes can use up clean-up's reserve.
 - Read: only a later list deletes the lists in `refetch/`, and no backup copies them. A day's lists share a folder, which HDFS limits to a million names.
-- Read: `BundleSweep` runs outside the `RestoreFence`, so it may take an older version's declared files during a repeat. A repeat that fills the disk leaves the fence up, and `clean` then frees nothing.
 - Seen: `batches` counts a revisit as two lines if it precedes its fetch within the batch.
 - Read: an unconfirmed snapshot that races constant refetches gets 503 after 20 checks. That check is quadratic for a dump that changes most order values. Uploads with long zstd windows share no limit on native memory.
 - If a row's last reader changes an object that the row's producer emits again, later rows have the change. That breaks the rule against changing an argument.

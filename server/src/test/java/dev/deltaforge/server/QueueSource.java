@@ -1,5 +1,12 @@
 package dev.deltaforge.server;
 
+import java.util.Objects;
+import java.util.Arrays;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.OutputStream;
+import java.io.IOException;
+import java.io.File;
 import dev.deltaforge.connect.ConnectorConfig;
 import dev.deltaforge.connect.source.Source;
 import dev.deltaforge.connect.source.SourceBatch;
@@ -16,6 +23,9 @@ public final class QueueSource implements SourceProvider {
   /** Runs once, between a read of the queue and its batch's commit. */
   static final AtomicReference<Runnable> NEXT_BATCH = new AtomicReference<>(() -> {});
 
+  /** The temporary files in which a batch's lines could be found by name. */
+  static final List<Path> NAMED_COPIES = new CopyOnWriteArrayList<>();
+
   @Override
   public String prefix() {
     return "list:";
@@ -30,8 +40,24 @@ public final class QueueSource implements SourceProvider {
         byte[] line = Rig.document("only", TEXTS.get(i));
         NEXT_BATCH.getAndSet(() -> {}).run();
         intake.accept(
-            SourceBatch.ofLines(Map.of("offset", Integer.toString(i + 1)), out -> out.write(line)));
+            SourceBatch.ofLines(Map.of("offset", Integer.toString(i + 1)), out -> write(line, out)));
       }
     };
+  }
+
+  private static void write(byte[] line, OutputStream out) throws IOException {
+    out.write(line);
+    // Other tests' processes share the temporary folder, so only this one's open files count.
+    for (File descriptor : Objects.requireNonNullElse(new File("/proc/self/fd").listFiles(), new File[0])) {
+      try {
+        Path file = descriptor.toPath().toRealPath();
+        out.flush();
+        if (file.toString().contains("deltaforge-source-") && Arrays.equals(Files.readAllBytes(file), line)) {
+          NAMED_COPIES.add(file);
+        }
+      } catch (IOException hasNoName) {
+        // That is as it should be.
+      }
+    }
   }
 }

@@ -48,6 +48,7 @@ class SourceRaceTest extends ServerCase {
     assertThat(status.source().position()).isEqualTo(Map.of("offset", "2"));
     assertThat(other.run("auto").get("input_version").asLong()).isEqualTo(2);
     assertThat(words(other)).containsOnlyKeys("new");
+    assertThat(QueueSource.NAMED_COPIES).as("what a kill would have left").isEmpty();
   }
 
   @ParameterizedTest

@@ -169,7 +169,7 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
   /** Notes the room on an executor's disk, unless that executor was given up. */
   public synchronized void hasFree(String executor, long bytes) {
     if (isAlive(executor)) {
-      disks.hasFree(executor, bytes);
+      disks.hasFree(executor, membership.hostOf(executor), bytes);
     }
   }
 

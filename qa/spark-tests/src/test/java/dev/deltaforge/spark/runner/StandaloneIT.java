@@ -465,7 +465,7 @@ class StandaloneIT {
   @Test
   void onFullDisksUsedOutputGoesEarlyAndALossThenRepeatsTheStagesBefore() throws Exception {
     connect("shuffle.driverBytes=0", NO_REPLICAS);
-    DriverSide.current().registry().disks().hasFree("a full disk", 0);
+    DriverSide.current().registry().disks().hasFree("a full disk", "its host", 0);
     try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, WORKERS, TINY)) {
       synthetic.run(0, 1);
       synthetic.run(1, 2);
