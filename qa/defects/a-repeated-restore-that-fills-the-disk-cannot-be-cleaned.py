@@ -32,6 +32,7 @@ for _ in range(3):
 df("backup", "old", "backup")
 for disk in ("control", "disk"):
     df("restore", "backup", small_disk(disk, "64m") + "/new", "--catch-up-from", "old")
+df("restore", "backup", "control/new", "--no-catch-up")  # A store that follows another takes no batch.
 fill("control")
 if not works_after_clean("control/new"):
     broken("the control's clean made no room")
