@@ -1,5 +1,6 @@
 package dev.deltaforge.engine;
 
+import dev.deltaforge.engine.slice.Rerun;
 import dev.deltaforge.engine.compaction.Compactor;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.ProgressTracker;
@@ -257,7 +258,8 @@ public final class Engine {
   /** Computes a version again from its input, and compares. */
   public Verification verify(JobCode job, long number, Progress progress) {
     try (ProgressTracker tracker = new ProgressTracker(number, progress)) {
-      return new Verifier(store, Run.on(store, runner.uncached(), job, tracker), phases)
+      Run run = Run.on(store, runner.uncached(), job, tracker);
+      return new Verifier(store, run, phases, state -> new Rerun(run, state).compute())
           .verify(number);
     }
   }

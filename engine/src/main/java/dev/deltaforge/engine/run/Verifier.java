@@ -1,6 +1,6 @@
 package dev.deltaforge.engine.run;
 
-import dev.deltaforge.engine.slice.Rerun;
+import java.util.function.UnaryOperator;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.scan.VersionScan;
@@ -26,8 +26,10 @@ import java.util.stream.Stream;
 /**
  * Checks a version against a from-scratch run over its kept input, and its files against their
  * digests. It also reads all else that the store needs to go on: see {@link InventoryCheck}.
+ *
+ * @param rerun computes a state again from its kept input
  */
-public record Verifier(Store store, Run run, Phases phases) {
+public record Verifier(Store store, Run run, Phases phases, UnaryOperator<State> rerun) {
   public Verification verify(long number) {
     Version version = store.version(number);
     if (number > 0 && !version.job().equals(run.job().identity())) {
@@ -92,7 +94,7 @@ public record Verifier(Store store, Run run, Phases phases) {
   }
 
   private Verification verify(Version version, State state) {
-    State expected = new Rerun(run, state).compute();
+    State expected = rerun.apply(state);
     List<Verification.Comparison> tables =
         version.tables().stream().map(table -> compare(table, state, expected)).toList();
     List<String> damage = allDamage(version, state);
