@@ -1,6 +1,5 @@
 package dev.deltaforge.engine;
 
-import dev.deltaforge.engine.slice.Rerun;
 import dev.deltaforge.engine.compaction.Compactor;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.ProgressTracker;
@@ -12,6 +11,7 @@ import dev.deltaforge.engine.run.RunPhase;
 import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.run.Verifier;
 import dev.deltaforge.engine.run.VersionRepairer;
+import dev.deltaforge.engine.slice.Rerun;
 import dev.deltaforge.engine.slice.RunSize;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DamagedFileException;
@@ -343,7 +343,9 @@ public final class Engine {
       return report;
     } catch (DeltaForgeException e) {
       failedAfter = head.number();
-      if ((e.code().isLasting() && attempt.hasAll) || e instanceof DiskFullException || (e.code() == ErrorCode.UNAVAILABLE && next.isMostlyWaste())) {
+      if ((e.code().isLasting() && attempt.hasAll)
+          || e instanceof DiskFullException
+          || (e.code() == ErrorCode.UNAVAILABLE && next.isMostlyWaste())) {
         // Each repeat would leave more files beside the checkpoints.
         next.giveUp();
       }

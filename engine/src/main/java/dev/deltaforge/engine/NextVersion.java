@@ -1,6 +1,5 @@
 package dev.deltaforge.engine;
 
-import dev.deltaforge.engine.slice.SliceSizes;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.compaction.Compactor;
@@ -15,6 +14,7 @@ import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.RunPhase;
 import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.run.RunResult;
+import dev.deltaforge.engine.slice.SliceSizes;
 import dev.deltaforge.engine.slice.SlicedRun;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.task.LostBlockException;

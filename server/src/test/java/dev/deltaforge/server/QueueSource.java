@@ -1,18 +1,18 @@
 package dev.deltaforge.server;
 
-import java.util.Objects;
-import java.util.Arrays;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.OutputStream;
-import java.io.IOException;
-import java.io.File;
 import dev.deltaforge.connect.ConnectorConfig;
 import dev.deltaforge.connect.source.Source;
 import dev.deltaforge.connect.source.SourceBatch;
 import dev.deltaforge.connect.source.SourceProvider;
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -40,7 +40,8 @@ public final class QueueSource implements SourceProvider {
         byte[] line = Rig.document("only", TEXTS.get(i));
         NEXT_BATCH.getAndSet(() -> {}).run();
         intake.accept(
-            SourceBatch.ofLines(Map.of("offset", Integer.toString(i + 1)), out -> write(line, out)));
+            SourceBatch.ofLines(
+                Map.of("offset", Integer.toString(i + 1)), out -> write(line, out)));
       }
     };
   }
@@ -48,11 +49,13 @@ public final class QueueSource implements SourceProvider {
   private static void write(byte[] line, OutputStream out) throws IOException {
     out.write(line);
     // Other tests' processes share the temporary folder, so only this one's open files count.
-    for (File descriptor : Objects.requireNonNullElse(new File("/proc/self/fd").listFiles(), new File[0])) {
+    for (File descriptor :
+        Objects.requireNonNullElse(new File("/proc/self/fd").listFiles(), new File[0])) {
       try {
         Path file = descriptor.toPath().toRealPath();
         out.flush();
-        if (file.toString().contains("deltaforge-source-") && Arrays.equals(Files.readAllBytes(file), line)) {
+        if (file.toString().contains("deltaforge-source-")
+            && Arrays.equals(Files.readAllBytes(file), line)) {
           NAMED_COPIES.add(file);
         }
       } catch (IOException hasNoName) {

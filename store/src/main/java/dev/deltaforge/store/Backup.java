@@ -1,8 +1,7 @@
 package dev.deltaforge.store;
 
-import java.util.ArrayList;
-import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.clean.ReservedSpace;
 import dev.deltaforge.store.clean.TakenFiles;
@@ -21,6 +20,7 @@ import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Version;
 import java.nio.charset.StandardCharsets;
 import java.time.Clock;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

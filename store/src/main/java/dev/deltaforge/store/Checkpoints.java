@@ -1,12 +1,9 @@
 package dev.deltaforge.store;
 
-import java.util.stream.Collectors;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.store.io.FileStatus;
-import java.util.HashMap;
-import java.util.Map;
 import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.Draft.DraftFolders;
+import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.SavedJson;
@@ -14,8 +11,11 @@ import dev.deltaforge.store.metadata.Manifests;
 import dev.deltaforge.store.metadata.SavedState;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * States that a draft has saved on the way to its version, from which another process can go on. No

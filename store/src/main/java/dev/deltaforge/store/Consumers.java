@@ -1,11 +1,11 @@
 package dev.deltaforge.store;
 
-import dev.deltaforge.store.clean.ReservedSpace;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConsumerLimit;
 import dev.deltaforge.protocol.ConsumerStatus;
+import dev.deltaforge.store.clean.ReservedSpace;
 import dev.deltaforge.store.io.Watch;
 import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.metadata.RetentionState;

@@ -1,12 +1,12 @@
 package dev.deltaforge.store;
 
-import java.util.ArrayList;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.CleanUp;
 import dev.deltaforge.store.clean.ReservedSpace;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;

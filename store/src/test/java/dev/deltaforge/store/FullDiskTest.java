@@ -1,11 +1,10 @@
 package dev.deltaforge.store;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import java.util.Optional;
 import static dev.deltaforge.store.Fixtures.advance;
 import static dev.deltaforge.store.Fixtures.submit;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.store.faults.Intercepted;
@@ -18,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;

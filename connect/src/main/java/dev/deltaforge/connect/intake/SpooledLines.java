@@ -1,5 +1,7 @@
 package dev.deltaforge.connect.intake;
 
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.source.FileSource;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -10,8 +12,6 @@ import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 
 /**
  * A source's lines in a temporary file. The file loses its name at once, so its room is free again

@@ -1,7 +1,7 @@
 package dev.deltaforge.engine.input;
 
-import java.util.List;
 import java.io.Serializable;
+import java.util.List;
 
 /**
  * The kept records that one slice of a full run maps. Each partition's records are dealt out to
@@ -12,7 +12,8 @@ import java.io.Serializable;
  * @param bytesEach about how large a share is
  * @param smallInputs those whose records are all in the first share
  */
-public record MapShare(int from, int until, int count, long bytesEach, List<String> smallInputs) implements Serializable {
+public record MapShare(int from, int until, int count, long bytesEach, List<String> smallInputs)
+    implements Serializable {
   /** For a slice that only changes the kept records. */
   public static final MapShare NOTHING = new MapShare(0, 0, 1, 0, List.of());
 

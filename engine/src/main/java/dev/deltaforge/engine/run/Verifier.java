@@ -1,10 +1,7 @@
 package dev.deltaforge.engine.run;
 
-import java.util.function.UnaryOperator;
-import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.scan.VersionScan;
-import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
@@ -21,6 +18,7 @@ import dev.deltaforge.zset.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**

@@ -1,19 +1,19 @@
 package dev.deltaforge.engine.slice;
 
-import org.slf4j.LoggerFactory;
-import dev.deltaforge.errors.DiskFullException;
-import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.engine.cost.CostModel;
-import dev.deltaforge.engine.run.RunPhase.Start;
-import dev.deltaforge.store.model.State;
 import dev.deltaforge.engine.input.MapShare;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.Run;
+import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.store.Branch;
 import dev.deltaforge.store.Draft;
+import dev.deltaforge.store.model.State;
 import java.util.List;
+import org.slf4j.LoggerFactory;
 
 /**
  * Computes a state again from its kept input, for the digests alone. That writes nothing if it fits
@@ -46,7 +46,8 @@ public record Rerun(Run run, State state) {
     }
     try (branch) {
       Draft draft = branch.draft(branch.base());
-      return inSlicesOf(sliceBytes, new Destination(draft.inputFolder(), draft.stateFolder()), branch);
+      return inSlicesOf(
+          sliceBytes, new Destination(draft.inputFolder(), draft.stateFolder()), branch);
     } catch (DiskFullException e) {
       return withoutWriting(e);
     }

@@ -35,7 +35,9 @@ public record SliceSizes(long wholeBytes, long firstBytes, boolean isFull) {
       try {
         return beginsWhole && shrinks == 0 ? inOnePiece.get() : inSlicesOf.apply(bytes);
       } catch (DeltaForgeException e) {
-        boolean cannotRetract = isFull && (e.code() == ErrorCode.NON_DETERMINISTIC || e.code() == ErrorCode.AUDIT_FAILED);
+        boolean cannotRetract =
+            isFull
+                && (e.code() == ErrorCode.NON_DETERMINISTIC || e.code() == ErrorCode.AUDIT_FAILED);
         if (lacksScratch(e) && shrinks < MOST_SHRINKS && bytes >= SHRINKING) {
           LOG.warn("The run takes slices of {} bytes. {}", bytes / SHRINKING, e.getMessage());
         } else if (!beginsWhole && (lacksScratch(e) || cannotRetract)) {

@@ -103,7 +103,8 @@ public final class SlicedRun {
               .flatMap(it -> Position.named(it, pieces).stream())
               // Only a slice that runs has a result.
               .filter(it -> !isEnd(it))
-              .filter(it -> it.mapped() == it.shares() || bytesAt(it) / it.shares() <= mostShareBytes)
+              .filter(
+                  it -> it.mapped() == it.shares() || bytesAt(it) / it.shares() <= mostShareBytes)
               .toList();
       Position first = saved.stream().max(Position.BY_PROGRESS).orElse(Position.START);
       try {

@@ -1,10 +1,10 @@
 package dev.deltaforge.engine.slice;
 
-import dev.deltaforge.zset.Segment;
 import dev.deltaforge.api.graph.InputLayout;
-import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.zset.Segment;
 import java.util.List;
 
 /**

@@ -92,7 +92,9 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
           branch.checkHeld();
         }
         // Slices that fill the disk would stop the old job too, and each retry renews their lease.
-        if (e.code().isLasting() || e instanceof DiskFullException || (e.code() == ErrorCode.UNAVAILABLE && branch.isMostlyWaste())) {
+        if (e.code().isLasting()
+            || e instanceof DiskFullException
+            || (e.code() == ErrorCode.UNAVAILABLE && branch.isMostlyWaste())) {
           branch.giveUp();
         }
         throw e;

@@ -2,6 +2,7 @@ package dev.deltaforge.spark.placement;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,7 +27,8 @@ public final class DiskSpace {
   public long room() {
     List<Disk> all = List.copyOf(disks.values());
     Map<String, Long> sharers = all.stream().collect(groupingBy(Disk::host, counting()));
-    var free = all.stream().mapToLong(it -> it.freeBytes / sharers.get(it.host)).summaryStatistics();
+    var free =
+        all.stream().mapToLong(it -> it.freeBytes / sharers.get(it.host)).summaryStatistics();
     return (long) ((double) free.getMin() * Math.max(1, free.getCount()));
   }
 

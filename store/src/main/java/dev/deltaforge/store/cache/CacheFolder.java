@@ -1,10 +1,7 @@
 package dev.deltaforge.store.cache;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.errors.NoRoom;
+import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.zset.io.Descriptors;
 import java.io.File;
 import java.io.IOException;
@@ -30,6 +27,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -203,9 +203,9 @@ public final class CacheFolder {
   /** Makes room for a page, and puts it in {@code copy}. */
   void put(CachedCopy copy, long page, byte[] bytes, int offset, int length) throws IOException {
     long room = Math.max(length, BLOCK_BYTES);
-    if ((bytesSinceTrim.addAndGet(room) > slackBytes
-        && bytesSinceTrim.getAndSet(room) > slackBytes)
-        || (copiesUntilTrim.get() < 0 && copiesUntilTrim.getAndSet(mostCopies() / SLACK_SHARE) < 0)) {
+    if ((bytesSinceTrim.addAndGet(room) > slackBytes && bytesSinceTrim.getAndSet(room) > slackBytes)
+        || (copiesUntilTrim.get() < 0
+            && copiesUntilTrim.getAndSet(mostCopies() / SLACK_SHARE) < 0)) {
       trim();
     }
     copy.put(page, bytes, offset, length);

@@ -1,7 +1,5 @@
 package dev.deltaforge.store.cache;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Folders;
@@ -9,7 +7,9 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.io.FileIO;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Where this machine keeps its cache, and how much.
@@ -49,7 +49,9 @@ public record DiskCache(Optional<Path> chosenFolder, long capacityBytes) {
     if (chosenFolder.isEmpty() && !storage.location().contains("://")) {
       return storage;
     }
-    CacheFolder folder = FOLDERS.computeIfAbsent(this, it -> new CacheFolder(folder(), capacityBytes, chosenFolder.isEmpty()));
+    CacheFolder folder =
+        FOLDERS.computeIfAbsent(
+            this, it -> new CacheFolder(folder(), capacityBytes, chosenFolder.isEmpty()));
     FileIO files = new PrefetchedFiles(storage, PREFETCH_BYTES, PREFETCH_TIMEOUT);
     return new CachedFiles(files, storeId, folder, DiskCache::isWrittenByRuns);
   }

@@ -1,10 +1,10 @@
 package dev.deltaforge.store.io;
 
-import dev.deltaforge.errors.NoRoom;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.NoRoom;
 import dev.deltaforge.guard.OwnPaths;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;

@@ -26,7 +26,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run takes as many pending batches as fit, and the next one the rest. */
 class BoundedRunsTest {
@@ -102,8 +101,16 @@ class BoundedRunsTest {
     AtomicInteger words = new AtomicInteger();
     AtomicInteger mostWords = new AtomicInteger();
     Job counting =
-        pipeline -> pipeline.output("words", Scoring.words(pipeline).filter(it -> mostWords.accumulateAndGet(words.incrementAndGet(), Math::max) > 0), "note", "word");
-    Runner threads = new BeforeEachWorkflow(new ThreadRunner(store.storage(), 1), () -> words.set(0));
+        pipeline ->
+            pipeline.output(
+                "words",
+                Scoring.words(pipeline)
+                    .filter(
+                        it -> mostWords.accumulateAndGet(words.incrementAndGet(), Math::max) > 0),
+                "note",
+                "word");
+    Runner threads =
+        new BeforeEachWorkflow(new ThreadRunner(store.storage(), 1), () -> words.set(0));
     driver = new JobDriver(counting, store, new Cramped(threads, 10_000));
     submit(IntStream.range(0, 20).mapToObj(i -> "x".repeat(1000 + i)).toArray(String[]::new));
     long version = driver.run().version();
