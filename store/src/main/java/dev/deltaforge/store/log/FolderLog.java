@@ -135,7 +135,9 @@ final class FolderLog extends SlotLog {
         continue;
       }
       OptionalLong stamp = OptionalLong.empty();
-      for (OptionalLong next; (next = stampOf(slot + 1)).isPresent(); slot++) {
+      // A first look has just listed the log, and so has seen each entry that is older than the
+      // look.
+      for (OptionalLong next; durable >= 0 && (next = stampOf(slot + 1)).isPresent(); slot++) {
         stamp = next;
       }
       // If this slot is still there, then the next was missing because it is empty, not dropped.

@@ -197,7 +197,7 @@ public record StoreLogs(
     Origin.Place place = new Origin.Place(storage, logs, home);
     Map<String, Long> heads = charter.origin().heads();
     Function<String, CommitLog> log =
-        name -> guard.apply(logs.log(home + name, heads.getOrDefault(name, 0L)));
+        name -> guard.apply(logs.log(home + name, heads.getOrDefault(name, 0L), identity));
     Register<RetentionState> retentionState =
         new Register<>(log.apply(RETENTION), RetentionState.class);
     return new StoreLogs(
