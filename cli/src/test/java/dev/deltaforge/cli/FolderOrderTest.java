@@ -195,6 +195,22 @@ class FolderOrderTest extends SourceCase {
     assertThat(synced(store, "--reload")).isEqualTo("a=2 b=3");
   }
 
+  @Test
+  void aReloadThatWouldStopAtACopyOfFormat6ChangesNothing() throws IOException {
+    for (int i = 1; i <= 1001; i++) {
+      arrive(i + ".jsonl", "a=" + i);
+    }
+    synced(store);
+    arrive("copy.jsonl", "a=7");
+    sync(store, "--skip-changed").succeeded();
+    rewriteInFormat6();
+
+    sync(store, "--reload").failed(2, "copy.jsonl has the same content");
+    assertThat(published(store)).isEqualTo("a=1001");
+    setRepeats("skip");
+    assertThat(synced(store, "--reload")).isEqualTo("a=1001");
+  }
+
   /** That format had a bare stamp for each path, and the first path for each content. */
   private void rewriteInFormat6() {
     try (Store opened = Store.open(Storage.at(store.toString()));
@@ -209,7 +225,7 @@ class FolderOrderTest extends SourceCase {
                 SourceMarks.Mark mark = marks.history(key).get(0);
                 steps
                     .computeIfAbsent(mark.step(), it -> new HashMap<>())
-                    .put(key, mark.value().replaceFirst(" TAKEN .*", ""));
+                    .put(key, mark.value().replaceFirst(" (TAKEN|COPY) .*", ""));
               }
             });
       }

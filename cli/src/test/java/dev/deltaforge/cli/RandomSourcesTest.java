@@ -146,7 +146,7 @@ class RandomSourcesTest extends SourceCase {
       sync(store).failed(2, bad.path);
     }
     if (random.nextBoolean() && taken.stream().allMatch(it -> it.path != null)) {
-      sync(store, "--reload").failed(2, bad.path);
+      sync(store, reloadUndoesTheOther() ? "--reload-remaining" : "--reload").failed(2, bad.path);
       present(taken).forEach(this::apply);
     }
     save(bad, ++clock);
@@ -237,14 +237,23 @@ class RandomSourcesTest extends SourceCase {
     List<Content> gone = taken.stream().filter(it -> it.path == null).toList();
     Cli.Result result = sync(store, "--reload");
     boolean hasAsked = result.code() != 0;
+    boolean undoesTheOther = reloadUndoesTheOther();
+    assertThat(result.err().contains("'other' has already taken newer"))
+        .as("whether the reload names the other folder: %s", result.err())
+        .isEqualTo(undoesTheOther);
     // A rollback may have undone the operator's last answer.
-    if (gone.stream().anyMatch(it -> !it.isExcused || hasAsked)) {
+    if (undoesTheOther || gone.stream().anyMatch(it -> !it.isExcused || hasAsked)) {
       result.failed(2, "--reload-remaining");
       result = sync(store, "--reload-remaining");
     }
     result.succeeded();
     gone.forEach(it -> it.isExcused = true);
     present(taken).forEach(this::apply);
+  }
+
+  private boolean reloadUndoesTheOther() {
+    List<Content> own = present(taken);
+    return taken.stream().dropWhile(it -> !own.contains(it)).anyMatch(it -> it.isOfOther);
   }
 
   private void rollBack() throws IOException {

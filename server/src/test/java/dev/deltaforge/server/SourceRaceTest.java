@@ -112,7 +112,9 @@ class SourceRaceTest extends ServerCase {
           .hasMessageContaining("their first order");
     }
     client.syncConnector(SOURCE, "queue", Resume.REPLAY_REMAINING);
-    client.syncConnector(SOURCE, "files", Resume.REPLAY);
+    assertRefused(ErrorCode.BAD_USAGE, () -> client.syncConnector(SOURCE, "files", Resume.REPLAY))
+        .hasMessageContaining("'queue' has already taken newer");
+    client.syncConnector(SOURCE, "files", Resume.REPLAY_REMAINING);
     client.run("auto");
     assertThat(words(client)).containsOnlyKeys("queued", "filed");
   }

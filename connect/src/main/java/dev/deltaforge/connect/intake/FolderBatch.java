@@ -42,6 +42,9 @@ final class FolderBatch {
   /** The marks of the files that give no records. */
   private final Map<String, String> passed = new HashMap<>();
 
+  /** The files that the check before a reload has met, and that no mark knows, by their bytes. */
+  private final Map<String, List<Content>> unmarked = new HashMap<>();
+
   /** How many of the files a replay or reload had planned to take. */
   private int retakes;
 
@@ -82,6 +85,35 @@ final class FolderBatch {
     } else {
       skip(file, Fate.OUT, entry.place(), folder.checksumOf(file));
     }
+  }
+
+  /** Throws if a reload would stop at this file. Format 6 did not mark which files were copies. */
+  void checkIsNoRepeat(Entry entry, Map<String, String> checksums) {
+    String checksum = checksums.get(folder.nameOf(entry.path()));
+    if (repeats != Repeats.STOP || entry.kind() != Kind.NEW || checksum == null) {
+      return;
+    }
+    var content = new Content(entry.path(), checksum);
+    List<Content> known = contents.everWithBytes(content.ofBytes());
+    known.removeIf(it -> !it.path().equals(entry.path()) && isOverwritten(it));
+    known.addAll(unmarked.getOrDefault(content.ofBytes(), List.of()));
+    known.removeIf(it -> !contents.agree(it, content));
+    for (Content other : known) {
+      if (!other.path().equals(entry.path())) {
+        throw stopAtRepeat(entry, other);
+      }
+    }
+    if (known.isEmpty()) {
+      unmarked.computeIfAbsent(content.ofBytes(), it -> new ArrayList<>()).add(content);
+    }
+  }
+
+  /** A file that is gone still counts, since its first copy stands in for it. */
+  private boolean isOverwritten(Content content) {
+    return folder
+        .find(content.path())
+        .filter(it -> !folder.checksumOf(it).equals(content.ofBytes()))
+        .isPresent();
   }
 
   /** Once another file has counted, old bytes under their old name may be new data. */
@@ -194,16 +226,20 @@ final class FolderBatch {
       }
     }
     if (first.isPresent() && rule == Repeats.STOP) {
-      throw stop(
-          """
-          %s has the same content as the earlier file %s, so the source has stopped. If it is a \
-          copy or was moved, `source sync --skip-changed` goes on without all repeated or \
-          changed files. If it is new data, `source sync --replay-changed` takes them all. To \
-          choose for good, or for a replay or reload, add the source again with --option \
-          repeats=skip or repeats=take."""
-              .formatted(folder.nameOf(entry.path()), folder.nameOf(first.get().path())));
+      throw stopAtRepeat(entry, first.get());
     }
     return first.isPresent();
+  }
+
+  private DeltaForgeException stopAtRepeat(Entry entry, Content first) {
+      return stop(
+        """
+        %s has the same content as the earlier file %s, so the source has stopped. If it is a \
+        copy or was moved, `source sync --skip-changed` goes on without all repeated or \
+        changed files. If it is new data, `source sync --replay-changed` takes them all. To \
+        choose for good, or for a replay or reload, add the source again with --option \
+        repeats=skip or repeats=take."""
+            .formatted(folder.nameOf(entry.path()), folder.nameOf(first.path())));
   }
 
   private void skip(Found file, Fate fate, Place place, String checksum) {

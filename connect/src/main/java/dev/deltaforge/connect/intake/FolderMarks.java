@@ -35,7 +35,7 @@ final class FolderMarks {
   static final String FOLDER = "/folder";
 
   /** Has the step that began the last reload. */
-  private static final String RELOAD = "/reload";
+  static final String RELOAD = "/reload";
 
   /** While a replay or reload is under way, has the number of files that it has yet to take. */
   static final String OWED = "/owed";

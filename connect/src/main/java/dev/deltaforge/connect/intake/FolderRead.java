@@ -10,6 +10,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Resume;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -76,7 +77,10 @@ final class FolderRead {
     do {
       FolderQueue queue = list(after);
       List<Entry> due = queue.entries().stream().takeWhile(it -> !it.place().isNew()).toList();
-      for (int from = after == null ? endOfBatch(due, 0) : 0, to; from < due.size(); from = to) {
+      if (after == null && endOfBatch(due, 0) == due.size()) {
+        return;
+      }
+      for (int from = 0, to; from < due.size(); from = to) {
         to = endOfBatch(due, from);
         List<Entry> entries = due.subList(from, to);
         List<Readiness> states = readinessOf(entries);
@@ -85,9 +89,10 @@ final class FolderRead {
             throw notYet(entries.get(i), states.get(i));
           }
         }
-        intake.check(
+        Map<String, String> checksums = intake.check(
             folder.toRead(
                 entries.stream().map(Entry::file).filter(it -> it.status().bytes() > 0).toList()));
+        entries.forEach(it -> batch.checkIsNoRepeat(it, checksums));
       }
       after = queue.isFull() && due.size() == lastListed.size() ? due.get(due.size() - 1) : null;
     } while (after != null);
@@ -196,7 +201,7 @@ final class FolderRead {
 
   /** Returns the first of these files that must wait for another source, or else the end. */
   private int endOfTurn(List<Entry> due, int from, int to) {
-    for (int i = from; i < to && turns.isShared(); i++) {
+    for (int i = from; i < to && turns.aheadOfNew().isPresent(); i++) {
       Place place = due.get(i).place();
       if ((i == from || place.step() != due.get(i - 1).place().step())
           && !marks.isReloaded(place)

@@ -92,11 +92,11 @@ final class FolderRewind {
       marks.set(FolderMarks.LAST, reached.text());
     }
     List<String> faults = new ArrayList<>();
-    if (!intake.reloads() && !marks.isReloaded(first)) {
-      turns
-          .past(turns.turnOf(first, intake::markHistory))
-          .ifPresent(
-              it -> faults.add("The source '%s' has already taken newer files".formatted(it)));
+    long turn = turns.turnOf(first, intake::markHistory);
+    if (intake.reloads()) {
+      turns.disorderAtOnce(turn).ifPresent(faults::add);
+    } else if (!marks.isReloaded(first)) {
+      turns.disorderInTurns(turn).ifPresent(faults::add);
     }
     if (missing > 0) {
       faults.add(

@@ -103,7 +103,9 @@ final class SourceConnector implements Connector {
     boolean isSound = false;
     try {
       long start = System.nanoTime();
-      source.read(intake);
+      if (!intake.givesWay()) {
+        source.read(intake);
+      }
       intake.finish();
       long end = System.nanoTime();
       nextLookNanos = end + (intake.hasMoved() ? 0 : rests.nanosAfter(end - start));

@@ -64,6 +64,8 @@ final class StoreIntake implements Intake, AutoCloseable {
   private final Runnable checkWanted;
   private final Input<?> input;
   private final SyncOrder order;
+  private final Turns turns;
+  private final TurnMarks turnMarks;
   private Resume choice;
   private boolean hasMoved;
   private List<String> waiting = List.of();
@@ -90,6 +92,9 @@ final class StoreIntake implements Intake, AutoCloseable {
     at = store.sources().of(spec.name()).orElse(null);
     input = sources.ingest().get().jobsOf(inputOf(spec)).input();
     subject = new SourcePoint.Subject(prefix, input.name());
+    turns = new Turns(store, spec.name(), input);
+    turnMarks =
+        new TurnMarks(this, () -> !store.sources().sharing(spec.name(), input.name()).isEmpty());
     start = point();
     marks = new SourceMarks(store.storage(), segments());
   }
@@ -131,9 +136,26 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   /** Ends a read that has succeeded. A replay or reload that found nothing to take counts now. */
   void finish() {
-    if (rewinds) {
-      moveAlone(Map.of(), null);
+    Map<String, String> last = turnMarks.ofEnd();
+    if (rewinds || !last.isEmpty()) {
+      moveAlone(last, null);
     }
+  }
+
+  /**
+   * Returns whether the source has only new records to take, which must wait for another source's
+   * older ones. A folder decides that for each file.
+   */
+  boolean givesWay() {
+    Optional<String> ahead =
+        isFolder() || reloads() ? Optional.empty() : turns.aheadOfNew().filter(it -> !owesRecords());
+    ahead.ifPresent(
+        it ->
+            waiting(
+                List.of(
+                    "New records wait until the source '%s' has replayed or skipped its older ones"
+                        .formatted(it))));
+    return ahead.isPresent();
   }
 
   /** Has the source's status show what this read left waiting. */
@@ -249,10 +271,10 @@ final class StoreIntake implements Intake, AutoCloseable {
   }
 
   @Override
-  public void check(List<FileSource> files) {
+  public Map<String, String> check(List<FileSource> files) {
     checkWanted.run();
     var submission = new Submission(freshId(), Optional.of(input.name()), kindOfChanges(), true);
-    sources.ingest().get().check(submission, files, workersFor(files));
+    return checksumsOf(files, sources.ingest().get().check(submission, files, workersFor(files)));
   }
 
   @Override
@@ -328,7 +350,7 @@ final class StoreIntake implements Intake, AutoCloseable {
                   id,
                   batch.position(),
                   reloads() && batch.position().isEmpty(),
-                  marksOf(id, batch, Map.of()),
+                  marksOf(id, batch, Map.of(), /* hasRecords= */ false),
                   null));
       return;
     }
@@ -342,7 +364,8 @@ final class StoreIntake implements Intake, AutoCloseable {
     BiFunction<Batch, List<ParsedFile>, Batch> whenRead =
         (read, parsed) -> {
           long fence = beginLastChecks();
-          Map<String, String> newMarks = marksOf(id, batch, checksumsOf(files, parsed));
+          boolean hasRecords = read.parts().stream().anyMatch(it -> it.lines() > 0);
+          Map<String, String> newMarks = marksOf(id, batch, checksumsOf(files, parsed), hasRecords);
           move.set(
               new SourceMove(
                   spec.name(),
@@ -401,9 +424,12 @@ final class StoreIntake implements Intake, AutoCloseable {
     }
   }
 
-  private Map<String, String> marksOf(String id, SourceBatch batch, Map<String, String> checksums) {
+  private Map<String, String> marksOf(String id, SourceBatch batch, Map<String, String> checksums, boolean hasRecords) {
     Map<String, String> all = new HashMap<>(batch.marks());
     all.putAll(batch.whenRead().marksFor(checksums));
+    if (!isFolder()) {
+      all.putAll(turnMarks.ofBatch(hasRecords));
+    }
     if (all.containsKey(FolderMarks.LAST)) {
       all.put(Turns.keyOf(nextStep()), id);
     }
@@ -447,15 +473,10 @@ final class StoreIntake implements Intake, AutoCloseable {
   }
 
   private void replay() {
-    disorder =
-        new Turns(store, spec.name(), input)
-            .unordered()
-            .map(
-                "It cannot put its records in their first order with those of the source '%s', which matters if the two share keys"
-                    ::formatted);
     SourcePoint from = readingMarks(() -> Skip.past(at.paused(), marks));
     if (from.step() == 0 || isOwn(from)) {
       rewindTo(from, segments());
+      disorder = isFolder() ? Optional.empty() : turns.disorderAtOnce(nextTurn());
     } else {
       // What the rollback undid began with the reload that brought the source to this input.
       startOver();
@@ -464,9 +485,30 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   /** Keeps the marks' history for a later rollback, unless their loss is the reason to reload. */
   private void startOver() {
+    boolean isDamaged = Damage.foundBy(marks::readAll).isPresent();
     rewindTo(
-        new SourcePoint(0, Map.of(), true, subject, List.of()),
-        Damage.foundBy(marks::readAll).isPresent() ? List.of() : segments());
+        new SourcePoint(0, Map.of(), true, subject, List.of()), isDamaged ? List.of() : segments());
+    // A table's reload replaces the input, and a folder's marks tell it which files come back.
+    if (at != null
+        && isOwn(at.point())
+        && !subject.prefix().equals(TableSource.PREFIX)
+        && (isDamaged || !isFolder())) {
+      disorder = turns.disorderAtOnce(nextTurn());
+    }
+  }
+
+  private boolean owesRecords() {
+    return nextTurn() != Turns.NEW;
+  }
+
+  private long nextTurn() {
+    return start.step() == point().step() && mark(TurnMarks.REWOUND).isEmpty()
+        ? Turns.NEW
+        : readingMarks(() -> turns.nextAfter(start.step(), marks));
+  }
+
+  private boolean isFolder() {
+    return subject.prefix().equals(FolderSource.PREFIX);
   }
 
   private void rewindTo(SourcePoint point, List<Segment> segments) {

@@ -16,11 +16,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * Keeps the order between the sources of one input through a replay, during one read. A file's
- * <em>turn</em> is the number of the batch that first brought it, and a folder takes no file while
- * another has yet to bring back an earlier one.
+ * Keeps the order between the sources of one input, during one read: no record is taken on top of
+ * another source's newer one, unless the operator agrees. That holds in an ordered input too, where
+ * the last of equal values wins, and so does a delete without a value.
+ *
+ * <p>A record's <em>turn</em> is the number of the batch that first brought it. New records wait
+ * while another source has any to bring back, and a folder's replay waits for other folders' earlier
+ * turns. Any other replay, and every reload, brings all its records at once.
  *
  * <p>The others are looked at once. They only move on from there, but for a rollback, which ends
  * this read too.
@@ -29,18 +34,27 @@ final class Turns {
   /** While a replay waits, has the turn of its next file. */
   static final String NEXT = "/next";
 
-  private static final long UNKNOWN = 0;
-  private static final long NEW = Long.MAX_VALUE;
+  /** The turn of a batch from before turns were marked, which is before all that were. */
+  static final long UNKNOWN = 0;
+
+  /** The turn of a record that has never been taken. */
+  static final long NEW = Long.MAX_VALUE;
+
+  private static final long NONE = -1;
 
   /**
    * How far a source has come.
    *
    * @param isUndone whether a rollback has undone batches, and the operator has yet to answer
-   * @param hasTurns whether the turns of all those batches are known
-   * @param last the turn of the last file that the input has
-   * @param next no file that it has yet to take has an earlier turn
+   * @param hasTurns whether it can bring them back one turn at a time
+   * @param last the turn of the last record that the input has
+   * @param next no record that it has yet to take has an earlier turn
    */
-  private record Progress(String name, boolean isUndone, boolean hasTurns, long last, long next) {}
+  private record Progress(String name, boolean isUndone, boolean hasTurns, long last, long next) {
+    static Progress atRest(String name, long last) {
+      return new Progress(name, false, true, last, NEW);
+    }
+  }
 
   private final Store store;
   private final String name;
@@ -66,24 +80,18 @@ final class Turns {
         ? NEW
         : history.apply(keyOf(place.step())).stream()
             .findFirst()
-            .flatMap(it -> store.receiptOf(it.value()))
-            .map(Receipt::number)
+            .map(it -> numberOf(it.value()))
             .orElse(UNKNOWN);
   }
 
-  /** Returns whether another source has files to bring back. */
-  boolean isShared() {
-    return ahead(NEW).isPresent();
+  /** Returns a source that has records to bring back. */
+  Optional<String> aheadOfNew() {
+    return ahead(NEW);
   }
 
-  /** Returns a source that has yet to bring back a file from before this turn. */
+  /** Returns a source for which a record of this turn must wait. */
   Optional<String> ahead(long turn) {
-    return othersThat(it -> it.next < turn).stream().findFirst();
-  }
-
-  /** Returns a source of which the input has a file from after this turn. */
-  Optional<String> past(long turn) {
-    return othersThat(it -> turn != UNKNOWN && it.last > turn).stream().findFirst();
+    return othersThat(it -> it.next < turn && (it.hasTurns || turn == NEW)).stream().findFirst();
   }
 
   /** Returns the other sources that are in the middle of a replay or reload. */
@@ -91,29 +99,52 @@ final class Turns {
     return othersThat(it -> it.next != NEW && !it.isUndone);
   }
 
-  /** Returns a source whose undone batches cannot be put in order with those of this one. */
-  Optional<String> unordered() {
-    return progressOf(name)
-        .filter(Progress::isUndone)
-        .flatMap(
-            own ->
-                othersThat(it -> it.isUndone && !(it.hasTurns && own.hasTurns)).stream()
-                    .findFirst());
+  /** Returns why a folder's replay from this turn on could undo newer records. */
+  Optional<String> disorderInTurns(long first) {
+    return disorder(first, it -> first == UNKNOWN || !it.hasTurns);
+  }
+
+  /** Returns why to take all records from this turn on, at once, could undo newer records. */
+  Optional<String> disorderAtOnce(long first) {
+    return disorder(first, it -> true);
+  }
+
+  /** Returns the turn of the first record that a source lacks at a step, if it is no folder. */
+  long nextAfter(long step, SourceMarks marks) {
+    long from = TurnMarks.wholeUpTo(step, marks);
+    return !isMarked(TurnMarks.BEGUN, from, marks)
+        ? UNKNOWN
+        : marks.history(FolderMarks.LAST).stream()
+            .filter(it -> !it.value().isEmpty())
+            .map(it -> Place.parse(it.value()))
+            .filter(it -> it.step() > from)
+            .findFirst()
+            .map(it -> turnOf(it, marks::history))
+            .orElse(NEW);
+  }
+
+  private Optional<String> disorder(long first, Predicate<Progress> cannotAlternate) {
+    if (first == NEW) {
+      return Optional.empty();
+    }
+    return Stream.concat(
+            othersThat(it -> it.next != NEW && cannotAlternate.test(it)).stream()
+                .map(
+                    "It cannot put its records in their first order with those of the source '%s'"
+                        ::formatted),
+            othersThat(it -> it.last >= first).stream()
+                .map("The source '%s' has already taken newer files or messages"::formatted))
+        .findFirst()
+        .map(it -> it + ", which matters if the two share keys");
   }
 
   private List<String> othersThat(Predicate<Progress> holds) {
     if (others == null) {
       others =
-          input.orderField().isPresent()
-              ? List.of()
-              : store.sources().sharing(name, input.name()).stream()
-                  .flatMap(it -> progressOf(it).stream())
-                  .map(
-                      it ->
-                          isRemoved(it.name)
-                              ? new Progress(it.name, false, true, it.last, NEW)
-                              : it)
-                  .toList();
+          store.sources().sharing(name, input.name()).stream()
+              .map(this::progressOf)
+              .map(it -> isRemoved(it.name) ? Progress.atRest(it.name, it.last) : it)
+              .toList();
     }
     return others.stream().filter(holds).map(Progress::name).toList();
   }
@@ -123,14 +154,30 @@ final class Turns {
     return !store.consumers().registry().connectors().containsKey(key);
   }
 
-  /** A table's replay brings its present rows, and a source without a position has no replay. */
-  private Optional<Progress> progressOf(String source) {
-    return store
-        .sources()
-        .of(source)
-        .filter(it -> !it.prefix().equals(TableSource.PREFIX))
-        .filter(it -> it.lost() == null && !SourcePoint.UNKNOWN.equals(it.paused()))
-        .flatMap(it -> Damage.unlessDamaged(() -> progressOf(source, it)));
+  private Progress progressOf(String source) {
+    SourcePosition at = store.sources().of(source).orElseThrow();
+    return Damage.unlessDamaged(() -> progressOf(source, at))
+        .orElseGet(() -> Progress.atRest(source, numberOf(at.batch())));
+  }
+
+  private long numberOf(String batch) {
+    return store.receiptOf(batch).map(Receipt::number).orElse(UNKNOWN);
+  }
+
+  /** Returns whether a key has had a value since the step after this one, or longer. */
+  private static boolean isMarked(String key, long step, SourceMarks marks) {
+    return marks.history(key).stream().anyMatch(it -> it.step() <= step + 1);
+  }
+
+  /** A reload drops the marks, but the input keeps the records that it does not bring back. */
+  private static Optional<Place> newestIn(SourceMarks marks, long step) {
+    List<Mark> reloads = marks.history(FolderMarks.RELOAD);
+    return Stream.iterate(
+            step,
+            it -> it > 0,
+            it -> SourceMarks.valueIn(reloads, it).map(Long::parseLong).orElse(0L) - 1)
+        .flatMap(it -> lastIn(marks, it).stream())
+        .max(Place::compareTo);
   }
 
   /** A skip keeps the marks of the files that it leaves out. */
@@ -146,26 +193,33 @@ final class Turns {
   }
 
   private Progress progressOf(String source, SourcePosition at) {
-    long step = (at.paused() == null ? at.point() : at.paused()).step();
-    boolean hasLaterSteps = step < at.point().step();
-    if (!at.prefix().equals(FolderSource.PREFIX)) {
-      return new Progress(source, hasLaterSteps, false, UNKNOWN, NEW);
-    }
+    boolean isUnknown = SourcePoint.UNKNOWN.equals(at.paused());
+    long step = (at.paused() == null || isUnknown ? at.point() : at.paused()).step();
+    boolean isFolder = at.prefix().equals(FolderSource.PREFIX);
     try (var marks = new SourceMarks(store.storage(), at.marks(), step)) {
-      long last = lastIn(marks, step).map(it -> turnOf(it, marks::history)).orElse(UNKNOWN);
       // Format 6 marked neither the folder nor the batches.
-      if (marks.history(FolderMarks.FOLDER).stream().noneMatch(it -> it.step() <= step + 1)) {
-        return new Progress(source, hasLaterSteps, false, last, NEW);
+      String begun = isFolder ? FolderMarks.FOLDER : TurnMarks.BEGUN;
+      long last =
+          newestIn(marks, step)
+              .map(it -> turnOf(it, marks::history))
+              .orElse(step == 0 || isMarked(begun, 0, marks) ? NONE : UNKNOWN);
+      boolean isUnderWay = marks.get(isFolder ? FolderMarks.OWED : TurnMarks.REWOUND).isPresent();
+      if (isUnknown || at.lost() != null || !(isUnderWay || step < at.point().step())) {
+        return Progress.atRest(source, last);
       }
-      long next =
-          marks.get(FolderMarks.OWED).isPresent()
-              ? marks.get(NEXT).map(Long::parseLong).orElse(UNKNOWN)
-              : marks.history(FolderMarks.LAST).stream()
-                  .filter(it -> it.step() > step)
-                  .findFirst()
-                  .map(it -> turnOf(new Place(it.step(), 0), marks::history))
-                  .orElse(NEW);
-      return new Progress(source, at.paused() != null && next != NEW, true, last, next);
+      boolean hasTurns = isFolder && isMarked(begun, step, marks);
+      long next = hasTurns ? nextOfFolder(step, marks) : nextAfter(step, marks);
+      return new Progress(source, at.paused() != null && next != NEW, hasTurns, last, next);
     }
+  }
+
+  private long nextOfFolder(long step, SourceMarks marks) {
+    return marks.get(FolderMarks.OWED).isPresent()
+        ? marks.get(NEXT).map(Long::parseLong).orElse(UNKNOWN)
+        : marks.history(FolderMarks.LAST).stream()
+            .filter(it -> it.step() > step)
+            .findFirst()
+            .map(it -> turnOf(new Place(it.step(), 0), marks::history))
+            .orElse(NEW);
   }
 }

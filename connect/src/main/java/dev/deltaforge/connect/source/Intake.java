@@ -73,8 +73,12 @@ public interface Intake {
    */
   boolean hasSkipped();
 
-  /** Reads files, and throws if one of them cannot be part of a batch. It accepts nothing. */
-  void check(List<FileSource> files);
+  /**
+   * Reads files, and throws if one of them cannot be part of a batch. It accepts nothing.
+   *
+   * @return the checksums of the files that ask for one, by name
+   */
+  Map<String, String> check(List<FileSource> files);
 
   /** Returns once the batch and its position are durable. Let any failure of this pass. */
   void accept(SourceBatch batch) throws IOException;

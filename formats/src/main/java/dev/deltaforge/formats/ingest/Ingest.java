@@ -192,8 +192,8 @@ public final class Ingest implements AutoCloseable {
   }
 
   /** Reads a source's files as {@link #submitOnce} would, and keeps nothing of them. */
-  public void check(Submission submission, List<FileSource> files, Optional<Runner> runner) {
-    var unused = runOnce(submission, it -> parse(it.shares().get(0), files, runner));
+  public List<ParsedFile> check(Submission submission, List<FileSource> files, Optional<Runner> runner) {
+    return runOnce(submission, it -> parse(it.shares().get(0), files, runner));
   }
 
   private <T> T runOnce(Submission submission, Function<JointIngestion, T> work) {
