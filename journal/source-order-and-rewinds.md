@@ -46,7 +46,15 @@ A place orders the files of one folder only. So each step also marks its batch's
 | Derive the other's next turn from its steps alone | A step whose files are gone would make each source wait for the other. So a replay that waits saves its next turn. |
 | Wait for removed sources too | To remove a wrong source and roll back is the usual case. One that comes back is told that its turn has passed. |
 
-A table's replay brings its present rows, and takes no turns.
+The first version had four exemptions: reloads, ordered inputs, tables, and a topic that had nothing undone. [Each was a bug](bugs/older-records-of-one-source-undid-anothers.md). The rule is now that no record is taken on top of another source's newer one, unless the operator agrees. Every source that shares an input marks its turns, new records wait for all that others have to bring back, and whatever cannot alternate asks first.
+
+| option, reasoned about and not built | why not |
+| --- | --- |
+| Let a reload pause the other folders, so that all take turns from the start | It publishes old values until each has replayed, and fails for good where taken files were deleted, which is allowed. A rollback and replays give that order already. |
+| Only ask when a topic has moved on, and never make it wait | A topic that goes on during a folder's long replay would still be overtaken. |
+| Compare the keys, and ask only if some are shared | The input does not record which source wrote a key. |
+
+A table that starts over counts as a new source, since it brings only its present rows. Batches from `submit` belong to no source, and a reload goes over them.
 
 ## What remains
 

@@ -15,7 +15,7 @@ final class ReloadCheck {
     return intake.reloads()
         && intake
             .rewind()
-            .filter(it -> !it.wasLost() && ends.isInTopicOf(it.reflected()))
+            .filter(it -> ends.isInTopicOf(it.left()))
             .isPresent();
   }
 

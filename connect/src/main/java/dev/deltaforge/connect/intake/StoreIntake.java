@@ -476,7 +476,9 @@ final class StoreIntake implements Intake, AutoCloseable {
     SourcePoint from = readingMarks(() -> Skip.past(at.paused(), marks));
     if (from.step() == 0 || isOwn(from)) {
       rewindTo(from, segments());
-      disorder = isFolder() ? Optional.empty() : turns.disorderAtOnce(nextTurn());
+      if (!isFolder()) {
+ findDisorder();
+ }
     } else {
       // What the rollback undid began with the reload that brought the source to this input.
       startOver();
@@ -488,11 +490,15 @@ final class StoreIntake implements Intake, AutoCloseable {
     boolean isDamaged = Damage.foundBy(marks::readAll).isPresent();
     rewindTo(
         new SourcePoint(0, Map.of(), true, subject, List.of()), isDamaged ? List.of() : segments());
-    // A table's reload replaces the input, and a folder's marks tell it which files come back.
-    if (at != null
-        && isOwn(at.point())
-        && !subject.prefix().equals(TableSource.PREFIX)
-        && (isDamaged || !isFolder())) {
+    // A folder's marks tell it which files come back.
+    if (at != null && isOwn(at.point()) && (isDamaged || !isFolder())) {
+      findDisorder();
+    }
+  }
+
+  /** A table that starts over is a new source, unless it replaces the whole input. */
+  private void findDisorder() {
+    if (start.step() > 0 || !subject.prefix().equals(TableSource.PREFIX)) {
       disorder = turns.disorderAtOnce(nextTurn());
     }
   }

@@ -7,6 +7,10 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.store.Upload;
+import dev.deltaforge.store.model.SourceMove;
+import dev.deltaforge.store.model.SourcePoint;
+import dev.deltaforge.store.model.SourcePosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -249,6 +253,14 @@ class KafkaSourceIT {
     assertThat(synced(Resume.NONE)).isEqualTo("a=160");
     send(0, "a", "{\"id\": \"a\", \"text\": []}");
 
+    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("offset 160");
+    assertThat(published()).isEqualTo("a=160");
+
+    // As a restore leaves a source of which it has skipped a batch.
+    SourcePosition at = library.store.sources().of("in").orElseThrow();
+    try (Upload upload = library.store.upload()) {
+      upload.accept(new SourceMove("in", at, at.pausedAt(SourcePoint.UNKNOWN)).alone("restored"));
+    }
     assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("offset 160");
     assertThat(published()).isEqualTo("a=160");
     add(Map.of("skip", "0:160"));
