@@ -13,10 +13,7 @@ final class ReloadCheck {
   /** Returns whether a reload is about to take a topic's messages for the second time. */
   static boolean isDue(Intake intake, Offsets ends) {
     return intake.reloads()
-        && intake
-            .rewind()
-            .filter(it -> ends.isInTopicOf(it.left()))
-            .isPresent();
+        && intake.rewind().filter(it -> ends.isInTopicOf(it.left())).isPresent();
   }
 
   /** Throws what a reload of several batches would stop at. It accepts nothing. */

@@ -232,7 +232,7 @@ final class FolderBatch {
   }
 
   private DeltaForgeException stopAtRepeat(Entry entry, Content first) {
-      return stop(
+    return stop(
         """
         %s has the same content as the earlier file %s, so the source has stopped. If it is a \
         copy or was moved, `source sync --skip-changed` goes on without all repeated or \

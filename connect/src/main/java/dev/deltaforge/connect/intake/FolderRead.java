@@ -89,9 +89,13 @@ final class FolderRead {
             throw notYet(entries.get(i), states.get(i));
           }
         }
-        Map<String, String> checksums = intake.check(
-            folder.toRead(
-                entries.stream().map(Entry::file).filter(it -> it.status().bytes() > 0).toList()));
+        Map<String, String> checksums =
+            intake.check(
+                folder.toRead(
+                    entries.stream()
+                        .map(Entry::file)
+                        .filter(it -> it.status().bytes() > 0)
+                        .toList()));
         entries.forEach(it -> batch.checkIsNoRepeat(it, checksums));
       }
       after = queue.isFull() && due.size() == lastListed.size() ? due.get(due.size() - 1) : null;

@@ -148,7 +148,9 @@ final class StoreIntake implements Intake, AutoCloseable {
    */
   boolean givesWay() {
     Optional<String> ahead =
-        isFolder() || reloads() ? Optional.empty() : turns.aheadOfNew().filter(it -> !owesRecords());
+        isFolder() || reloads()
+            ? Optional.empty()
+            : turns.aheadOfNew().filter(it -> !owesRecords());
     ahead.ifPresent(
         it ->
             waiting(
@@ -424,7 +426,8 @@ final class StoreIntake implements Intake, AutoCloseable {
     }
   }
 
-  private Map<String, String> marksOf(String id, SourceBatch batch, Map<String, String> checksums, boolean hasRecords) {
+  private Map<String, String> marksOf(
+      String id, SourceBatch batch, Map<String, String> checksums, boolean hasRecords) {
     Map<String, String> all = new HashMap<>(batch.marks());
     all.putAll(batch.whenRead().marksFor(checksums));
     if (!isFolder()) {
@@ -477,8 +480,8 @@ final class StoreIntake implements Intake, AutoCloseable {
     if (from.step() == 0 || isOwn(from)) {
       rewindTo(from, segments());
       if (!isFolder()) {
- findDisorder();
- }
+        findDisorder();
+      }
     } else {
       // What the rollback undid began with the reload that brought the source to this input.
       startOver();

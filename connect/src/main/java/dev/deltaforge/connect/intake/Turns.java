@@ -24,8 +24,8 @@ import java.util.stream.Stream;
  * the last of equal values wins, and so does a delete without a value.
  *
  * <p>A record's <em>turn</em> is the number of the batch that first brought it. New records wait
- * while another source has any to bring back, and a folder's replay waits for other folders' earlier
- * turns. Any other replay, and every reload, brings all its records at once.
+ * while another source has any to bring back, and a folder's replay waits for other folders'
+ * earlier turns. Any other replay, and every reload, brings all its records at once.
  *
  * <p>The others are looked at once. They only move on from there, but for a rollback, which ends
  * this read too.

@@ -192,7 +192,8 @@ public final class Ingest implements AutoCloseable {
   }
 
   /** Reads a source's files as {@link #submitOnce} would, and keeps nothing of them. */
-  public List<ParsedFile> check(Submission submission, List<FileSource> files, Optional<Runner> runner) {
+  public List<ParsedFile> check(
+      Submission submission, List<FileSource> files, Optional<Runner> runner) {
     return runOnce(submission, it -> parse(it.shares().get(0), files, runner));
   }
 
