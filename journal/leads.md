@@ -42,6 +42,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - For each upload with revisits, the leader [scans a hash of every pending line](revisit-owners.md#what-stays-on-the-leader), and one process reads all keys of a snapshot that is not confirmed. `backup` runs on one machine.
 - A stalled upload gets 503 if its keys change and its markers' basis expires. Sending a page again does not repair its damaged kept body.
 - A slice that fails in a reducer or a retraction, or on over 1,000 poison records, makes the run take all later slices at once.
+- Read: only a full run maps small inputs first. A sliced batch that brings a join's guard last is tried in one piece if it fills a scratch disk, but not if it fills the store's.
 - When an ingest process joins or leaves, the others' ranges of fingerprints shift, and they read much of them again.
 - Read: one refused connection deposes a leader that was reached before. Three cases of `StoreElectionIT` have margins of only 1 to 3 s.
 - Packs, and two writers of one draft's slices, have no model.

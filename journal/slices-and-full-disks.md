@@ -27,3 +27,9 @@ It is when the bytes after the last checkpoint exceed those before it. A draft t
 Slices need state between them, which all workers can read. A draft would be swept by the next version, so the state lies on a branch that is never published, and has no checkpoints.
 A run in one piece is the better check, since it retracts nothing and writes nothing. So only the scratch disks make `verify` take slices, and `run-bytes-per-core` does not.
 A store that is read-only, full or in an earlier format is verified in one piece.
+
+## Still open: poison records in a sliced build
+
+Each new quarantine makes a build forget its mapped shares. We tried to defer such records in mapping slices too, as `DeferredRecords` does for batches, with their places kept so that no other record changes its share.
+The tables' random tests passed, but 30 poison records still took about 150 workflows for 26 slices: deferring worked only in the first share.
+The likely cause is that later shares find changed keys through the fingerprints, which an unmapped record lacks, so its quarantine changes nothing. That attempt was dropped. The next should have those slices look in the kept records.
