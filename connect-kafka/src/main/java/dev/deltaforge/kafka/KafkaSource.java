@@ -5,7 +5,6 @@ import dev.deltaforge.connect.source.Source;
 import dev.deltaforge.connect.source.SourceBatch;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.kafka.Compaction.CaughtUp;
 import dev.deltaforge.kafka.MessageFormat.Range;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,21 +13,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -45,9 +39,13 @@ final class KafkaSource implements Source {
   private final MessageFormat format;
   private final Admin admin;
   private final TopicReader reader;
-  private final Compaction compaction;
+  private final HeldKeys held;
+  private final Tombstones.Tools tools;
   private List<OffsetAndMetadata> lastEnds = List.of();
   private long lastReadNanos;
+
+  /** Names the message at which the last read ended early, if it did. */
+  private List<String> waiting = List.of();
 
   /** The last whole read. One that finds nothing saves no position, so only this has its time. */
   private Map<String, String> lastPosition = Map.of();
@@ -63,7 +61,10 @@ final class KafkaSource implements Source {
     } catch (KafkaException e) {
       throw explained(e);
     }
-    compaction = new Compaction(admin, settings.topic());
+    held = new HeldKeys(settings);
+    tools =
+        new Tombstones.Tools(
+            settings, format, new Gaps(settings), new Retention(admin, settings.topic()));
   }
 
   @Override
@@ -87,19 +88,28 @@ final class KafkaSource implements Source {
   @Override
   public void close() {
     reader.close();
+    held.close();
+    tools.gaps().close();
     admin.close(Duration.ZERO);
   }
 
   private void catchUp(Intake intake) throws IOException, InterruptedException, ExecutionException {
     long startMillis = System.currentTimeMillis();
-    TopicDescription topic = describe();
-    List<OffsetAndMetadata> ends = offsets(topic, OffsetSpec.latest());
-    reportCompacted(intake, new Offsets(topic.topicId().toString(), ends), startMillis);
-    if (ReloadCheck.isDue(intake, new Offsets(topic.topicId().toString(), ends))) {
-      // The start is looked up afterwards, since more messages may expire meanwhile.
-      ReloadCheck.run(intake, format, reader, earliest(topic), ends);
+    Topic topic = Topic.describe(admin, settings.topic());
+    Offsets to = topic.ends();
+    List<OffsetAndMetadata> ends = to.next();
+    var tombstones =
+        new Tombstones(intake, topic, tools, caughtUpMillis(intake.position()), startMillis);
+    if (intake.rewind().isPresent()) {
+      tombstones.checkRewind(intake.rewind().get(), to);
     }
-    Offsets from = startOf(intake, topic);
+    if (ReloadCheck.isDue(intake, to)) {
+      // The start is looked up afterwards, since more messages may expire meanwhile.
+      ReloadCheck.run(intake, format, reader, topic.earliest(), ends);
+    }
+    boolean lacksStart = checkStart(intake, topic);
+    Supplier<Notes> notes = () -> tombstones.notes(lacksStart);
+    Offsets from = startOf(intake, topic, notes.get());
     for (int i = 0; i < ends.size(); i++) {
       long offset = from.next().get(i).offset();
       if (offset > ends.get(i).offset()) {
@@ -116,77 +126,78 @@ final class KafkaSource implements Source {
                 .formatted(replaced.getAsInt()));
       }
     }
-    CaughtUp now = compaction.at(startMillis);
     // A new leader epoch is a reason to read too, since the offsets may have been used again.
     if (intake.position().isEmpty() || !reader.isAt(from) || !ends.equals(lastEnds)) {
-      take(intake, from, ends, now);
+      lastEnds = List.of();
+      held.update(to, topic.highWatermarks());
+      take(intake, from, ends, tombstones, notes);
       lastEnds = ends;
     }
-    if (compaction.isStale(CaughtUp.in(intake.position(), startMillis), now)) {
-      intake.accept(
-          SourceBatch.ofFiles(now.addedTo(intake.position()), List.of(), checksums -> Map.of()));
+    intake.waiting(waiting);
+    if (!waiting.isEmpty()) {
+      return;
+    }
+    tombstones.caughtUp();
+    Notes saved = Notes.in(intake.position());
+    if (saved.owesProof() || tools.retention().isStale(saved, notes.get())) {
+      moveAlone(intake, notes.get().addedTo(intake.position()));
     }
     lastPosition = intake.position();
     lastStartMillis = startMillis;
   }
 
-  /** A replay or reload cannot bring the deletes that the input lacks, once they are compacted. */
-  private void reportCompacted(Intake intake, Offsets ends, long nowMillis)
+  private static void moveAlone(Intake intake, Map<String, String> position) throws IOException {
+    intake.accept(SourceBatch.ofFiles(position, List.of(), checksums -> Map.of()));
+  }
+
+  private long caughtUpMillis(Map<String, String> position) {
+    return position.equals(lastPosition) ? lastStartMillis : Notes.in(position).caughtUpMillis();
+  }
+
+  /**
+   * Returns whether the source lacks the topic's first messages without the operator's word. Plain
+   * records need none, but the format may be put right later.
+   */
+  private boolean checkStart(Intake intake, Topic topic)
       throws InterruptedException, ExecutionException {
-    Map<String, String> reflected = intake.rewind().map(Intake.Rewind::reflected).orElse(Map.of());
-    if (!ends.isInTopicOf(reflected) || !mayNeedTombstones(intake, reflected)) {
-      return;
+    Map<String, String> known =
+        intake.position().isEmpty()
+            ? intake.rewind().map(Intake.Rewind::left).orElse(Map.of())
+            : intake.position();
+    boolean isNew =
+        intake.position().isEmpty() && !new Offsets(topic.id(), List.of()).isInTopicOf(known);
+    boolean lacksStart = isNew ? topic.earliest().sum() > 0 : Notes.in(known).lacksStart();
+    if (lacksStart && format.isDebezium()) {
+      requireStart(intake, topic.earliest());
+      return false;
     }
-    CaughtUp since =
-        caughtUp(reflected, nowMillis)
-            .havingSeen(CaughtUp.in(intake.rewind().orElseThrow().left(), nowMillis));
-    if (Offsets.of(reflected).sum() < ends.sum()
-        && compaction.mayHaveRemoved(since.millis(), since)) {
-      intake.missing(
-          "Compaction may have removed tombstones that the input lacks. To be rid of their keys, first empty the input with a snapshot, and then use --reload-remaining");
-    }
+    return lacksStart;
   }
 
-  /** A source owes the input every tombstone since its first read, whoever sent the record. */
-  private static boolean mayNeedTombstones(Intake intake, Map<String, String> position) {
-    return Offsets.hasBegun(position) || (!position.isEmpty() && intake.mayHaveRecords());
-  }
-
-  private CaughtUp caughtUp(Map<String, String> position, long otherwiseMillis) {
-    CaughtUp saved = CaughtUp.in(position, otherwiseMillis);
-    return !position.isEmpty() && position.equals(lastPosition)
-        ? new CaughtUp(lastStartMillis, saved.retentionMillis())
-        : saved;
-  }
-
-  private Offsets startOf(Intake intake, TopicDescription topic)
+  private Offsets startOf(Intake intake, Topic topic, Notes notes)
       throws IOException, InterruptedException, ExecutionException {
-    String id = topic.topicId().toString();
     if (intake.position().isEmpty()) {
-      Offsets earliest = earliest(topic);
+      Offsets earliest = topic.earliest();
       Optional<Intake.Rewind> rewind = intake.rewind().filter(it -> !it.left().isEmpty());
-      if (format.isDebezium() && rewind.filter(it -> earliest.isInTopicOf(it.left())).isEmpty()) {
-        requireStart(intake, earliest);
-      }
       if (rewind.isPresent()) {
-        startOver(intake, rewind.get(), earliest);
+        startOver(intake, rewind.get(), earliest, notes);
       }
       return earliest;
     }
     Offsets saved = Offsets.of(intake.position());
-    if (!saved.topicId().equals(id)) {
+    if (!saved.topicId().equals(topic.id())) {
       throw intake.mismatch(
           "'%s' is another topic than the one that it read, or was made anew"
-              .formatted(topic.name()));
-    } else if (saved.next().size() > topic.partitions().size()) {
+              .formatted(settings.topic()));
+    } else if (saved.next().size() > topic.partitions()) {
       // A broker may not have heard of new partitions yet.
-      throw intake.mismatch("'%s' has fewer partitions than it had".formatted(topic.name()));
+      throw intake.mismatch("'%s' has fewer partitions than it had".formatted(settings.topic()));
     }
-    Offsets from = saved.withPartitions(topic.partitions().size());
+    Offsets from = saved.withPartitions(topic.partitions());
     if (intake.rewind().isEmpty()) {
       return from;
     }
-    Offsets earliest = earliest(topic);
+    Offsets earliest = topic.earliest();
     reportExpired(intake, from, earliest);
     return from.notBefore(earliest);
   }
@@ -214,7 +225,8 @@ final class KafkaSource implements Source {
     intake.missing(problem);
   }
 
-  private void startOver(Intake intake, Intake.Rewind rewind, Offsets earliest) throws IOException {
+  private void startOver(Intake intake, Intake.Rewind rewind, Offsets earliest, Notes notes)
+      throws IOException {
     boolean isSameTopic = earliest.isInTopicOf(rewind.left());
     if (isSameTopic && !rewind.skipped().isEmpty()) {
       intake.missing(
@@ -222,16 +234,7 @@ final class KafkaSource implements Source {
     }
     // A lost position has told the operator what is missing, but not what a rollback undid.
     if (isSameTopic && !(rewind.wasLost() && rewind.reflected().equals(rewind.left()))) {
-      List<OffsetAndMetadata> reflected =
-          earliest.isInTopicOf(rewind.reflected())
-              ? Offsets.of(rewind.reflected()).next()
-              : List.of();
-      int count = earliest.next().size();
-      reportExpired(
-          intake,
-          new Offsets(earliest.topicId(), reflected.stream().limit(count).toList())
-              .withPartitions(count),
-          earliest);
+      reportExpired(intake, earliest.reachedBy(rewind.reflected()), earliest);
     } else if (!isSameTopic && !rewind.reflected().equals(rewind.left())) {
       intake.missing("The input lacks messages of an earlier topic");
     }
@@ -242,7 +245,7 @@ final class KafkaSource implements Source {
                 .formatted(format.skipped()));
       }
       // The old position is of no use, and from here on `skip` means this topic's offsets.
-      intake.accept(SourceBatch.ofFiles(earliest.position(), List.of(), checksums -> Map.of()));
+      moveAlone(intake, notes.addedTo(earliest.position()));
     }
   }
 
@@ -253,74 +256,37 @@ final class KafkaSource implements Source {
     }
   }
 
-  private Offsets earliest(TopicDescription topic) throws InterruptedException, ExecutionException {
-    return new Offsets(
-        topic.topicId().toString(),
-        offsets(topic, OffsetSpec.earliest()).stream()
-            .map(it -> new OffsetAndMetadata(it.offset()))
-            .toList());
-  }
-
-  private void take(Intake intake, Offsets from, List<OffsetAndMetadata> ends, CaughtUp now)
+  private void take(
+      Intake intake,
+      Offsets from,
+      List<OffsetAndMetadata> ends,
+      Tombstones tombstones,
+      Supplier<Notes> notes)
       throws IOException, InterruptedException, ExecutionException {
-    boolean needsTombstones = mayNeedTombstones(intake, intake.position());
-    CaughtUp since =
-        needsTombstones && intake.rewind().isEmpty()
-            ? caughtUp(intake.position(), now.millis()).havingSeen(now)
-            : now;
     Offsets at = from;
     reader.begin(from, ends);
     for (boolean isLast = false; !isLast; ) {
-      TopicReader.Fetched batch = reader.next();
+      TopicReader.Fetched batch = reader.next(held::holdsUp);
       // A consumer follows a topic's name, and would go on in a new topic at the old offsets.
-      if (!describe().topicId().toString().equals(from.topicId())) {
+      if (!Topic.describe(admin, settings.topic()).id().equals(from.topicId())) {
         throw intake.mismatch("the topic was made anew while it was read");
       }
-      OptionalLong gapMillis = Compaction.oldestGapMillis(at, batch, since.millis());
-      if ((needsTombstones || Offsets.hasBegun(intake.position()))
-          && gapMillis.isPresent()
-          && compaction.mayHaveRemoved(gapMillis.getAsLong(), since)) {
-        throw intake.lost(
-            "it is further behind than the topic's delete.retention.ms is or was, so compaction may have removed tombstones that it has not read");
-      }
+      tombstones.check(at, batch);
       // Even an empty topic gets a position, so that the expiry of its first messages would show.
       if (!intake.position().entrySet().containsAll(batch.to().position().entrySet())) {
         Map<String, String> position =
-            (batch.isLast() ? now : since)
-                .addedTo(Witnesses.positionAfter(intake.position(), batch));
+            notes.get().addedTo(Witnesses.positionAfter(intake.position(), batch));
         MessageLines.accept(intake, format, batch.messages(), position);
       }
       at = batch.to();
       isLast = batch.isLast();
+      waiting = Stream.ofNullable(batch.heldUp()).map(KafkaSource::whyItWaits).toList();
     }
   }
 
-  private TopicDescription describe() throws InterruptedException, ExecutionException {
-    return admin
-        .describeTopics(List.of(settings.topic()))
-        .allTopicNames()
-        .get()
-        .get(settings.topic());
-  }
-
-  /** A partition's latest offset is that of its first open transaction, if it has one. */
-  private List<OffsetAndMetadata> offsets(TopicDescription topic, OffsetSpec which)
-      throws InterruptedException, ExecutionException {
-    List<TopicPartition> ids =
-        IntStream.range(0, topic.partitions().size())
-            .mapToObj(i -> new TopicPartition(topic.name(), i))
-            .toList();
-    var found =
-        admin
-            .listOffsets(
-                ids.stream().collect(Collectors.toMap(id -> id, id -> which)),
-                new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
-            .all()
-            .get();
-    return ids.stream()
-        .map(found::get)
-        .map(it -> new OffsetAndMetadata(it.offset(), it.leaderEpoch(), ""))
-        .toList();
+  private static String whyItWaits(ConsumerRecord<?, ?> message) {
+    return Stops.nameOf(message)
+        + " waits for an older one of its key, which is behind an open transaction in another partition.";
   }
 
   private DeltaForgeException explained(Throwable cause) {

@@ -12,7 +12,10 @@ import dev.deltaforge.protocol.Resume;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.time.DateTimeException;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +63,26 @@ final class MessageConverter {
     return change;
   }
 
+  /** Returns a delete for each way to read a message's key, and none if that names no record. */
+  List<byte[]> linesOfKey(ConsumerRecord<byte[], byte[]> message) {
+    var change = new Change(message);
+    try {
+      tombstone(change);
+    } catch (IOException | IllegalArgumentException | DateTimeException notAKey) {
+      return List.of();
+    }
+    return Stream.of(change.line, change.lineIfJson)
+        .filter(Objects::nonNull)
+        .map(MessageConverter::inOneLine)
+        .toList();
+  }
+
+  /** JSON allows a tab just where it allows a line feed, so bad JSON stays bad. */
+  private static byte[] inOneLine(byte[] json) {
+    String bytes = new String(json, ISO_8859_1);
+    return bytes.indexOf('\n') < 0 ? json : bytes.replace('\n', '\t').getBytes(ISO_8859_1);
+  }
+
   private void fill(Change change) throws IOException {
     if (format.skips(change.message)) {
       logSkip(change);
@@ -72,11 +95,7 @@ final class MessageConverter {
     } else {
       record(change);
     }
-    // JSON allows a tab just where it allows a line feed, so bad JSON stays bad.
-    String bytes = new String(change.line, ISO_8859_1);
-    if (bytes.indexOf('\n') >= 0) {
-      change.line = bytes.replace('\n', '\t').getBytes(ISO_8859_1);
-    }
+    change.line = inOneLine(change.line);
   }
 
   private void tombstone(Change change) throws IOException {

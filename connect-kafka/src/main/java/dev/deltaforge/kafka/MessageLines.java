@@ -74,6 +74,15 @@ final class MessageLines implements FileSource {
         });
   }
 
+  /** Returns files that mention the messages' keys. */
+  static List<FileSource> keysOf(
+      Intake intake, MessageFormat format, List<ConsumerRecord<byte[], byte[]>> messages) {
+    var converter = new MessageConverter(intake.input(), intake.fields(), format, intake.choice());
+    var file = new MessageLines(0);
+    messages.forEach(message -> file.lines.addAll(converter.linesOfKey(message)));
+    return file.lines.isEmpty() ? List.of() : List.of(file);
+  }
+
   private interface Parser {
     void parse(List<FileSource> files, Runnable whenRead) throws IOException;
   }

@@ -58,6 +58,29 @@ record Offsets(String topicId, List<OffsetAndMetadata> next) {
             .toList());
   }
 
+  Offsets notAfter(Offsets ends) {
+    return new Offsets(
+        topicId,
+        IntStream.range(0, next.size())
+            .mapToObj(i -> new OffsetAndMetadata(Math.min(offsetOf(i), ends.offsetOf(i))))
+            .toList());
+  }
+
+  /** Returns how far a position has come in these partitions. One of another topic is at 0. */
+  Offsets reachedBy(Map<String, String> position) {
+    List<OffsetAndMetadata> reached = isInTopicOf(position) ? of(position).next : List.of();
+    return new Offsets(topicId, reached.stream().limit(next.size()).toList())
+        .withPartitions(next.size());
+  }
+
+  long offsetOf(int partition) {
+    return next.get(partition).offset();
+  }
+
+  String epochs() {
+    return join(it -> it.leaderEpoch().orElse(-1));
+  }
+
   /** Returns the ranges of offsets from here up to later ones. */
   Stream<MessageFormat.Range> rangesUpTo(Offsets later) {
     return IntStream.range(0, next.size())
@@ -74,13 +97,7 @@ record Offsets(String topicId, List<OffsetAndMetadata> next) {
   }
 
   Map<String, String> position() {
-    return Map.of(
-        TOPIC_ID,
-        topicId,
-        OFFSETS,
-        join(OffsetAndMetadata::offset),
-        EPOCHS,
-        join(it -> it.leaderEpoch().orElse(-1)));
+    return Map.of(TOPIC_ID, topicId, OFFSETS, join(OffsetAndMetadata::offset), EPOCHS, epochs());
   }
 
   private boolean isBefore(Offsets other, int partition) {

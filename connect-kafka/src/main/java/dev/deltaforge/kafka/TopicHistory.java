@@ -31,6 +31,10 @@ final class TopicHistory {
     sharedKeys = new SharedKeys(marks);
   }
 
+  static boolean hasOtherKeys(Marks marks) {
+    return marks.has(OTHER_KEY);
+  }
+
   /** Returns the next message's line, or throws why the source stops there. */
   byte[] lineOf(Change change) {
     if (change.refusal != null) {

@@ -8,6 +8,7 @@ import java.util.PriorityQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -35,8 +36,16 @@ final class TopicReader implements AutoCloseable {
   private List<PartitionQueue> queues;
   private String topicId;
 
-  /** Messages in the order in which they count, and the position after them. */
-  record Fetched(List<ConsumerRecord<byte[], byte[]>> messages, Offsets to, boolean isLast) {}
+  /**
+   * Messages in the order in which they count, and the position after them.
+   *
+   * @param heldUp the message before which the read has ended early, or null
+   */
+  record Fetched(
+      List<ConsumerRecord<byte[], byte[]>> messages,
+      Offsets to,
+      boolean isLast,
+      ConsumerRecord<byte[], byte[]> heldUp) {}
 
   TopicReader(ClientSettings settings) {
     this.settings = settings;
@@ -45,7 +54,7 @@ final class TopicReader implements AutoCloseable {
   /** Starts a read, once the one before it has ended. */
   void begin(Offsets from, List<OffsetAndMetadata> ends)
       throws InterruptedException, ExecutionException {
-    if (!isAt(from)) {
+    if (!isAt(from) || fetchers.isEmpty()) {
       // The consumers may hold messages of another topic, or be too few.
       close();
       while (fetchers.size() < Math.min(MOST_FETCHERS, ends.size())) {
@@ -74,6 +83,12 @@ final class TopicReader implements AutoCloseable {
 
   /** Returns the next batch. It has what was fetched meanwhile, so a slow store gets large ones. */
   Fetched next() throws InterruptedException, ExecutionException {
+    return next(message -> false);
+  }
+
+  /** As the other {@code next}, but ends the read at the first message that must wait. */
+  Fetched next(Predicate<ConsumerRecord<byte[], byte[]>> mustWait)
+      throws InterruptedException, ExecutionException {
     var byAge =
         new PriorityQueue<>(
             Comparator.comparingLong((PartitionQueue it) -> it.head().timestamp())
@@ -86,15 +101,19 @@ final class TopicReader implements AutoCloseable {
     List<ConsumerRecord<byte[], byte[]>> messages = new ArrayList<>();
     for (long bytes = 0; !byAge.isEmpty(); ) {
       PartitionQueue oldest = byAge.remove();
+      if (mustWait.test(oldest.head())) {
+        close();
+        return new Fetched(messages, position(), /* isLast= */ true, oldest.head());
+      }
       bytes += PartitionQueue.sizeOf(oldest.head());
       messages.add(oldest.take());
       if (bytes >= (oldest.awaitHead(Duration.ZERO) ? LARGEST_BATCH_BYTES : SMALLEST_BATCH_BYTES)) {
-        return new Fetched(messages, position(), /* isLast= */ false);
+        return new Fetched(messages, position(), /* isLast= */ false, null);
       } else if (hasNext(oldest)) {
         byAge.add(oldest);
       }
     }
-    return new Fetched(messages, position(), /* isLast= */ true);
+    return new Fetched(messages, position(), /* isLast= */ true, null);
   }
 
   @Override

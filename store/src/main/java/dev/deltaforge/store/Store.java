@@ -418,11 +418,15 @@ public final class Store implements AutoCloseable {
 
   /** Returns the {@link Batch#content} of an input's batches after an input version. */
   public Stream<String> contentsOf(String input, long after) {
+    return receiptsOf(input, after).map(Receipt::content);
+  }
+
+  /** Returns the receipts of an input's batches after an input version. */
+  public Stream<Receipt> receiptsOf(String input, long after) {
     return new BatchHistory(this, logs)
         .receiptsAfter(after)
         .flatMap(receipt -> receipt.byInput().stream())
-        .filter(receipt -> receipt.input().equals(input))
-        .map(Receipt::content);
+        .filter(receipt -> receipt.input().equals(input));
   }
 
   /** Returns once no upload with a {@linkplain Upload#number number} below this can be accepted. */

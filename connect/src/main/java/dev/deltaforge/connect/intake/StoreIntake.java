@@ -12,6 +12,7 @@ import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.convert.SkippedRecords;
+import dev.deltaforge.formats.ingest.KeyCensus;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.StoredFile;
@@ -192,6 +193,20 @@ final class StoreIntake implements Intake, AutoCloseable {
   @Override
   public boolean mayHaveRecords() {
     return sources.ingest().get().mayHaveRecords(input);
+  }
+
+  @Override
+  public boolean isOnlyWriter() {
+    return store
+        .receiptsOf(input.name(), 0)
+        .filter(it -> !it.content().equals(SourceMove.ALONE))
+        .filter(it -> !Batch.Kind.ofContent(it.content()).namesRecords())
+        .allMatch(it -> it.id().startsWith(SourceMove.idPrefixOf(spec.name())));
+  }
+
+  @Override
+  public KeyCensus census() throws IOException {
+    return sources.ingest().get().censusOf(input);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.deltaforge.connect.source;
 
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.formats.ingest.KeyCensus;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.store.metadata.SourceMarks.Mark;
@@ -21,6 +22,12 @@ public interface Intake {
 
   /** Returns false only if the input has no record, from this source or from anyone else. */
   boolean mayHaveRecords();
+
+  /** Returns whether all lines that the input has ever had came from this source. It is slow. */
+  boolean isOnlyWriter();
+
+  /** Begins to compare the input's keys with those that the other system has. */
+  KeyCensus census() throws IOException;
 
   /** Returns where the last accepted batch ended, which at the start is an empty map. */
   Map<String, String> position();

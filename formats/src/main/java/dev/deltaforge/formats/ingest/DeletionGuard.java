@@ -24,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 
 /**
  * Finds how many of an input's records a snapshot or a rollback would delete.
@@ -97,13 +98,26 @@ public record DeletionGuard(Store store, String input, Shape key) {
       old = sample(before, LARGER_SAMPLE);
     }
     long sampled = old.hashes.size();
-    Sample left = new Sample(old.hashes);
+    Sample left = new Sample(old.hashes::contains);
     if (sampled > 0) {
       read(after, left);
     }
     long deleted = sampled - left.hashes.size();
     return new Loss(
         deleted << old.halvings, sampled << old.halvings, describe(deleted, sampled, old.halvings));
+  }
+
+  /** Returns how many keys {@link #keyHashesIn} may hold at once, deleted ones too. */
+  long mostKeysIn(Contents contents) {
+    return Math.max(recordsIn(contents.state), contents.state.digest(SetNames.order(input)).rows())
+        + contents.lineCount();
+  }
+
+  /** Returns all the wanted hashes of the records' keys, and no sample of them. */
+  Set<Long> keyHashesIn(Contents contents, LongPredicate isWanted) {
+    Sample all = new Sample(isWanted);
+    read(contents, all);
+    return all.hashes;
   }
 
   private static String describe(long deleted, long sampled, int halvings) {
@@ -208,7 +222,7 @@ public record DeletionGuard(Store store, String input, Shape key) {
     private final Set<Long> hashes = new HashSet<>();
     private final Map<Long, KeyOrder> orders = new HashMap<>();
     private final int limit;
-    private final Set<Long> among;
+    private final LongPredicate among;
     private int halvings;
 
     /** Takes all hashes at first, and half as many whenever it holds more than the limit. */
@@ -218,8 +232,8 @@ public record DeletionGuard(Store store, String input, Shape key) {
     }
 
     /** Takes only these hashes. */
-    Sample(Set<Long> among) {
-      this.limit = among.size();
+    Sample(LongPredicate among) {
+      this.limit = Integer.MAX_VALUE;
       this.among = among;
     }
 
@@ -252,7 +266,7 @@ public record DeletionGuard(Store store, String input, Shape key) {
     }
 
     private boolean takes(long hash) {
-      return among == null ? Long.numberOfLeadingZeros(hash) >= halvings : among.contains(hash);
+      return among == null ? Long.numberOfLeadingZeros(hash) >= halvings : among.test(hash);
     }
   }
 }

@@ -119,10 +119,14 @@ final class KafkaBroker extends ServerProcess {
 
   /** Returns the offset of the first message that partition 0 still has, or -1 if it sends none. */
   long firstOffset(String topic) {
+    return firstOffset(topic, 0);
+  }
+
+  long firstOffset(String topic, long from) {
     List<TopicPartition> first = List.of(new TopicPartition(topic, 0));
     try (var consumer = consumer()) {
       consumer.assign(first);
-      consumer.seekToBeginning(first);
+      consumer.seek(first.get(0), from);
       var messages = consumer.poll(Duration.ofSeconds(10));
       return messages.isEmpty() ? -1 : messages.iterator().next().offset();
     }

@@ -39,7 +39,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source on a real broker. */
 @Tag("ordered")
@@ -359,6 +361,143 @@ class KafkaSourceIT {
   }
 
   @Test
+  void aRetentionThatWasLoweredUnseenHidesNoTombstone() throws Exception {
+    followCompacted(604800000);
+    put(0, "gone", "1");
+    library.syncSource("in", null);
+    kafka.configure(topic, "delete.retention.ms", "100");
+    deleteAndCompact("gone");
+    kafka.configure(topic, "delete.retention.ms", "604800000");
+    stops("lost its position", "does not mention 1 of the input's keys");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the keys of a shared input prove nothing, so the settings are trusted",
+      withExceptions = AssertionError.class)
+  void aRetentionThatWasLoweredUnseenHidesNoTombstoneOfASharedInput() throws Exception {
+    library.publish("loaded", "1");
+    followCompacted(604800000);
+    put(0, "gone", "1");
+    library.syncSource("in", null);
+    kafka.configure(topic, "delete.retention.ms", "100");
+    deleteAndCompact("gone");
+    kafka.configure(topic, "delete.retention.ms", "604800000");
+    stops("lost its position");
+  }
+
+  @Test
+  void aProducersFastClockHidesNoTombstone() throws Exception {
+    library.publish("gone", "1");
+    followCompacted(100);
+    library.syncSource("in", null);
+    try (var producer = kafka.producer(Map.of())) {
+      long ahead = System.currentTimeMillis() + 600_000;
+      producer.send(new ProducerRecord<>(topic, 0, ahead, "b", book("b", "1"))).get();
+      producer.send(new ProducerRecord<>(topic, 0, ahead, "gone", (String) null)).get();
+      do {
+        ahead += 200;
+        producer.send(new ProducerRecord<>(topic, 0, ahead, "a", book("a", "1"))).get();
+      } while (kafka.firstOffset(topic, 1) < 2);
+    }
+    stops("lost its position", "removed tombstones");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REPLAY", "RELOAD"})
+  void aRewindFromBeforeTheFirstReadMissesNoTombstone(Resume choice) throws Exception {
+    library.publish("gone", "1");
+    followCompacted(100);
+    put(0, "gone", "2");
+    assertThat(synced(Resume.NONE)).isEqualTo("gone=2");
+    deleteAndCompact("gone");
+    library.store.rollBack("undo", 1, true);
+    assertThatThrownBy(() -> synced(choice)).hasMessageContaining("removed tombstones");
+    assertThat(synced(Resume.REPLAY_REMAINING)).isEqualTo("a=1 gone=1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false", "604800000,true"})
+  void overwrittenValuesThatAreCompactedAwayStopNothing(long retentionMillis, boolean isShared)
+      throws Exception {
+    if (isShared) {
+      library.publish("loaded", "1");
+    }
+    followCompacted(retentionMillis);
+    put(0, "a", "1");
+    put(0, "b", "1");
+    put(0, "c", "1");
+    synced(Resume.NONE);
+    send(0, "c", null);
+    library.syncSource("in", null);
+    do {
+      put(0, "a", "2");
+    } while (kafka.firstOffset(topic, 4) < 5);
+    assertThat(synced(Resume.NONE)).isEqualTo(isShared ? "a=2 b=1 loaded=1" : "a=2 b=1");
+    assertThat(synced(Resume.RELOAD)).startsWith("a=2 b=1");
+  }
+
+  @Test
+  void transactionsAreNotTakenForCompactionHoweverLateTheyAreRead() throws Exception {
+    library.publish("loaded", "1");
+    kafka.configure(topic, "cleanup.policy", "compact");
+    kafka.configure(topic, "delete.retention.ms", "1");
+    synced(Resume.NONE);
+    try (var producer = kafka.producer(Map.of("transactional.id", topic))) {
+      producer.initTransactions();
+      for (int i = 0; i < 8; i++) {
+        producer.beginTransaction();
+        String id = "k" + i;
+        producer
+            .send(new ProducerRecord<>(topic, i % 2, id, book(id, "1") + " ".repeat(300_000)))
+            .get();
+        if (i % 3 == 0) {
+          producer.commitTransaction();
+        } else {
+          producer.abortTransaction();
+        }
+      }
+    }
+    kafka.awaitEnd(topic, 0, 8);
+    kafka.awaitEnd(topic, 1, 8);
+    assertThat(synced(Resume.NONE)).isEqualTo("k0=1 k3=1 k6=1 loaded=1");
+  }
+
+  @Test
+  void aMovedKeysMessageWaitsForItsOlderOneBehindAnOpenTransaction() throws Exception {
+    try (var producer =
+        kafka.producer(Map.of("transactional.id", topic, "transaction.timeout.ms", 600_000))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, 0, "t", book("t", "1"))).get();
+      put(0, "a", "old");
+      put(1, "b", "1");
+      put(1, "a", "new");
+      assertThat(synced(Resume.NONE)).isEqualTo("b=1");
+      put(1, "b", "2");
+      assertThat(synced(Resume.NONE)).isEqualTo("b=1");
+      producer.commitTransaction();
+    }
+    kafka.awaitEnd(topic, 0, 3);
+    assertThat(synced(Resume.NONE)).isEqualTo("a=new b=2 t=1");
+  }
+
+  @Test
+  void aTablesTopicWithoutItsStartStopsAlsoIfItWasFirstReadAsPlain() throws Exception {
+    String event = "{\"before\":null, \"op\": \"c\", \"after\": %s}";
+    send(1, "a", event.formatted(book("a", "1")));
+    expire(1, 1);
+    synced(Resume.NONE);
+    send(1, "b", event.formatted(book("b", "1")));
+    stops("format=debezium");
+    add(Map.of("format", "debezium"));
+    stops("offsets 1:0", "--reload-remaining");
+    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("offsets 1:0");
+    assertThat(synced(Resume.RELOAD_REMAINING)).isEqualTo("b=1");
+    assertThat(synced(Resume.NONE)).isEqualTo("b=1");
+  }
+
+  @Test
   void aRaisedRetentionCountsOnceTheSourceHasCaughtUpUnderIt() throws Exception {
     followCompacted(1);
     put(0, "a", "1");
@@ -521,6 +660,17 @@ class KafkaSourceIT {
         .hasMessageContaining("Authentication failed");
     library.syncSource("in", KafkaBroker.PASSWORD);
     assertThat(published()).isEqualTo("a=1");
+
+    // The markers of transactions are fetched over a connection of their own.
+    try (var producer = kafka.producer(Map.of("transactional.id", topic))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, 0, "a", book("a", "2"))).get();
+      producer.commitTransaction();
+    }
+    kafka.awaitEnd(topic, 0, 3);
+    library.syncSource("in", KafkaBroker.PASSWORD);
+    assertThat(published()).isEqualTo("a=2");
   }
 
   @Test

@@ -1,0 +1,204 @@
+package dev.deltaforge.kafka;
+
+import dev.deltaforge.connect.source.Intake;
+import dev.deltaforge.errors.BatchRefusedException;
+import dev.deltaforge.formats.ingest.KeyCensus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * Makes sure that one read misses no tombstone. Once compaction has removed unread messages, the
+ * source goes on only if the topic still mentions every key of the input, since a key vanishes only
+ * with its tombstone. An input that may have keys from elsewhere cannot show that, so for it a lag
+ * of less than the topic's {@link Retention} is proof too.
+ */
+final class Tombstones {
+  private final Intake intake;
+  private final Topic topic;
+  private final Tools tools;
+  private final long startMillis;
+  private final long startRetentionMillis;
+  private long caughtUpMillis;
+  private long leastRetentionMillis;
+  private boolean isMirror;
+  private boolean owesProof;
+
+  /** A proof may read the whole topic, so there is one at the first removal and one at the end. */
+  private boolean hasProved;
+
+  private boolean isFirst = true;
+
+  /** What outlasts a read. */
+  record Tools(ClientSettings settings, MessageFormat format, Gaps gaps, Retention retention) {}
+
+  /** {@code caughtUpMillis} is that of the intake's position, or later. */
+  Tombstones(Intake intake, Topic topic, Tools tools, long caughtUpMillis, long startMillis)
+      throws InterruptedException, ExecutionException {
+    this.intake = intake;
+    this.topic = topic;
+    this.tools = tools;
+    this.startMillis = startMillis;
+    this.caughtUpMillis = caughtUpMillis;
+    startRetentionMillis = tools.retention.recentMillis();
+    Notes saved = Notes.in(intake.position());
+    leastRetentionMillis = Math.min(saved.retentionMillis(), startRetentionMillis);
+    owesProof = saved.owesProof();
+    isMirror =
+        (intake.position().isEmpty() ? !intake.mayHaveRecords() : saved.isMirror())
+            && tools.format.skipped().isEmpty()
+            && areWanted();
+    if (intake.position().isEmpty()) {
+      beginHere();
+    }
+  }
+
+  Notes notes(boolean lacksStart) {
+    return new Notes(caughtUpMillis, leastRetentionMillis, isMirror, owesProof, lacksStart);
+  }
+
+  /** Asks the operator before a replay or reload that cannot bring the deletes that are lacking. */
+  void checkRewind(Intake.Rewind rewind, Offsets ends)
+      throws IOException, InterruptedException, ExecutionException {
+    boolean isReflected = ends.isInTopicOf(rewind.reflected());
+    if (!(isReflected || ends.isInTopicOf(rewind.left()))
+        || !areWanted()
+        || !intake.mayHaveRecords()) {
+      return;
+    }
+    Notes reflected = Notes.in(isReflected ? rewind.reflected() : Map.of());
+    Offsets earliest = topic.earliest();
+    Offsets from = earliest.reachedBy(rewind.reflected()).notBefore(earliest).notAfter(ends);
+    if (reflected.owesProof() || hasRemoval(from, ends)) {
+      long retention =
+          Math.min(reflected.retentionMillis(), Notes.in(rewind.left()).retentionMillis());
+      Optional<String> doubt =
+          doubt(reflected.caughtUpMillis(), retention, reflected.isMirror(), List.of());
+      if (doubt.isPresent()) {
+        intake.missing(
+            "Compaction %s. To be rid of their keys, first empty the input with a snapshot, and then use --reload-remaining"
+                .formatted(doubt.get()));
+        isMirror = false;
+        beginHere();
+        return;
+      }
+      hasProved = true;
+    }
+    isMirror |= reflected.isMirror() && !rewind.wasLost() && tools.format.skipped().isEmpty();
+  }
+
+  /** Throws unless the batch may be accepted, with the {@link #notes} that hold afterwards. */
+  void check(Offsets from, TopicReader.Fetched batch)
+      throws IOException, InterruptedException, ExecutionException {
+    owesProof =
+        areWanted() && (owesProof || tools.gaps.showRemoval(topic.description(), from, batch));
+    if (owesProof && (!hasProved || (batch.isLast() && !isFirst))) {
+      Optional<String> doubt =
+          doubt(caughtUpMillis, leastRetentionMillis, isMirror, batch.messages());
+      if (doubt.isPresent()) {
+        throw intake.lost("compaction " + doubt.get());
+      }
+      hasProved = true;
+    }
+    isFirst = false;
+    if (batch.isLast() && batch.heldUp() == null) {
+      caughtUp();
+    }
+  }
+
+  /** Says that the source has all that the topic had when this read began. */
+  void caughtUp() {
+    caughtUpMillis = startMillis;
+    leastRetentionMillis = startRetentionMillis;
+    owesProof = false;
+  }
+
+  private void beginHere() {
+    caughtUp();
+    hasProved = true;
+  }
+
+  private boolean areWanted() {
+    return tools.format.tombstones() != MessageFormat.Tombstones.SKIP;
+  }
+
+  /** Returns the end of a sentence about compaction, unless no tombstone can be lacking. */
+  private Optional<String> doubt(
+      long sinceMillis,
+      long retentionMillis,
+      boolean wasMirror,
+      List<ConsumerRecord<byte[], byte[]>> inHand)
+      throws IOException, InterruptedException, ExecutionException {
+    if (!intake.mayHaveRecords()) {
+      return Optional.empty();
+    }
+    boolean isRecent = tools.retention.keepsAllSince(sinceMillis, retentionMillis);
+    if (isRecent && !mustMentionAllKeys(wasMirror)) {
+      return Optional.empty();
+    }
+    String finding;
+    try {
+      long unmentioned = countUnmentioned(inHand);
+      // Messages may have expired meanwhile.
+      if (unmentioned == 0 || (isRecent && !mustMentionAllKeys(wasMirror))) {
+        return Optional.empty();
+      }
+      finding = "the topic does not mention %d of the input's keys".formatted(unmentioned);
+    } catch (BatchRefusedException e) {
+      finding = "the topic has keys that the input cannot have";
+    }
+    return Optional.of(
+        "may have removed tombstones that the input lacks, after the topic's delete.retention.ms: unread messages are gone, and "
+            + finding);
+  }
+
+  private boolean mustMentionAllKeys(boolean wasMirror)
+      throws InterruptedException, ExecutionException {
+    return wasMirror
+        && !intake.hasSkipped()
+        && !TopicHistory.hasOtherKeys(new Marks(intake::mark))
+        && topic.earliest().sum() == 0
+        && intake.isOnlyWriter();
+  }
+
+  private boolean hasRemoval(Offsets from, Offsets ends)
+      throws InterruptedException, ExecutionException {
+    try (var reader = new TopicReader(tools.settings)) {
+      reader.begin(from, ends.next());
+      for (Offsets at = from; ; ) {
+        TopicReader.Fetched batch = reader.next();
+        if (tools.gaps.showRemoval(topic.description(), at, batch)) {
+          return true;
+        } else if (batch.isLast()) {
+          return false;
+        }
+        at = batch.to();
+      }
+    }
+  }
+
+  private long countUnmentioned(List<ConsumerRecord<byte[], byte[]>> inHand)
+      throws IOException, InterruptedException, ExecutionException {
+    try (KeyCensus census = intake.census();
+        var reader = new TopicReader(tools.settings)) {
+      census.mention(MessageLines.keysOf(intake, tools.format, inHand));
+      Offsets at = topic.earliest();
+      // A message may have made way for one that was written after the end was looked up.
+      for (boolean goesOn = true; goesOn; ) {
+        goesOn = false;
+        reader.begin(at, topic.ends().notBefore(at).next());
+        for (boolean isLast = false; !isLast; ) {
+          TopicReader.Fetched batch = reader.next();
+          census.mention(MessageLines.keysOf(intake, tools.format, batch.messages()));
+          goesOn = goesOn || tools.gaps.showRemoval(topic.description(), at, batch);
+          at = batch.to();
+          isLast = batch.isLast();
+        }
+      }
+      return census.countUnmentioned();
+    }
+  }
+}
