@@ -38,6 +38,12 @@ At first they got a format of their own, and shared the envelope's checks. That 
 | Doubt an unmarked null if either the topic's name or the key has Debezium's form, and not only if both do | Built, and undone. It refused plain records just as the guide describes them, and still missed events with both rewritten. Those have the bytes of a plain record, so their false null stays a known issue. |
 | Let `format=json` vouch for plain records | A source of 0.3.0 may have that option on flattened events. |
 
+### No rule can tell an unmarked event from a record
+
+A real Debezium, flattened and rerouted and without its headers, sent an insert with an array of 14 kB, and then an update that left the array alone. The broker's log had no header for either. The update had the key `{"id":1}` and the value `{"id":1,"note":"updated","n":null}`. Both messages equalled, byte for byte, what Python's compact `json.dumps` writes for a producer that clears `n`.
+
+One of those two histories needs the array, and the other the null. A source sees only the topic, so it must be wrong for one, or stop both. That holds too for the narrowest doubt, a null that replaces a large value under a key that is an object: it stops that sound producer. And a dropped `TRUNCATE` leaves no message to doubt. The only full cure is to have the operator vouch for every plain topic, which would stop each such source of 0.3.0 for a setup that the guide has always excluded.
+
 ## What leaves no trace
 
 In each row, both causes send the same bytes. The guide states these as requirements.
@@ -49,6 +55,6 @@ In each row, both causes send the same bytes. The guide states these as requirem
 | A default in place of a null, without schemas | that value |
 | A flattened event without headers, `__op` or `__deleted` | a plain record |
 | A connector that took no snapshot | a table that began empty |
-| A retention that is lowered and raised again between two reads | a gap of overwritten values |
+| A retention that is lowered and raised again between two reads, [if the input is shared](kafka-tombstones.md#what-stays-open) | a gap of overwritten values |
 | A `TRUNCATE` under the default `skipped.operations` | nothing |
 | A `numeric` NaN, or an array of two dimensions, as one trial saw | a null |

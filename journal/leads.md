@@ -27,7 +27,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: a writer that sleeps while its store is replaced can leave a witness in the new store, which then reports damage.
 - Read: a rewrite of a PostgreSQL table does not wait for older transactions on a standby. A MinIO of several nodes may list only one node's unfinished uploads, and so miss a frozen Iceberg writer's.
 - Read: a reload can stop half-way, with old values published, if a file is damaged after its check.
-- Read: a topic's retention that is lowered and raised again between two reads goes unnoticed. A wholly expired topic that is added without `format=debezium` escapes the check of its start.
 - Read: `rowsAtLeast` ignores the versions in the answers of `activity`, `deployments` and connectors. A captured `HttpClient`'s TLS settings and timeout are not hashed.
 - Seen: an Iceberg tag from before a widening under 0.3.0 gives no rows when it is filtered on that column.
 - No test shows that a sealed job ignores the machine's own `mime.types`.

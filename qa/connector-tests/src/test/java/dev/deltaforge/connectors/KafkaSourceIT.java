@@ -464,6 +464,21 @@ class KafkaSourceIT {
   }
 
   @Test
+  void aFirstReadOfManyBatchesMayOutlastTheRetention() throws Exception {
+    followCompacted(1);
+    do {
+      put(0, "a", "1");
+    } while (kafka.firstOffset(topic) < 1);
+    try (var producer = kafka.producer(Map.of())) {
+      for (int i = 0; i < 160; i++) {
+        String id = "k" + i;
+        producer.send(new ProducerRecord<>(topic, id, book(id, "1") + " ".repeat(900_000))).get();
+      }
+    }
+    assertThat(synced(Resume.NONE).split(" ", -1)).hasSize(161);
+  }
+
+  @Test
   void aMovedKeysMessageWaitsForItsOlderOneBehindAnOpenTransaction() throws Exception {
     try (var producer =
         kafka.producer(Map.of("transactional.id", topic, "transaction.timeout.ms", 600_000))) {
