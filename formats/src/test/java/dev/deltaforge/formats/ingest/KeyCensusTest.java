@@ -4,7 +4,6 @@ import static dev.deltaforge.formats.ingest.Site.delete;
 import static dev.deltaforge.formats.ingest.Site.pages;
 import static org.assertj.core.api.Assertions.assertThat;
 
-
 import dev.deltaforge.formats.source.LocalFile;
 import java.io.IOException;
 import java.util.List;
