@@ -154,7 +154,11 @@ class IngestProcessTest extends ServerCase {
     var election = rig.election();
     Server added = rig.start(election);
     await(election::leads);
-    IngestServer process = startIngest(rig.start(rig.election()));
+    var following = rig.election();
+    Server follower = rig.start(following);
+    // A process that starts while no leader is known ends, to be started again.
+    await(following::isNextInLine);
+    IngestServer process = startIngest(follower);
 
     await(() -> Rig.client(added).ingestUrls().contains(process.url()));
 

@@ -217,8 +217,15 @@ class InboxRetryTest extends SiteTest {
     dieAfter(3);
     Path restored = site.folder.resolve("restored");
     site.store.copyTo(Storage.at(restored.toString()));
+    site.close();
     Files.move(site.folder.resolve("store"), site.folder.resolve("lost"));
     Files.move(restored, site.folder.resolve("store"));
+    site =
+        new Site(
+            site.folder,
+            Store.open(new LocalStorage(site.folder.resolve("store"))),
+            Site.PAGES,
+            "url");
 
     assertRefused(
         () -> site.submit(MONDAY, PATHS), ErrorCode.BAD_USAGE, "linked.jsonl, which is gone");

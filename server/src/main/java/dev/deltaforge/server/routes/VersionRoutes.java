@@ -100,18 +100,18 @@ public final class VersionRoutes {
   }
 
   /** Always writes, since the clock may have been wrong when the pin was last written. */
-  private synchronized Instant extend(long version, Duration length) {
+  private synchronized Instant extend(long version, Duration asked) {
     long now = System.nanoTime();
     leases.values().removeIf(lease -> lease.endNanos() - now < 0);
     Lease held = leases.get(version);
-    Duration left =
-        Duration.ofNanos(Math.max(length.toNanos(), held == null ? 0 : held.endNanos() - now));
-    Instant until = Instant.now().plus(left);
+    Duration length =
+        Duration.ofNanos(Math.max(asked.toNanos(), held == null ? 0 : held.endNanos() - now));
+    Instant until = Instant.now().plus(length);
     if (held != null) {
-      held.pin().renew(left);
+      held.pin().renew(length);
     }
-    Pin pin = held == null ? store.kept().pin(version, left) : held.pin();
-    leases.put(version, new Lease(pin, now + left.toNanos()));
+    Pin pin = held == null ? store.kept().pin(version, length) : held.pin();
+    leases.put(version, new Lease(pin, now + length.toNanos()));
     return until;
   }
 
