@@ -599,6 +599,65 @@ class RestoreTest {
     assertThat(run("source", "sync", shop.restored, "feed").err()).contains("lost its position");
   }
 
+  @Test
+  void withoutItsIdsTheOldStoreStillKnowsItsOwnBackups() throws IOException {
+    Path staging = folder.resolve("staging");
+    Path sound = folder.resolve("sound");
+    json("backup", shop.old, staging);
+    json("backup", staging, sound, "--partitions=3");
+    shop.submit(staging, "test", "t");
+    json("backup", staging, shop.backup);
+    for (int i = 0; i < 40; i++) {
+      shop.submit(shop.old, "archived-" + i, "d");
+    }
+    json("run", shop.old);
+    Folders.damage(shop.old.resolve("ids"));
+
+    shop.catchUp("--batches", shop.batches, "--skip-lost-ids").failed(2, "another copy accepted");
+    json(
+        "restore", sound, shop.restored, "--catch-up-from", shop.old, "--batches", shop.batches, "--skip-lost-ids");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplayedVersionKnowsWhereTheSourcesStood(boolean deploys) throws IOException {
+    Path feed = Files.createDirectory(folder.resolve("feed"));
+    json("source", "add", shop.old, "feed", "--from", feed);
+    json("backup", shop.old, shop.backup, "--partitions=3");
+    Files.write(feed.resolve("1.jsonl"), SourceCase.lines("published=1"));
+    json("source", "sync", shop.old, "feed");
+    if (deploys) {
+      shop.deploy(shop.old, Shop.COLOURED);
+    }
+    String id = json("batches", shop.old).at("/batches/0/id").asText();
+    Files.move(feed.resolve("1.jsonl"), shop.batches.resolve(id + ".jsonl"));
+    json("run", shop.old);
+    Files.write(feed.resolve("2.jsonl"), SourceCase.lines("pending=2"));
+    json("source", "sync", shop.old, "feed");
+    shop.catchUp("--batches", shop.batches, "--take-over").succeeded();
+    long newest = json("run", shop.restored).get("version").asLong();
+
+    json("rollback", shop.restored, "--to", newest - 1, "--confirm");
+    assertThat(colours()).contains("published=").doesNotContain("pending=");
+    json("source", "sync", shop.restored, "feed", "--replay");
+    assertThat(colours()).contains("published=", "pending=");
+  }
+
+  @Test
+  void aLaterDeploymentReachesAStoreInWhichTheReplayHasPublished() throws IOException {
+    json("backup", shop.old, shop.backup, "--partitions=3");
+    shop.deploy(shop.old, "int size, Optional<String> shape");
+    json("run", shop.old);
+    shop.catchUp().succeeded();
+    shop.deploy(shop.old, Shop.COLOURED);
+    json("run", shop.old);
+    shop.submit(shop.old, "late", "d");
+
+    shop.catchUp("--take-over").succeeded();
+    shop.submit(shop.restored, "own", "e");
+    assertThat(colours()).isEqualTo("a=null b=null c=null d=late e=own");
+  }
+
   private void goOnInEveryWay() throws IOException {
     shop.publish("early", "a z");
     shop.deploy(shop.old, Shop.COLOURED);

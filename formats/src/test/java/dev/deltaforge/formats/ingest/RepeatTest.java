@@ -101,6 +101,21 @@ class RepeatTest {
   }
 
   @Test
+  void inABatchOfFormat6TheOrderFieldOutranksALaterFetch() throws IOException {
+    declare(PLAIN.orderedBy("fetched"));
+    String start = "{\"url\": \"a\", \"fetched\": \"2020-01-01T00:00:00Z\"";
+    site.file("then.jsonl", start + "}\n");
+    site.submit("then.jsonl");
+    String content = ContentNotes.without(site.lastBatch().content());
+    try (Upload upload = site.store.upload()) {
+      upload.accept(new Batch("monday", "pages", content, false, Instant.now(), List.of()));
+    }
+    site.file("a.jsonl", start + ", \"_deltaforge_fetched\": \"2021-01-01T00:00:00Z\"}\n");
+
+    assertThat(site.submit(MONDAY, "a.jsonl").duplicate()).isTrue();
+  }
+
+  @Test
   void aMissingInboxPathProvesNoRepeat() throws IOException {
     site.file("a", Site.page(1, "a"));
     site.file("b", Site.page(2, "b"));
