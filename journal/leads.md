@@ -17,12 +17,12 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - If a row's last reader changes an object that the row's producer emits again, later rows have the change. That breaks the rule against changing an argument.
 - Read: a CSV file whose every row has a stray separator, with no space after it, passes for one with trailing separators. `deploy --file` and `--jar` do not ask for a file's writers.
 - Read: `Stamp.parse` does not read `1.76E9`, which matters when an order moves to a `double`. A snapshot does not repair a damaged set of order values.
-- Read: the repeat of a batch of 0.3.0 gets 409 if a line's `_deltaforge_fetched` is later than its order field. A crash just after a commit can lose URLs that a racing batch added to the list to fetch again.
+- Read: a crash just after a commit can lose URLs that a racing batch added to the list to fetch again.
 - Read: a watched file that is overwritten with new data, and of which no copy is left, replays as a correction.
 - Seen: once a batch is accepted for a job that is then cancelled, its field types can refuse batches until the live job is deployed again.
 - Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.
-- Read: a takeover places no pin in a store that 0.3.0 still serves. A cutover that changes schemas between its two catch-ups is refused after the seal.
-- Read: if all versions are lost, a replay assumes that a published automatic quarantine counted. `--skip-lost-ids` cannot tell a backup of a diverged history.
+- Read: a takeover places no pin in a store that 0.3.0 still serves.
+- Read: if all versions are lost, a replay assumes that a published automatic quarantine counted. `--skip-lost-ids` cannot tell a backup of a diverged history that 0.3.0 or a plain copy began.
 - Read: a target that is restored to before a takeover pauses its sink, and a sealed store could load an emptied target. Read: a `--data-only` restore after a `DELETE`, not a `TRUNCATE`, is an edit of rows, and needs `--reload`.
 - Read: a writer that sleeps while its store is replaced can leave a witness in the new store, which then reports damage.
 - Read: a rewrite of a PostgreSQL table does not wait for older transactions on a standby. A MinIO of several nodes may list only one node's unfinished uploads, and so miss a frozen Iceberg writer's.

@@ -615,7 +615,14 @@ class RestoreTest {
 
     shop.catchUp("--batches", shop.batches, "--skip-lost-ids").failed(2, "another copy accepted");
     json(
-        "restore", sound, shop.restored, "--catch-up-from", shop.old, "--batches", shop.batches, "--skip-lost-ids");
+        "restore",
+        sound,
+        shop.restored,
+        "--catch-up-from",
+        shop.old,
+        "--batches",
+        shop.batches,
+        "--skip-lost-ids");
   }
 
   @ParameterizedTest

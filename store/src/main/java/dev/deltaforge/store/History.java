@@ -92,6 +92,21 @@ public final class History {
     refusals();
   }
 
+  /**
+   * Returns whether a backup whose ids stand in for lost ones has batches of another history. Its
+   * ids cannot show that, as they would be compared with themselves.
+   */
+  public boolean hasIdsOfAnotherHistory() {
+    Store backup = backupOfIds.orElse(store);
+    Map<String, Long> own = logs.versions().sharedBatches();
+    Map<String, Long> theirs = backup.history().logs.versions().sharedBatches();
+    long accepted = backup.accepted();
+    // A backup before format 7 knows only itself.
+    return theirs.size() > 1
+        && theirs.entrySet().stream()
+            .allMatch(it -> Math.min(it.getValue(), own.getOrDefault(it.getKey(), 0L)) < accepted);
+  }
+
   /** Returns the batches whose entries clean-up has left, oldest first. */
   public List<Batch> logged() {
     return logs.batches().stillLogged(0, store.accepted());

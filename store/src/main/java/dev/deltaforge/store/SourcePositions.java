@@ -7,8 +7,10 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.SourcePosition;
+import dev.deltaforge.store.model.Version;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -66,6 +68,32 @@ public final class SourcePositions {
   }
 
   /**
+   * Has a version that ends here record the points of the original's version that it repeats. The
+   * sources stay paused.
+   */
+  public void repeatPointsOf(Store original, Version version) {
+    Map<String, SourcePoint> points = SourcePoint.savedIn(version);
+    Map<String, SourcePoint> own = SourcePoint.savedIn(store.head());
+    original
+        .sources()
+        .batches
+        .head()
+        .positions()
+        .forEach(
+            (name, theirs) -> {
+              String id = SourceMove.idPrefixOfPoints(version.inputVersion()) + name;
+              boolean hasMoved = theirs.paused() != null || !theirs.point().equals(own.get(name));
+              if (hasMoved && store.receiptOf(id).isEmpty()) {
+                move(
+                    original,
+                    name,
+                    theirs.pausedAt(points.getOrDefault(name, SourcePoint.START)),
+                    id);
+              }
+            });
+  }
+
+  /**
    * Takes over the original's positions as of the last batch that has been replayed here.
    *
    * @param replayed that batch's number in the original, which may have accepted more since
@@ -105,15 +133,18 @@ public final class SourcePositions {
   }
 
   private void adopt(Store original, String name, SourcePosition position) {
+    if (!of(name).equals(Optional.of(position))) {
+      move(original, name, position, SourceMove.RESTORED + UUID.randomUUID());
+    }
+  }
+
+  private void move(Store original, String name, SourcePosition position, String id) {
     SourcePosition own = of(name).orElse(null);
-    if (!position.equals(own)) {
-      // If a file is lost, the source says so when it next reads its marks.
-      var copier = new FolderCopier(original.storage(), store.storage(), path -> false);
-      position.marks().forEach(segment -> copier.update(segment.file(), segment.file()));
-      try (Upload upload = store.upload()) {
-        upload.accept(
-            new SourceMove(name, own, position).alone(SourceMove.RESTORED + UUID.randomUUID()));
-      }
+    // If a file is lost, the source says so when it next reads its marks.
+    var copier = new FolderCopier(original.storage(), store.storage(), path -> false);
+    position.marks().forEach(segment -> copier.update(segment.file(), segment.file()));
+    try (Upload upload = store.upload()) {
+      upload.accept(new SourceMove(name, own, position).alone(id));
     }
   }
 }

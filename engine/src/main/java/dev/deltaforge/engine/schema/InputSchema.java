@@ -134,6 +134,15 @@ public record InputSchema(
     return problemWith(input).isEmpty();
   }
 
+  /**
+   * Returns whether it has, unchanged, each version that a batch may have under the earlier one.
+   */
+  boolean continues(InputSchema earlier) {
+    return IntStream.rangeClosed(0, Math.max(earlier.usage.written(), earlier.usage.claimed()))
+        .filter(earlier::has)
+        .allMatch(it -> has(it) && versions.get(it).equals(earlier.versions.get(it)));
+  }
+
   Shape.Struct version(int version) {
     if (!has(version)) {
       throw new DeltaForgeException(

@@ -40,6 +40,8 @@ final class ObjectEncoder implements Encoder {
   /** The marker and the orders, which are read besides any field of the same name. */
   private Field[] undeclared;
 
+  boolean prefersOrderField;
+
   /**
    * Makes an encoder of records whose key is their first {@code keyFields}. {@code markerName}
    * names the field that {@link #flag} tells of, and may be null.
@@ -203,7 +205,8 @@ final class ObjectEncoder implements Encoder {
         isMissing = false;
         order.check();
         Stamp stamp = Stamp.read(order.value.bytes(), 0, order.value.length());
-        value = !value.hasValue() || value.isOlderThan(stamp) ? stamp : value;
+        value =
+            !value.hasValue() || (!prefersOrderField && value.isOlderThan(stamp)) ? stamp : value;
       }
     }
     if (isMissing) {

@@ -1,6 +1,7 @@
 package dev.deltaforge.lifecycle.deploy;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Failure;
@@ -10,6 +11,7 @@ import dev.deltaforge.store.io.FolderCopier;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Compares the deployments of a store with those of its restored copy, and brings the copy's up to
@@ -118,12 +120,34 @@ public record DeploymentCatchUp(Store old, Store restored) {
         .distinct()
         .forEach(path -> copier.update(path, path));
     AnswerHistory answers = AnswerHistory.of(backup, backup.head());
-    Deployment copy =
-        newest.withEach(
-            it -> copyOf(it, backup).isPresent() ? it : answers.keptApart(it, restored));
+    UnaryOperator<Deployment> bind =
+        it -> copyOf(it, backup).isPresent() ? it : answers.keptApart(it, restored);
+    Deployment copy = newest.withEach(restored.mayBeUnusedBackup() ? bind : afterPublishing(bind));
     while (!restored.deployIf(any -> true, restored.schemas(), copy.json(), schemas)) {
       // Another process has changed the schemas.
     }
+  }
+
+  /** Keeps the bindings that the restored store has run under, and new ones off its answers. */
+  private UnaryOperator<Deployment> afterPublishing(UnaryOperator<Deployment> bind) {
+    AnswerHistory answers = AnswerHistory.of(restored, restored.head());
+    return it ->
+        copyOf(it, restored)
+            .map(own -> own.bound().equals(it.bound()) ? it : it.rebound(own.bound()))
+            .orElseGet(() -> answers.keptApart(bind.apply(it), restored));
+  }
+
+  /**
+   * Returns whether the old store has gone on from where the restored one is: its live job was live
+   * there too, and its schema versions mean the same there.
+   */
+  public boolean isOnlyBehind() {
+    Optional<Deployment> maker = AnswerHistory.makerOf(restored, restored.head());
+    return Schemas.in(old).continues(Schemas.in(restored))
+        && (maker.isEmpty()
+            || settledIn(old, Jobs.deployed(old)).andEarlier().stream()
+                .filter(it -> isCopy(it, maker.get()))
+                .anyMatch(it -> Set.of(Phase.LIVE, Phase.RETIRED).contains(it.rollout().phase())));
   }
 
   public boolean haveSameSchemas() {

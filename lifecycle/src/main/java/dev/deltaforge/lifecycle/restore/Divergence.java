@@ -69,6 +69,12 @@ public record Divergence(List<Receipt> ofOld, List<Receipt> ofRestored, boolean 
         .orElse(receipt.input() + " " + ContentNotes.without(receipt.content()));
   }
 
+  /** Returns whether the old store has lost the ids of some batches that followed its backup. */
+  static boolean hasLostIds(Store old, Store backup) {
+    long later = old.accepted() - backup.accepted();
+    return old.history().notSharedWith(backup).size() < later;
+  }
+
   static boolean isSkipped(Receipt receipt) {
     return receipt.content().equals(SKIPPED);
   }

@@ -50,13 +50,13 @@ record Published(
     return inherited
         .filter(it -> it.inputVersion() == input)
         .map(bare::describedAs)
-        .or(
-            () ->
-                versions.stream()
-                    .filter(it -> it.inputVersion() == input)
-                    .findFirst()
-                    .map(it -> bare.describedBy(it, old, liveJob())))
+        .or(() -> versionAt(input).map(it -> bare.describedBy(it, old, liveJob())))
         .orElse(bare);
+  }
+
+  /** Returns the newest version that ends at an input version. */
+  Optional<Version> versionAt(long input) {
+    return versions.stream().filter(it -> it.inputVersion() == input).findFirst();
   }
 
   private String liveJob() {

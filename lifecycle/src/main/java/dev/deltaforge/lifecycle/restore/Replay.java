@@ -15,6 +15,7 @@ import dev.deltaforge.store.RollbackTarget;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.JointContent;
+import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.zset.BlockCache;
 import java.util.Collections;
 import java.util.HashMap;
@@ -58,27 +59,64 @@ record Replay(
           "%s has published a version, and its deployments are no longer those of %s. Nothing was changed. Restore to another place."
               .formatted(restored.storage().location(), old.storage().location()));
     }
+    NavigableSet<Long> ends = new TreeSet<>(targets);
+    ends.add(published.inputVersion());
     try (Ingest ingest = Jobs.ingest(restored, Restore.THREADS)) {
       for (ReplayPlan.Step step : steps) {
+        if (repeatPoints(ends.headSet(step.receipt().number()))) {
+          restored.sources().beginReplayOf(old);
+        }
         if (step.way() == ReplayPlan.Way.ROLLED_BACK) {
           publishEach(targets.headSet(step.receipt().number()), deployments);
         }
         take(step, ingest);
       }
     }
+    var unused = repeatPoints(ends);
     long end = savePrecedent(published.inputVersion());
     if (end > 0 || restored.head().number() > 0) {
       deployments.jobToMakeLive().ifPresent(job -> makeLive(job, end));
     }
   }
 
-  private static boolean followsAfterPublishing(
+  private boolean followsAfterPublishing(
       DeploymentCatchUp deployments, List<ReplayPlan.Step> steps) {
     boolean haveSameSchemas = deployments.haveSameSchemas();
     if (haveSameSchemas) {
       deployments.copyOutcome();
     }
-    return deployments.missing().isEmpty() && (haveSameSchemas || steps.isEmpty());
+    if (deployments.missing().isEmpty() && (haveSameSchemas || steps.isEmpty())) {
+      return true;
+    }
+    boolean canFollow = deployments.isOnlyBehind();
+    if (canFollow) {
+      deployments.copy(backup);
+    }
+    return canFollow;
+  }
+
+  /**
+   * Gives the versions that will end at these input versions their sources' points, if this store
+   * has exactly the batches up to there. It empties the set, and returns whether that had any.
+   */
+  private boolean repeatPoints(Set<Long> ends) {
+    boolean hadAny = !ends.isEmpty();
+    for (long end : ends) {
+      published
+          .versionAt(end)
+          .filter(it -> end > backup.accepted() && hasExactly(end))
+          .filter(it -> restored.head().inputVersion() < placeOf(end))
+          .ifPresent(it -> restored.sources().repeatPointsOf(old, it));
+    }
+    ends.clear();
+    return hadAny;
+  }
+
+  private boolean hasExactly(long ofOld) {
+    long place = placeOf(ofOld);
+    return !Divergence.hasLostIds(old, backup)
+        && Divergence.between(old, restored).ofRestored().stream()
+            .noneMatch(it -> it.number() > place || Divergence.isSkipped(it));
   }
 
   private void take(ReplayPlan.Step step, Ingest ingest) {
@@ -145,7 +183,9 @@ record Replay(
       if (number != null && number > ofOld) {
         break;
       }
-      place = number == null ? place : own.number();
+      if (number != null || own.id().startsWith(SourceMove.idPrefixOfPoints(ofOld))) {
+        place = own.number();
+      }
     }
     return place;
   }

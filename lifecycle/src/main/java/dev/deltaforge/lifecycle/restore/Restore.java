@@ -156,7 +156,7 @@ public record Restore(Store backup, String location) {
 
   private void takePositions(Store old, Store restored) {
     long accepted = old.accepted();
-    if (old.history().notSharedWith(backup).size() < accepted - backup.accepted()) {
+    if (Divergence.hasLostIds(old, backup)) {
       // Any source that has moved may have had batches among those whose ids are lost.
       restored.sources().beginReplayOf(old);
       return;
@@ -187,6 +187,11 @@ public record Restore(Store backup, String location) {
       throw refusal(
           "The backup has batch '%s', which is not in the history of %s. Name the store that the backup was made of, or use --no-catch-up."
               .formatted(later.ofRestored().get(0).id(), oldLocation));
+    }
+    if (old.history().hasIdsOfAnotherHistory()) {
+      throw refusal(
+          "The backup has batches that another copy accepted, and %s did not. Name the store that the backup was made of, or use --no-catch-up."
+              .formatted(oldLocation));
     }
     for (String id : options.skipped()) {
       if (later.ofOld().stream().noneMatch(receipt -> receipt.id().equals(id))) {

@@ -49,6 +49,11 @@ public record SourceMove(
     return "source." + name + ".";
   }
 
+  /** Returns how the ids begin by which a restore gives a replayed version its points. */
+  public static String idPrefixOfPoints(long inputVersion) {
+    return RESTORED + "at-" + inputVersion + ".";
+  }
+
   /** Returns a batch that makes this move, and changes no input. */
   public Batch alone(String id) {
     return new Batch(id, to.input(), ALONE, false, Instant.now(), List.of()).moving(this);
