@@ -22,7 +22,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Seen: once a batch is accepted for a job that is then cancelled, its field types can refuse batches until the live job is deployed again.
 - Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.
 - Read: a takeover places no pin in a store that 0.3.0 still serves.
-- Read: if all versions are lost, a replay assumes that a published automatic quarantine counted. `--skip-lost-ids` cannot tell a backup of a diverged history that 0.3.0 or a plain copy began.
+- Read: if all versions are lost, a replay assumes that a published automatic quarantine counted.
 - Read: a target that is restored to before a takeover pauses its sink, and a sealed store could load an emptied target. Read: a `--data-only` restore after a `DELETE`, not a `TRUNCATE`, is an edit of rows, and needs `--reload`.
 - Read: a writer that sleeps while its store is replaced can leave a witness in the new store, which then reports damage.
 - Read: a rewrite of a PostgreSQL table does not wait for older transactions on a standby. A MinIO of several nodes may list only one node's unfinished uploads, and so miss a frozen Iceberg writer's.

@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestoreTest {
   @TempDir Path folder;
@@ -605,13 +606,7 @@ class RestoreTest {
     Path sound = folder.resolve("sound");
     json("backup", shop.old, staging);
     json("backup", staging, sound, "--partitions=3");
-    shop.submit(staging, "test", "t");
-    json("backup", staging, shop.backup);
-    for (int i = 0; i < 40; i++) {
-      shop.submit(shop.old, "archived-" + i, "d");
-    }
-    json("run", shop.old);
-    Folders.damage(shop.old.resolve("ids"));
+    backUpATestBatchAndLoseTheIds(staging);
 
     shop.catchUp("--batches", shop.batches, "--skip-lost-ids").failed(2, "another copy accepted");
     json(
@@ -663,6 +658,32 @@ class RestoreTest {
     shop.catchUp("--take-over").succeeded();
     shop.submit(shop.restored, "own", "e");
     assertThat(colours()).isEqualTo("a=null b=null c=null d=late e=own");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a plain copy does not know which batches are its own",
+      withExceptions = AssertionError.class)
+  void withoutItsIdsTheOldStoreRefusesTheBackupOfAUsedPlainCopy() throws IOException {
+    Path staging = folder.resolve("staging");
+    try (var paths = Files.walk(shop.old)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, staging.resolve(shop.old.relativize(path)));
+      }
+    }
+    backUpATestBatchAndLoseTheIds(staging);
+
+    shop.catchUp("--batches", shop.batches, "--skip-lost-ids").failed(2, "another copy accepted");
+  }
+
+  private void backUpATestBatchAndLoseTheIds(Path staging) throws IOException {
+    shop.submit(staging, "test", "t");
+    json("backup", staging, shop.backup);
+    for (int i = 0; i < 40; i++) {
+      shop.submit(shop.old, "archived-" + i, "d");
+    }
+    json("run", shop.old);
+    Folders.damage(shop.old.resolve("ids"));
   }
 
   private void goOnInEveryWay() throws IOException {

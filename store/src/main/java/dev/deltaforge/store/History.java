@@ -101,8 +101,8 @@ public final class History {
     Map<String, Long> own = logs.versions().sharedBatches();
     Map<String, Long> theirs = backup.history().logs.versions().sharedBatches();
     long accepted = backup.accepted();
-    // A backup before format 7 knows only itself.
-    return theirs.size() > 1
+    // A backup before format 7 has no counts, and so gives no evidence.
+    return theirs.values().stream().anyMatch(it -> it < Long.MAX_VALUE)
         && theirs.entrySet().stream()
             .allMatch(it -> Math.min(it.getValue(), own.getOrDefault(it.getKey(), 0L)) < accepted);
   }

@@ -82,7 +82,10 @@ public final class SourcePositions {
         .forEach(
             (name, theirs) -> {
               String id = SourceMove.idPrefixOfPoints(version.inputVersion()) + name;
-              boolean hasMoved = theirs.paused() != null || !theirs.point().equals(own.get(name));
+              boolean hasMoved =
+                  theirs.paused() != null
+                      || !of(name).equals(Optional.of(theirs))
+                      || !theirs.point().equals(own.get(name));
               if (hasMoved && store.receiptOf(id).isEmpty()) {
                 move(
                     original,
