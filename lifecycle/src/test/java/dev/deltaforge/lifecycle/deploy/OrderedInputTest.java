@@ -616,6 +616,62 @@ class OrderedInputTest {
         .containsExactly("{'id':1,'v':'a','at':9000}", "{'id':2,'v':'new','at':2}");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRollbackToBeforeTwoChangesOfOrderRestoresTheValues(boolean runsInBetween) {
+    changeTheOrderTwiceWithAnOlderLinePending();
+    site.store.rollBack("undo", 1, true);
+    if (runsInBetween) {
+      site.run();
+    }
+
+    assertThatThrownBy(() -> site.submit(AT_A_TIME)).hasMessageContaining("has times");
+    site.submit("{'id':1,'v':'late','at':2}");
+    assertThat(published()).containsExactly("{'id':1,'v':'a'}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, true", "2, false", "3, true", "3, false"})
+  void aRollbackToAfterAChangeOfOrderDoesNot(long version, boolean runsInBetween) {
+    changeTheOrderTwiceWithAnOlderLinePending();
+    site.submit("{'id':2,'v':'undone','at':2}");
+    site.run();
+    site.store.rollBack("undo", version, true);
+    if (runsInBetween) {
+      site.run();
+    }
+
+    site.submit(snapshot(), "{'id':1,'v':'lower','at':2}");
+    site.submit("{'id':1,'v':'new','at':3}");
+    assertThat(published()).containsExactly("{'id':1,'v':'new'}");
+  }
+
+  @Test
+  void changesOfOrderDropTheValuesOfARollbackThatIsPendingThroughThem() {
+    changeTheOrderTwiceWithAnOlderLinePending();
+    site.store.rollBack("undo", 1, true);
+    site.deploy(ROW);
+    site.deployOrdered(ROW, "at");
+
+    site.submit("{'id':1,'v':'new','at':2}");
+    assertThat(published()).containsExactly("{'id':1,'v':'new'}");
+  }
+
+  @Test
+  void aBuildDoesNotDropValuesAgainThatTheOldJobDropsMeanwhile() {
+    changeTheOrderTwiceWithAnOlderLinePending();
+    JobCode old = Jobs.current(site.store);
+    site.cuttingOverAtOnce(false).deployOrdered(ROW, "at");
+    site.build(
+        () -> {
+          site.submit("{'id':1,'v':'new','at':9000}");
+          site.run(old, Mode.AUTO);
+        });
+
+    site.submit("{'id':1,'v':'late','at':2}");
+    assertThat(published()).containsExactly("{'id':1,'v':'new'}");
+  }
+
   private void changeTheOrderTwiceWithAnOlderLinePending() {
     site.deployOrdered(ROW, "at");
     site.submit("{'id':1,'v':'a','at':9000}");

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.store.cache.DiskCache;
+import dev.deltaforge.lifecycle.quarantine.KeptRecords;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.compaction.Compactor;
@@ -111,7 +113,7 @@ class BlobsTest {
   }
 
   @ParameterizedTest(name = "found by {0}")
-  @ValueSource(strings = {"verify", "run", "export", "backup"})
+  @ValueSource(strings = {"verify", "run", "export", "get", "backup"})
   void recordsThatAreSentAgainReplaceTheirDamagedBodies(String finder) throws IOException {
     publish(0, PAGES, 1, 0);
     overwriteBodies();
@@ -122,6 +124,9 @@ class BlobsTest {
               switch (finder) {
                 case "verify" -> driver.engine().verify(driver.job(), 2);
                 case "run" -> driver.run(Mode.FULL);
+                case "get" ->
+                    new KeptRecords(store, state(), driver.job(), driver.job().graph().inputs().iterator().next())
+                        .current(List.of("0"));
                 case "export" ->
                     new Exporter(store, runner(), driver.job())
                         .exportInputs(2, List.of("pages"), out.toString());
@@ -191,6 +196,47 @@ class BlobsTest {
     submit(0, PAGES / 2, 1, 0);
     driver.run(Mode.INCREMENTAL);
     publish(0, PAGES, 1, 0);
+
+    assertExact();
+  }
+
+  @Test
+  void soAreRecordsWhoseDamageOnlyTheSampledCheckHasMet() throws IOException {
+    publish(0, 1, 1, 0);
+    overwriteBodies();
+    publish(1, 2, 1, 0);
+
+    publish(0, 1, 1, 0);
+
+    assertExact();
+  }
+
+  @ParameterizedTest(name = "deleted: {0}")
+  @ValueSource(booleans = {true, false})
+  void aRunThatCannotRetractADamagedRecordTurnsFull(boolean isDeleted) throws IOException {
+    publish(0, 1, 1, 0);
+    overwriteBodies();
+    submit(0, 2, 1, 1);
+    if (isDeleted) {
+      driver.submit("pages", Pages.range(0, 1, Change::delete));
+    }
+
+    assertThat(driver.run(Mode.INCREMENTAL).mode()).isEqualTo(Mode.FULL);
+    assertExact();
+  }
+
+  @ParameterizedTest(name = "edited: {0}")
+  @ValueSource(booleans = {true, false})
+  void aRunLetsNoRecordRestOnABodyThatOnlyItsCacheHas(boolean isEdited) throws IOException {
+    publish(0, 1, 1, 0);
+    DiskCache cache = new DiskCache(Optional.of(folder.resolve("cache")), 64 << 20);
+    try (Runner cached = new ThreadRunner(cache.wrap(store.storage(), store.id()), 1)) {
+      Lifecycle.engine(store, cached).run(driver.job(), Mode.FULL);
+      damageAndFind();
+      submit(0, 1, 1, isEdited ? 1 : 0);
+
+      Lifecycle.engine(store, cached).run(driver.job(), Mode.FULL);
+    }
 
     assertExact();
   }
@@ -560,6 +606,18 @@ class BlobsTest {
     assertThat(dictionary()).isEqualTo(renewed).content(ISO_8859_1).doesNotContain("Lovelace");
     publish(0, 10, 2, 1);
     assertExact();
+  }
+
+  @Test
+  void damageInADroppedInputDoesNotStopAFullRunOnRequest() throws IOException {
+    useDictionaries();
+    publish(0, PAGES, 1, 0);
+    publish(0, 1, 2, 1);
+    overwriteBodies();
+
+    try (JobDriver other = otherJob()) {
+      assertThat(other.run(Mode.FULL).version()).isEqualTo(3);
+    }
   }
 
   private void useDictionaries() {
