@@ -80,7 +80,7 @@ final class FailureHandler {
           + (Folders.isDerived(damaged.path())
               ? "\nIt can be computed again from the kept input: use run --mode full."
               : "\nNothing was changed. It cannot be computed again: restore it from a backup."
-                  + " If only the bodies of records are damaged, you can instead send those records again.");
+                  + " If only the bodies of records are damaged, you can instead run verify, and then send those records again.");
     }
     if (failure instanceof DeltaForgeException) {
       return failure.getMessage();

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine;
 
+import dev.deltaforge.store.DamagedBodies;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.compaction.Compactor;
@@ -123,7 +124,7 @@ public final class NextVersion implements AutoCloseable {
   }
 
   /**
-   * Makes the run inside its phases. Damaged state turns it into a full run; damaged input stops
+   * Makes the run inside its phases. Damaged state turns it into a full run, and so does a damaged body, since a full run reads none that it replaces. Other damaged input stops
    * it. A lost block that no retry of a task could replace makes it start again.
    */
   public RunResult compute(Start start, RunPhase phases) {
@@ -154,8 +155,9 @@ public final class NextVersion implements AutoCloseable {
               .after(start.state(), start.batches(), choice.isFullOnRequest(), compacted.state()));
     } catch (DamagedFileException e) {
       draft.checkNotOvertaken();
-      if (choice.isFull() || !Folders.isDerived(e.path())) {
-        start.store().damagedBodies().note(e);
+      start.store().damagedBodies().note(e);
+      if (choice.isFull()
+          || !(Folders.isDerived(e.path()) || DamagedBodies.areIn(e.path(), start.state()))) {
         throw e;
       }
       return attempt(
@@ -206,10 +208,22 @@ public final class NextVersion implements AutoCloseable {
             result.state(),
             job.graph().inputs(),
             job.identity().equals(base.job())
-                ? List.of()
-                : run.store().batches(inputVersion, run.store().accepted()));
+                ? LapsedOrder.Waiting.NONE
+                : waitingAfter(inputVersion, run.store()));
     draft.commit(version, published, result.written());
     return report.withVersionId(version.id());
+  }
+
+  private LapsedOrder.Waiting waitingAfter(long inputVersion, Store store) {
+    try {
+      return LapsedOrder.Waiting.after(inputVersion, store);
+    } catch (DeltaForgeException e) {
+      if (store.head().number() == base.number()) {
+        throw e;
+      }
+      // A rival has published those batches, so the commit will lose its race.
+      return LapsedOrder.Waiting.NONE;
+    }
   }
 
   @Override

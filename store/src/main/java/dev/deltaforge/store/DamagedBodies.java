@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.store.model.State;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.io.Folders;
@@ -80,7 +81,12 @@ public final class DamagedBodies {
 
   private boolean holdsNewestBodies(String path) {
     return path.startsWith(Folders.INPUT + "/")
-        && store.atHead(head -> store.state(head.number())).blobs().values().stream()
+        && areIn(path, store.atHead(head -> store.state(head.number())));
+  }
+
+  /** Returns whether damage to this file is damage to bodies that the state keeps. */
+  public static boolean areIn(String path, State state) {
+    return state.blobs().values().stream()
             .flatMap(List::stream)
             .anyMatch(file -> file.paths().contains(path));
   }

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.input;
 
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.Note;
@@ -49,7 +50,7 @@ public record DictionaryRenewal(
       } else if (isAskedFor
           && !sampled.readFrom(state).equals(Optional.of(digest))
           && hasRoomFor(users)) {
-        state = sampled.savedIn(renew(state, set, users), digest);
+        state = renew(state, set, users).map(it -> sampled.savedIn(it, digest)).orElse(state);
       } else if (!dictionariesOf(base, set).containsAll(dictionariesOf(result, set))) {
         state = sampled.savedIn(state, "");
       }
@@ -57,12 +58,27 @@ public record DictionaryRenewal(
     return state;
   }
 
-  private State renew(State state, String set, List<BlobFile> users) {
-    BlobDictionary next =
-        new DictionaryTrainer(store.storage(), thresholds, Schemas.in(store))
-            .train(state, set, store.partitions(), folder)
-            .orElse(null);
-    return compactor.apply(InputCompaction.repacking(state, set, users, next), state);
+  /** The run itself has not needed a damaged body, which may be of an input that takes no batch. */
+  private Optional<State> renew(State state, String set, List<BlobFile> users) {
+    try {
+      BlobDictionary next =
+          new DictionaryTrainer(store.storage(), thresholds, Schemas.in(store))
+              .train(state, set, store.partitions(), folder)
+              .orElse(null);
+      return Optional.of(compactor.apply(InputCompaction.repacking(state, set, users, next), state));
+    } catch (DamagedFileException e) {
+      if (e.path().startsWith(folder + "/")) {
+        // The batches still have what this run has written.
+        throw e;
+      }
+      store.damagedBodies().note(e);
+      LoggerFactory.getLogger(DictionaryRenewal.class)
+          .warn(
+              "{} may keep pieces of deleted records, and cannot be replaced. {}",
+              users.get(0).dictionary().file(),
+              e.getMessage());
+      return Optional.empty();
+    }
   }
 
   /** A full run also repairs damage, which must not wait for a larger disk. */

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.input;
 
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.operator.OperatorContext;
 import java.io.Serializable;
@@ -36,6 +37,9 @@ public final class InputChange implements Serializable {
   /** What the stores of its tasks did to blob files. */
   final BlobChanges blobs = new BlobChanges();
 
+  /** A damaged body that one of those stores has passed over, or null. */
+  DamagedFileException damage;
+
   /** Returns the step's result, for its operator to fill in. */
   public static InputChange of(OperatorContext context) {
     if (context.reported() == null) {
@@ -59,6 +63,7 @@ public final class InputChange implements Serializable {
     needsBases |= other.needsBases;
     add(other.work);
     blobs.add(other.blobs);
+    damage = damage == null ? other.damage : damage;
     checked.addAll(other.checked);
     other.sent.forEach((input, rows) -> sent.merge(input, rows, SentRows::plus));
   }

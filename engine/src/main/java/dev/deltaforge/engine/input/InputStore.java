@@ -127,6 +127,7 @@ public final class InputStore {
     try {
       return stored != null && bodies.read(stored.row(), stored.length(), record).length() > 0;
     } catch (DamagedFileException e) {
+      InputChange.of(context).damage = e;
       return false;
     }
   }

@@ -104,6 +104,9 @@ public final class InputStores {
   /** Goes with adding the segments of the tasks that reported the change. */
   public void apply(InputChange change, StateEdit next) {
     change.blobs.applyTo(next);
+    if (change.damage != null) {
+      run.store().damagedBodies().note(change.damage);
+    }
   }
 
   private List<InputStore.Config> configsOf(String input, BlobDictionary dictionary) {

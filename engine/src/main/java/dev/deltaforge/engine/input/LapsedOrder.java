@@ -5,55 +5,102 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.OrderEvent;
 import dev.deltaforge.engine.batch.OrderMark;
 import dev.deltaforge.engine.state.Note;
-import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Notes that an input's saved order values are of a field that the live job has left. If a later
  * job returns to the field, and no batch came in between, the batches do not show that change.
  *
- * @param digest that of the values which a later batch drops. Empty until the field returns
+ * <p>Lapses belong to the values, so a rollback restores both.
+ *
+ * @param isDue whether the field has returned, so that the next new batch drops the values
  * @param earlier the ids of the batches that were pending as it left, which keep the values
  */
-public record LapsedOrder(String field, String digest, List<String> earlier) {
+public record LapsedOrder(String field, boolean isDue, List<String> earlier) {
+  private static final String NOTES = "lapses/";
+
   /** Those of one input that no later batch has followed yet. */
   record Lapses(List<LapsedOrder> all) {}
 
   /**
-   * Returns the state that a job with these inputs is to publish.
+   * The batches that stay pending through a cutover.
    *
-   * @param pending in a cutover, the batches that stay pending; otherwise none
+   * @param target the state that their last rollback returns to
    */
-  public static State notedIn(State published, Collection<Input<?>> inputs, List<Batch> pending) {
+  public record Waiting(List<Batch> batches, Optional<State> target) {
+    /** Also stands for a commit that is no cutover. */
+    public static final Waiting NONE = new Waiting(List.of(), Optional.empty());
+
+    /** Reads the batches that follow an input version. */
+    public static Waiting after(long inputVersion, Store store) {
+      List<Batch> batches = store.batches(inputVersion, store.accepted());
+      return new Waiting(
+          batches, PendingRollback.of(batches).toVersion().stream().mapToObj(store::state).findAny());
+    }
+
+    List<String> idsFor(String input) {
+      return Stream.concat(rollbacksIn(batches), linesOf(input, batches).stream().map(Batch::id)).toList();
+    }
+  }
+
+  /** Returns the state that a job with these inputs is to publish. */
+  public static State notedIn(State published, Collection<Input<?>> inputs, Waiting pending) {
     State state = published;
     for (Input<?> input : inputs) {
       String name = input.name();
       String own = input.orderField().orElse("");
       List<LapsedOrder> lapses = new ArrayList<>();
       for (LapsedOrder lapse : in(name, state)) {
-        lapses.add(lapse.awaits(own) ? lapse.dropping(name, state) : lapse);
+        lapses.add(lapse.awaits(own) ? lapse.due() : lapse);
       }
-      List<Batch> waiting =
-          Batch.byInput(pending).stream()
-              .filter(it -> it.input().equals(name) && OrderEvent.tellsField(it))
-              .toList();
+      List<LapsedOrder> lasting = lapses.stream().filter(it -> it.outlasts(pending.batches)).toList();
+      List<Batch> waiting = linesOf(name, PendingRollback.of(pending.batches).later());
       Optional<String> last =
           waiting.isEmpty()
-              ? OrderSweep.savedField(name, state)
+              ? OrderSweep.savedField(name, pending.target.orElse(state))
               : OrderMark.fieldIn(waiting.get(waiting.size() - 1).content());
       // Until the batches from before a lapse are applied, the saved field is not the last.
-      last.filter(field -> !field.equals(own) && (lapses.isEmpty() || !waiting.isEmpty()))
-          .filter(field -> lapses.stream().noneMatch(it -> it.awaits(field)))
-          .map(field -> new LapsedOrder(field, "", waiting.stream().map(Batch::id).toList()))
+      last.filter(field -> !field.equals(own) && (lasting.isEmpty() || !waiting.isEmpty()))
+          .filter(field -> lasting.stream().noneMatch(it -> it.awaits(field)))
+          .map(field -> new LapsedOrder(field, false, pending.idsFor(name)))
           .ifPresent(lapses::add);
       state = savedIn(state, name, lapses);
+    }
+    return state;
+  }
+
+  /** Returns the head's state, or what the batches after a pending rollback apply to. */
+  public static State baseOf(Store store, Version head, List<Batch> pending) {
+    State newest = store.state(head.number());
+    OptionalLong version = PendingRollback.of(pending).toVersion();
+    if (version.isEmpty()) {
+      return newest;
+    }
+    State target = store.state(version.getAsLong());
+    return rolledBack(target, newest, target, pending);
+  }
+
+  /** Returns a state with the lapses that hold after the last rollback among the batches. */
+  static State rolledBack(State onto, State head, State target, List<Batch> pending) {
+    State state = onto;
+    for (String input : Note.lastingUnder(NOTES, head, target)) {
+      List<LapsedOrder> newest = in(input, head);
+      // Unless the head still awaits a field, that field has returned, or batches have left it.
+      Stream<LapsedOrder> restored = in(input, target).stream().map(it -> newest.contains(it) ? it : it.due());
+      Stream<LapsedOrder> later = newest.stream().filter(it -> it.outlasts(pending));
+      state = savedIn(state, input, Stream.concat(restored, later).distinct().toList());
     }
     return state;
   }
@@ -61,7 +108,7 @@ public record LapsedOrder(String field, String digest, List<String> earlier) {
   /** Returns after how many of the input's pending batches all values are dropped. */
   static Set<Integer> placesAmong(List<Batch> batches, String input, State state) {
     return in(input, state).stream()
-        .filter(it -> it.isDue(input, state))
+        .filter(LapsedOrder::isDue)
         .map(it -> it.placeAmong(batches))
         .collect(Collectors.toSet());
   }
@@ -69,10 +116,7 @@ public record LapsedOrder(String field, String digest, List<String> earlier) {
   /** Returns the state that the input's batches have led to from {@code base}. */
   static State afterBatches(List<Batch> batches, String input, State base, State result) {
     List<LapsedOrder> ahead =
-        in(input, base).stream()
-            .filter(it -> it.placeAmong(batches) == batches.size())
-            .map(it -> it.isDue(input, base) ? it.dropping(input, result) : it)
-            .toList();
+        in(input, base).stream().filter(it -> it.placeAmong(batches) == batches.size()).toList();
     return savedIn(result, input, ahead);
   }
 
@@ -84,33 +128,40 @@ public record LapsedOrder(String field, String digest, List<String> earlier) {
             .count();
   }
 
+  /** Returns whether it came after each rollback among the batches. */
+  private boolean outlasts(List<Batch> pending) {
+    return rollbacksIn(pending).allMatch(earlier::contains);
+  }
+
   private boolean awaits(String returning) {
-    return digest.isEmpty() && field.equals(returning);
+    return !isDue && field.equals(returning);
   }
 
-  private boolean isDue(String input, State state) {
-    return digest.equals(digestOf(input, state));
+  private LapsedOrder due() {
+    return new LapsedOrder(field, true, earlier);
   }
 
-  private LapsedOrder dropping(String input, State state) {
-    return new LapsedOrder(field, digestOf(input, state), earlier);
+  private static Stream<String> rollbacksIn(List<Batch> batches) {
+    return batches.stream().filter(it -> it.kind() == Batch.Kind.ROLLBACK).map(Batch::id);
   }
 
-  private static List<LapsedOrder> in(String input, State state) {
+  static List<Batch> linesOf(String input, List<Batch> batches) {
+    return Batch.byInput(batches).stream()
+        .filter(it -> it.input().equals(input) && OrderEvent.tellsField(it))
+        .toList();
+  }
+
+  static List<LapsedOrder> in(String input, State state) {
     return noteOf(input).readFrom(state).map(Lapses::all).orElse(List.of());
   }
 
-  private static State savedIn(State state, String input, List<LapsedOrder> lapses) {
+  static State savedIn(State state, String input, List<LapsedOrder> lapses) {
     return lapses.equals(in(input, state))
         ? state
         : noteOf(input).savedIn(state, new Lapses(lapses));
   }
 
-  private static String digestOf(String input, State state) {
-    return state.digest(SetNames.order(input)).hex();
-  }
-
   private static Note<Lapses> noteOf(String input) {
-    return Note.lasting("lapses/" + input, Codec.of(Lapses.class));
+    return Note.lasting(NOTES + input, Codec.of(Lapses.class));
   }
 }

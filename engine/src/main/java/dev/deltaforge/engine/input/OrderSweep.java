@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.input;
 
+import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.engine.batch.OrderEvent;
 import dev.deltaforge.engine.state.Note;
@@ -10,8 +11,7 @@ import java.util.Optional;
 
 /**
  * Decides whether a run must pass over all stamps of an input, as after a snapshot or a change of
- * its order. A note tells the field of the saved values. It also has their digest, so it no longer
- * counts once a rollback has restored others.
+ * its order. A note tells the field of the saved values. It also has their digest, since a rollback by release 0.3.0 restored values without their note.
  */
 public final class OrderSweep {
   private OrderSweep() {}
@@ -44,6 +44,15 @@ public final class OrderSweep {
       if (!fields.isEmpty() && hasStamps(input, state)) {
         state = noteOf(input).savedIn(state, swept(input, state, fields.get(fields.size() - 1)));
       }
+    }
+    return state;
+  }
+
+  /** Returns the head's state with the notes of the values that a pending rollback restores. */
+  public static State rolledBack(State head, State target, List<Batch> pending) {
+    State state = LapsedOrder.rolledBack(head, head, target, pending);
+    for (String input : Note.lastingUnder(SetNames.order(""), head, target)) {
+      state = noteOf(input).savedIn(state, noteOf(input).readFrom(target).orElse(new Swept("", "")));
     }
     return state;
   }

@@ -115,6 +115,15 @@ record EngineFiles(FileIO files, ClassLoader loader) implements FileIO {
     }
 
     @Override
+    public Optional<OpenFile> behindCopy() {
+      try (var unused = ContextLoader.set(loader)) {
+        return file.behindCopy().map(original -> new Reader(original, loader));
+      } catch (RuntimeException e) {
+        throw ofStorage(e);
+      }
+    }
+
+    @Override
     public void close() {
       try (var unused = ContextLoader.set(loader)) {
         file.close();

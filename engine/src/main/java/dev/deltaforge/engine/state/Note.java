@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.state;
 
+import java.util.stream.Stream;
+import java.util.List;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
@@ -16,6 +18,16 @@ public record Note<T>(String name, Codec<T> codec) {
   /** Returns a note that describes no derived set, and so outlives a full run. */
   public static <T> Note<T> lasting(String name, Codec<T> codec) {
     return new Note<>(LASTING + name, codec);
+  }
+
+  /** Returns what follows a prefix in the names of these states' lasting notes. */
+  public static List<String> lastingUnder(String prefix, State... states) {
+    return Stream.of(states)
+        .flatMap(state -> state.notes().keySet().stream())
+        .filter(name -> name.startsWith(LASTING + prefix))
+        .map(name -> name.substring((LASTING + prefix).length()))
+        .distinct()
+        .toList();
   }
 
   public Optional<T> readFrom(State state) {

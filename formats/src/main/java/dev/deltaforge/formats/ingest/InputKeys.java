@@ -2,6 +2,7 @@ package dev.deltaforge.formats.ingest;
 
 import static dev.deltaforge.engine.batch.PartLayout.HEADER;
 
+import dev.deltaforge.engine.input.LapsedOrder;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.Shape;
@@ -36,7 +37,7 @@ record InputKeys(Store store, String input, Shape.Struct shape) {
    */
   Contents after(Version head, List<Batch> batches) {
     PendingRollback rollback = PendingRollback.of(batches);
-    State state = store.state(rollback.toVersion().orElse(head.number()));
+    State state = LapsedOrder.baseOf(store, head, batches);
     PendingInput pending = PendingInput.of(rollback.later()).withBatchFor(input, state);
     return new Contents(
         state,

@@ -47,7 +47,8 @@ public record KeptRecords(Store store, State state, JobCode job, Input<?> input)
       InputScan.Reader records = scan.open(reader);
       return keys.get(0)
           .findIn(reader.set(state.segments(set)))
-          .map(row -> RowJson.render(scan.shape(), records.asTableRow(records.recordOf(row))));
+          .map(row -> store.damagedBodies().noting(() -> records.recordOf(row)))
+          .map(record -> RowJson.render(scan.shape(), records.asTableRow(record)));
     }
   }
 }

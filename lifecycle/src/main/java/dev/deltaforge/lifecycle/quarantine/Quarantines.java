@@ -1,5 +1,6 @@
 package dev.deltaforge.lifecycle.quarantine;
 
+import dev.deltaforge.engine.input.LapsedOrder;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.job.JobCode;
@@ -183,7 +184,7 @@ public record Quarantines(Store store, JobCode job) {
         withPending(
             (head, batches) -> {
               PendingRollback pending = PendingRollback.of(batches);
-              State base = store.state(pending.toVersion().orElse(head.number()));
+              State base = LapsedOrder.baseOf(store, head, batches);
               return new KeyLookup(
                   store, input, base, PendingInput.of(pending.later()).after(base), keys);
             });
@@ -206,7 +207,7 @@ public record Quarantines(Store store, JobCode job) {
     return withPending(
             (head, batches) -> {
               PendingRollback pending = PendingRollback.of(batches);
-              State base = store.state(pending.toVersion().orElse(head.number()));
+              State base = LapsedOrder.baseOf(store, head, batches);
               return KeyLookup.withHash(
                   store, input, base, PendingInput.of(pending.later()).after(base), hash);
             })

@@ -1,5 +1,6 @@
 package dev.deltaforge.lifecycle.rollback;
 
+import dev.deltaforge.engine.input.OrderSweep;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.input.InputDifference;
 import dev.deltaforge.engine.input.QuarantineUpgrade;
@@ -73,7 +74,7 @@ public record RollbackPhase(Store store, Runner runner, JobCode job, ProgressTra
     State to = QuarantineUpgrade.applyTo(store.state(version), runner, job, tracker, destination);
     List<InputDifference> differences = differences(from, state, to);
     Restored restored = write(differences, version, destination);
-    StateEdit edit = new StateEdit(state);
+    StateEdit edit = new StateEdit(OrderSweep.rolledBack(state, to, start.batches()));
     List<Batch> batches = new ArrayList<>();
     Map<String, Digest> expected = new HashMap<>();
     for (InputDifference difference : differences) {

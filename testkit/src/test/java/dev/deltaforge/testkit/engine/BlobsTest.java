@@ -258,7 +258,7 @@ class BlobsTest {
             () -> driver.engine().verify(driver.job(), 1),
             () -> new Compactor(runner(), driver.job(), store.partitions()).check(state()),
             () -> exporter.exportInputs(1, List.of("pages"), out),
-            () -> publish(77, 78, 1, 1))) {
+            () -> driver.run(Mode.FULL))) {
       assertThatThrownBy(read)
           .hasMessageContaining("the record with key 77 of input 'pages'")
           .hasMessageNotContaining(markup(77, 1).substring(0, 8));

@@ -16,7 +16,10 @@ public interface OpenFile extends AutoCloseable {
     return false;
   }
 
-  /** If reads may come from a copy, returns the file itself, which is closed with this one. */
+  /**
+   * If reads may come from a copy, returns the file itself, which is closed with this one. Each
+   * wrapper between a cache and a writer of records must forward this.
+   */
   default Optional<OpenFile> behindCopy() {
     return Optional.empty();
   }
