@@ -228,6 +228,7 @@ class BlobsTest {
   @ParameterizedTest(name = "edited: {0}")
   @ValueSource(booleans = {true, false})
   void aRunLetsNoRecordRestOnABodyThatOnlyItsCacheHas(boolean isEdited) throws IOException {
+    boilerplate = markup(-1, 0) + markup(-2, 0);
     publish(0, 1, 1, 0);
     DiskCache cache = new DiskCache(Optional.of(folder.resolve("cache")), 64 << 20);
     try (Runner cached = new ThreadRunner(cache.wrap(store.storage(), store.id()), 1)) {
