@@ -1,6 +1,5 @@
 package dev.deltaforge.engine;
 
-import dev.deltaforge.store.DamagedBodies;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.compaction.Compactor;
@@ -25,6 +24,7 @@ import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.json.Json;
+import dev.deltaforge.store.DamagedBodies;
 import dev.deltaforge.store.Draft;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
@@ -124,8 +124,9 @@ public final class NextVersion implements AutoCloseable {
   }
 
   /**
-   * Makes the run inside its phases. Damaged state turns it into a full run, and so does a damaged body, since a full run reads none that it replaces. Other damaged input stops
-   * it. A lost block that no retry of a task could replace makes it start again.
+   * Makes the run inside its phases. Damaged state turns it into a full run, and so does a damaged
+   * body, since a full run reads none that it replaces. Other damaged input stops it. A lost block
+   * that no retry of a task could replace makes it start again.
    */
   public RunResult compute(Start start, RunPhase phases) {
     for (int attempt = 1; ; attempt++) {

@@ -1,10 +1,10 @@
 package dev.deltaforge.store;
 
-import dev.deltaforge.store.model.State;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.log.CoalescedCall;
+import dev.deltaforge.store.model.State;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -87,7 +87,7 @@ public final class DamagedBodies {
   /** Returns whether damage to this file is damage to bodies that the state keeps. */
   public static boolean areIn(String path, State state) {
     return state.blobs().values().stream()
-            .flatMap(List::stream)
-            .anyMatch(file -> file.paths().contains(path));
+        .flatMap(List::stream)
+        .anyMatch(file -> file.paths().contains(path));
   }
 }

@@ -1,11 +1,11 @@
 package dev.deltaforge.engine.input;
 
-import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.Note;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.task.Thresholds;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.blob.BlobDictionary;
 import dev.deltaforge.store.blob.BlobFile;
@@ -65,7 +65,8 @@ public record DictionaryRenewal(
           new DictionaryTrainer(store.storage(), thresholds, Schemas.in(store))
               .train(state, set, store.partitions(), folder)
               .orElse(null);
-      return Optional.of(compactor.apply(InputCompaction.repacking(state, set, users, next), state));
+      return Optional.of(
+          compactor.apply(InputCompaction.repacking(state, set, users, next), state));
     } catch (DamagedFileException e) {
       if (e.path().startsWith(folder + "/")) {
         // The batches still have what this run has written.

@@ -1,8 +1,8 @@
 package dev.deltaforge.engine.input;
 
-import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.operator.OperatorContext;
+import dev.deltaforge.errors.DamagedFileException;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.HashMap;

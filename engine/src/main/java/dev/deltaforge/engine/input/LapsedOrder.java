@@ -47,11 +47,13 @@ public record LapsedOrder(String field, boolean isDue, List<String> earlier) {
     public static Waiting after(long inputVersion, Store store) {
       List<Batch> batches = store.batches(inputVersion, store.accepted());
       return new Waiting(
-          batches, PendingRollback.of(batches).toVersion().stream().mapToObj(store::state).findAny());
+          batches,
+          PendingRollback.of(batches).toVersion().stream().mapToObj(store::state).findAny());
     }
 
     List<String> idsFor(String input) {
-      return Stream.concat(rollbacksIn(batches), linesOf(input, batches).stream().map(Batch::id)).toList();
+      return Stream.concat(rollbacksIn(batches), linesOf(input, batches).stream().map(Batch::id))
+          .toList();
     }
   }
 
@@ -65,7 +67,8 @@ public record LapsedOrder(String field, boolean isDue, List<String> earlier) {
       for (LapsedOrder lapse : in(name, state)) {
         lapses.add(lapse.awaits(own) ? lapse.due() : lapse);
       }
-      List<LapsedOrder> lasting = lapses.stream().filter(it -> it.outlasts(pending.batches)).toList();
+      List<LapsedOrder> lasting =
+          lapses.stream().filter(it -> it.outlasts(pending.batches)).toList();
       List<Batch> waiting = linesOf(name, PendingRollback.of(pending.batches).later());
       Optional<String> last =
           waiting.isEmpty()
@@ -98,7 +101,8 @@ public record LapsedOrder(String field, boolean isDue, List<String> earlier) {
     for (String input : Note.lastingUnder(NOTES, head, target)) {
       List<LapsedOrder> newest = in(input, head);
       // Unless the head still awaits a field, that field has returned, or batches have left it.
-      Stream<LapsedOrder> restored = in(input, target).stream().map(it -> newest.contains(it) ? it : it.due());
+      Stream<LapsedOrder> restored =
+          in(input, target).stream().map(it -> newest.contains(it) ? it : it.due());
       Stream<LapsedOrder> later = newest.stream().filter(it -> it.outlasts(pending));
       state = savedIn(state, input, Stream.concat(restored, later).distinct().toList());
     }

@@ -1,17 +1,18 @@
 package dev.deltaforge.engine.input;
 
-import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.engine.batch.OrderEvent;
 import dev.deltaforge.engine.state.Note;
 import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * Decides whether a run must pass over all stamps of an input, as after a snapshot or a change of
- * its order. A note tells the field of the saved values. It also has their digest, since a rollback by release 0.3.0 restored values without their note.
+ * its order. A note tells the field of the saved values. It also has their digest, since a rollback
+ * by release 0.3.0 restored values without their note.
  */
 public final class OrderSweep {
   private OrderSweep() {}
@@ -52,7 +53,8 @@ public final class OrderSweep {
   public static State rolledBack(State head, State target, List<Batch> pending) {
     State state = LapsedOrder.rolledBack(head, head, target, pending);
     for (String input : Note.lastingUnder(SetNames.order(""), head, target)) {
-      state = noteOf(input).savedIn(state, noteOf(input).readFrom(target).orElse(new Swept("", "")));
+      state =
+          noteOf(input).savedIn(state, noteOf(input).readFrom(target).orElse(new Swept("", "")));
     }
     return state;
   }

@@ -1,15 +1,15 @@
 package dev.deltaforge.engine.state;
 
-import java.util.stream.Stream;
-import java.util.List;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.store.model.State;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A small value that is committed with the state that it describes. */
 public record Note<T>(String name, Codec<T> codec) {

@@ -2,11 +2,11 @@ package dev.deltaforge.formats.ingest;
 
 import static dev.deltaforge.engine.batch.PartLayout.HEADER;
 
-import dev.deltaforge.engine.input.LapsedOrder;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.batch.KeyOrder;
+import dev.deltaforge.engine.input.LapsedOrder;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
 import dev.deltaforge.store.Store;

@@ -1,7 +1,7 @@
 package dev.deltaforge.lifecycle.quarantine;
 
-import dev.deltaforge.engine.input.LapsedOrder;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.input.LapsedOrder;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.schema.Schemas;

@@ -1,8 +1,8 @@
 package dev.deltaforge.lifecycle.rollback;
 
-import dev.deltaforge.engine.input.OrderSweep;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.input.InputDifference;
+import dev.deltaforge.engine.input.OrderSweep;
 import dev.deltaforge.engine.input.QuarantineUpgrade;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.ProgressTracker;

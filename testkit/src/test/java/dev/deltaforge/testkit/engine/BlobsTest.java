@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.deltaforge.store.cache.DiskCache;
-import dev.deltaforge.lifecycle.quarantine.KeptRecords;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.compaction.Compactor;
@@ -21,6 +19,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.export.Exporter;
 import dev.deltaforge.lifecycle.BackupCheck;
 import dev.deltaforge.lifecycle.Lifecycle;
+import dev.deltaforge.lifecycle.quarantine.KeptRecords;
 import dev.deltaforge.lifecycle.quarantine.Quarantines;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.QuarantineRequest;
@@ -29,6 +28,7 @@ import dev.deltaforge.store.Pin;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.blob.BlobFile.BlobUsage;
+import dev.deltaforge.store.cache.DiskCache;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.testkit.Change;
@@ -125,7 +125,11 @@ class BlobsTest {
                 case "verify" -> driver.engine().verify(driver.job(), 2);
                 case "run" -> driver.run(Mode.FULL);
                 case "get" ->
-                    new KeptRecords(store, state(), driver.job(), driver.job().graph().inputs().iterator().next())
+                    new KeptRecords(
+                            store,
+                            state(),
+                            driver.job(),
+                            driver.job().graph().inputs().iterator().next())
                         .current(List.of("0"));
                 case "export" ->
                     new Exporter(store, runner(), driver.job())
