@@ -25,7 +25,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: if all versions are lost, a replay assumes that a published automatic quarantine counted.
 - Read: a target that is restored to before a takeover pauses its sink, and a sealed store could load an emptied target. Read: a `--data-only` restore after a `DELETE`, not a `TRUNCATE`, is an edit of rows, and needs `--reload`.
 - Read: a writer that sleeps while its store is replaced can leave a witness in the new store, which then reports damage.
-- Read: a rewrite of a PostgreSQL table does not wait for older transactions on a standby. A MinIO of several nodes may list only one node's unfinished uploads, and so miss a frozen Iceberg writer's.
+- Read: a MinIO of several nodes may list only one node's unfinished uploads, and so miss a frozen Iceberg writer's.
 - Read: a reload can stop half-way, with old values published, if a file is damaged after its check.
 - Read: `rowsAtLeast` ignores the versions in the answers of `activity`, `deployments` and connectors. A captured `HttpClient`'s TLS settings and timeout are not hashed.
 - Seen: an Iceberg tag from before a widening under 0.3.0 gives no rows when it is filtered on that column.

@@ -125,10 +125,13 @@ final class Database implements AutoCloseable {
 
   /**
    * Runs work on so many rows as one transaction. After a failure, closing the session undoes it.
+   * Whatever the database's default, a statement after a lock sees all that was committed before
+   * it.
    */
   void transaction(long rows, Runnable work) {
     allowFor(rows);
     begin();
+    run("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
     work.run();
     commit();
   }

@@ -90,7 +90,8 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
       change(found, moved);
     } else {
       refuseIfReferredTo();
-      List<String> indexes = moved.stream().flatMap(this::indexesOn).distinct().toList();
+      List<String> indexes = new ArrayList<>(indexesOn(moved.stream().map(Column::name)));
+      indexes.removeAll(indexesOn(dropped(found)));
       empty.addAll(rewrite.run(retyped, () -> change(found, moved)));
       indexes.forEach(database::runVerbatim);
     }
@@ -99,9 +100,7 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
 
   private void change(List<Found> found, List<Column> moved) {
     List<String> changes = new ArrayList<>();
-    found.stream()
-        .filter(it -> it.isSinks() && !isWanted(it))
-        .forEach(it -> changes.add("DROP " + it.name()));
+    dropped(found).forEach(it -> changes.add("DROP " + it));
     moved.forEach(it -> changes.add("DROP " + it.name()));
     for (Column column : columns) {
       String type = key.contains(column) ? column.keyType() : column.type();
@@ -119,6 +118,10 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
     if (!changes.isEmpty()) {
       database.run("ALTER TABLE " + live + " " + String.join(", ", changes));
     }
+  }
+
+  private Stream<String> dropped(List<Found> found) {
+    return found.stream().filter(it -> it.isSinks() && !isWanted(it)).map(Found::name);
   }
 
   private boolean isWanted(Found found) {
@@ -166,17 +169,17 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
             .allMatch(it -> database.run(isHeld, live, it.name(), PostgresSink.STAMP).isEmpty());
   }
 
-  private Stream<String> indexesOn(Column column) {
-    return database
-        .run(
-            """
-            SELECT pg_get_indexdef(objid) FROM pg_depend
-            JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
-            WHERE classid = 'pg_class'::regclass AND attrelid = to_regclass(?) AND attname = (parse_ident(?))[1]""",
-            live,
-            column.name())
-        .stream()
-        .map(it -> it.get(0));
+  private List<String> indexesOn(Stream<String> names) {
+    String query =
+        """
+        SELECT pg_get_indexdef(objid) FROM pg_depend JOIN pg_index ON indexrelid = objid
+        JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
+        WHERE classid = 'pg_class'::regclass AND attrelid = to_regclass(?) AND attname = (parse_ident(?))[1]""";
+    return names
+        .flatMap(name -> database.run(query, live, name).stream())
+        .map(it -> it.get(0))
+        .distinct()
+        .toList();
   }
 
   private void refuseIfFilled(String name) {

@@ -21,29 +21,51 @@ import java.util.List;
 record Rewrite(Database database, String live, String spare) {
   private static final String PIECE = "\"deltaforge piece\"";
   private static final int PIECE_BYTES = 4 << 20;
-  private static final int MOST_WAIT_SECONDS = 10;
+
+  /** By default a standby gives feedback every ten seconds. */
+  private static final int MOST_WAIT_SECONDS = 15;
+
   private static final String BAD_DATA = "22...";
 
-  /** Waits for the transactions that may not see the checkpoint's last change, or throws. */
+  /**
+   * Waits until every snapshot sees the checkpoint's last change, or throws.
+   *
+   * <p>The proof is that PostgreSQL freezes the checkpoint's row. It waits for the standbys that
+   * give feedback. Any other standby ends its older transactions before it replays that freezing.
+   */
   static void awaitEarlierReaders(Database database, String checkpointTable) {
-    String query =
+    // A row that was frozen long ago may have a negative age.
+    String unfrozen =
         """
-        SELECT pid, virtualxid FROM pg_stat_activity JOIN pg_locks USING (pid)
-        WHERE virtualxid = virtualtransaction AND datname = current_database() AND pid <> pg_backend_pid()
-          AND usesysid IS NOT NULL AND pid NOT IN (SELECT pid FROM pg_stat_progress_vacuum)
-          AND age(backend_xmin) >= (SELECT age(xmin) FROM %s)"""
+        SELECT 1 FROM %s t, pg_class c
+        WHERE c.oid = t.tableoid AND age(t.xmin) BETWEEN 0 AND age(relfrozenxid)"""
             .formatted(checkpointTable);
-    List<List<String>> readers = new ArrayList<>(database.run(query));
-    for (int seconds = 0; !readers.isEmpty(); seconds++) {
-      if (seconds == MOST_WAIT_SECONDS) {
-        throw new DeltaForgeException(
-            ErrorCode.UNAVAILABLE,
-            "A table's columns must change, and the sink waits for PostgreSQL's older transactions to end. Their process ids are %s."
-                .formatted(readers.stream().map(it -> it.get(0)).collect(joining(", "))));
+    for (int seconds = 0; seconds < MOST_WAIT_SECONDS; seconds++) {
+      database.run("VACUUM (FREEZE, TRUNCATE false) " + checkpointTable);
+      if (database.run(unfrozen).isEmpty()) {
+        return;
       }
       database.run("SELECT pg_sleep(1)");
-      readers.retainAll(database.run(query));
     }
+    throw new DeltaForgeException(
+        ErrorCode.UNAVAILABLE,
+        "A table's columns must change, and the sink waits for PostgreSQL's older transactions to end. Look at: %s."
+            .formatted(holders(database, checkpointTable)));
+  }
+
+  /** Names what may keep PostgreSQL from freezing the checkpoint. */
+  private static String holders(Database database, String checkpointTable) {
+    String query =
+        """
+        SELECT DISTINCT holder FROM (
+          SELECT 'process ' || pid, unnest(ARRAY[backend_xmin, backend_xid]) FROM pg_stat_activity WHERE pid <> pg_backend_pid()
+          UNION ALL SELECT 'replication slot ' || slot_name, xmin FROM pg_replication_slots
+          UNION ALL SELECT 'prepared transaction ' || gid, transaction FROM pg_prepared_xacts) h (holder, id)
+        WHERE age(id) >= (SELECT age(xmin) FROM %s)
+        UNION ALL SELECT name FROM pg_settings WHERE name = 'vacuum_defer_cleanup_age' AND setting <> '0'""";
+    return database.run(query.formatted(checkpointTable)).stream()
+        .map(it -> it.get(0))
+        .collect(joining(", "));
   }
 
   /**

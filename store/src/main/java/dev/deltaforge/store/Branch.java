@@ -74,7 +74,8 @@ public final class Branch implements AutoCloseable {
       OpenDrafts drafts,
       Clock clock,
       Limits limits,
-      String purpose) {
+      String purpose,
+      boolean isScratch) {
     this.limits = limits;
     this.logs = logs;
     this.clock = clock;
@@ -93,7 +94,7 @@ public final class Branch implements AutoCloseable {
     } else {
       shared.ifPresent(drafts::close);
       name = Folders.randomPartOf(Folders.uniqueName(0));
-      base = leaseHead();
+      base = leaseHead(isScratch);
       // A cleaner that has not seen the lease knows no later version than this, so it stays away.
       long number = logs.versions().after(logs.versions().head().number());
       folders = new DraftFolders(storage, drafts, number + "-" + name, purpose);
@@ -102,7 +103,7 @@ public final class Branch implements AutoCloseable {
     var unused = timer.scheduleWithFixedDelay(this::renew, period, period, TimeUnit.MILLISECONDS);
   }
 
-  /** Waits for a branch to renew its lease, unless none has lately. The answer is only a hint. */
+  /** Waits for a build to renew its lease, unless none has lately. The answer is only a hint. */
   static boolean anySeemsAlive(Register<RetentionState> retentionState, Clock clock) {
     Set<Instant> first = freshLeases(retentionState.get(), clock);
     for (int look = 0; look < MISSED_RENEWALS * LOOKS_PER_RENEWAL; look++) {
@@ -117,7 +118,7 @@ public final class Branch implements AutoCloseable {
 
   private static Set<Instant> freshLeases(RetentionState retentionState, Clock clock) {
     Instant lately = leastEndOfFreshLease(clock.instant());
-    return retentionState.branches().values().stream()
+    return retentionState.builds().values().stream()
         .map(RetentionState.Lease::until)
         .filter(lately::isBefore)
         .collect(Collectors.toSet());
@@ -252,12 +253,15 @@ public final class Branch implements AutoCloseable {
   }
 
   /** Tries again if clean-up has freed the derived files of the version that seemed the newest. */
-  private Version leaseHead() {
+  private Version leaseHead(boolean isScratch) {
     while (true) {
       Version head = logs.versions().head();
       long number = head.number();
+      Instant until = clock.instant().plus(LEASE);
       RetentionState.Lease lease =
-          RetentionState.Lease.ofBranch(number, clock.instant().plus(LEASE), 0);
+          isScratch
+              ? RetentionState.Lease.ofScratchBranch(number, until)
+              : RetentionState.Lease.ofBranch(number, until, 0);
       RetentionState after =
           logs.retentionState()
               .update(
@@ -274,11 +278,7 @@ public final class Branch implements AutoCloseable {
   private void renew() {
     Instant until = clock.instant().plus(LEASE);
     try {
-      change(
-          lease ->
-              closed
-                  ? lease
-                  : RetentionState.Lease.ofBranch(base.number(), until, lease.branchAim()));
+      change(lease -> closed ? lease : lease.endingAt(until));
     } catch (RuntimeException e) {
       LOG.warn("Could not renew the lease on version {}: {}", base.number(), e.getMessage());
     }

@@ -574,8 +574,17 @@ public final class Store implements AutoCloseable {
 
   /** As {@link #branch()}, but joins one for the same purpose, if that has {@link Checkpoints}. */
   public Branch branch(String purpose) {
+    return branch(purpose, /* isScratch= */ false);
+  }
+
+  private Branch branch(String purpose, boolean isScratch) {
     logs.versions().prepareToPublish(clock.instant());
-    return new Branch(storage, logs, drafts, clock, limits, purpose);
+    return new Branch(storage, logs, drafts, clock, limits, purpose, isScratch);
+  }
+
+  /** Starts a branch that only holds files for a while, and that nobody takes for a build. */
+  public Branch scratchBranch() {
+    return branch(UUID.randomUUID().toString(), /* isScratch= */ true);
   }
 
   /**
@@ -583,7 +592,7 @@ public final class Store implements AutoCloseable {
    * it wants to keep. May take seconds.
    */
   public void giveUpBranches() {
-    List<String> names = List.copyOf(logs.retentionState().get().branches().keySet());
+    List<String> names = List.copyOf(logs.retentionState().get().builds().keySet());
     if (!hasLivingBranch()) {
       logs.retentionState().update(state -> state.lapsing(names));
     }

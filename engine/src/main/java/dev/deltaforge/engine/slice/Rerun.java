@@ -9,17 +9,22 @@ import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Branch;
 import dev.deltaforge.store.Draft;
 import dev.deltaforge.store.model.State;
 import java.util.List;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Computes a state again from its kept input, for the digests alone. That writes nothing if it fits
  * the scratch disks. Otherwise it goes in slices, whose files lie on a branch until it ends.
+ *
+ * <p>Only the last slice shows the job an input that a version had, so only there can it be blamed.
  */
 public record Rerun(Run run, State state) {
+  private static final Logger LOG = LoggerFactory.getLogger(Rerun.class);
   private static final ModeChoice FULL = ModeChoice.full("verify");
 
   /** Returns a state whose new files do not exist. */
@@ -40,7 +45,7 @@ public record Rerun(Run run, State state) {
   private State inSlicesOf(long sliceBytes) {
     Branch branch;
     try {
-      branch = run.store().branch();
+      branch = run.store().scratchBranch();
     } catch (DeltaForgeException e) {
       return withoutWriting(e);
     }
@@ -58,27 +63,35 @@ public record Rerun(Run run, State state) {
     int count = Math.toIntExact(bytes / sliceBytes + 1);
     List<String> small = SmallInputs.in(state, run.job(), count, sliceBytes);
     State reached = state;
-    try {
-      for (int next = 0; next < count; next++) {
-        var share = new MapShare(next, next + 1, count, bytes / count + 1, small);
-        PendingInput pending = PendingInput.of(List.of()).mapping(share);
-        reached =
-            run.compute(reached, pending, next == 0 ? FULL : SlicedRun.LATER, destination)
-                .withOverdueCompactions(run.compactor(), reached, destination)
-                .state();
+    int length = 1;
+    for (int next = 0; next < count; ) {
+      var share = new MapShare(next, next + length, count, bytes / count + 1, small);
+      try {
+        reached = adding(share, reached, destination);
+        next = share.until();
+      } catch (DeltaForgeException e) {
+        // A file that went with a lost lease is no damage.
+        branch.checkHeld();
+        if (share.isLast() || e.code().blame() != ErrorCode.Blame.JOB) {
+          throw e;
+        }
+        LOG.warn("The job fails on a part of its input, so the check takes the rest at once.");
+        length = count - next;
       }
-      return reached;
-    } catch (DeltaForgeException e) {
-      // A file that went with a lost lease is no damage.
-      branch.checkHeld();
-      throw e;
     }
+    return reached;
+  }
+
+  private State adding(MapShare share, State reached, Destination destination) {
+    PendingInput pending = PendingInput.of(List.of()).mapping(share);
+    return run.compute(reached, pending, share.from() == 0 ? FULL : SlicedRun.LATER, destination)
+        .withOverdueCompactions(run.compactor(), reached, destination)
+        .state();
   }
 
   /** The store may be read-only or full, and the work may fit after all. */
   private State withoutWriting(DeltaForgeException cause) {
-    LoggerFactory.getLogger(Rerun.class)
-        .warn("The store cannot hold slices, so the check takes none. {}", cause.getMessage());
+    LOG.warn("The store cannot hold slices, so the check takes none. {}", cause.getMessage());
     return inOnePiece();
   }
 }

@@ -8,6 +8,7 @@ import dev.deltaforge.faults.product.Shell;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -51,6 +52,33 @@ final class PostgresServer extends TargetServer {
                 "--no-sync"))
         .isZero();
     start();
+  }
+
+  /** Starts a hot standby, which at once ends the transactions that hold up its replay. */
+  PostgresServer(Path folder, PostgresServer primary, boolean givesFeedback) throws Exception {
+    super(folder);
+    programs = primary.programs;
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxrwxrwx"));
+    String source = "postgresql://test:%s@127.0.0.1:%d".formatted(PASSWORD, primary.port);
+    assertThat(finish("pg_basebackup", "-d", source, "-D", "data", "-RN", "-c", "fast")).isZero();
+    Files.writeString(
+        folder.resolve("data/postgresql.auto.conf"),
+        "max_standby_streaming_delay=0\nwal_receiver_status_interval=1\nhot_standby_feedback=%s\n"
+            .formatted(givesFeedback),
+        StandardOpenOption.APPEND);
+    start();
+  }
+
+  void catchUpWith(PostgresServer primary) throws SQLException {
+    String end = primary.sql("SELECT pg_current_wal_lsn()").get(0);
+    awaitRow("SELECT 1 WHERE pg_last_wal_replay_lsn() >= '%s'".formatted(end));
+  }
+
+  void awaitRow(String query) throws SQLException {
+    for (int tries = 0; sql(query).isEmpty(); tries++) {
+      assertThat(tries).as(query).isLessThan(3000);
+      sql("SELECT pg_sleep(0.1)");
+    }
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -237,6 +238,90 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
           .containsExactly("1");
     }
     syncAndCompare();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStandbysReaderOfAnEarlierVersionNeverSeesRewrittenRows(
+      boolean givesFeedback, @TempDir Path home) throws Exception {
+    add();
+    library.publish("a", "1");
+    sync(false);
+    String query = "SELECT text FROM " + name + "books";
+    try (var standby = new PostgresServer(home, server, givesFeedback);
+        Connection reader = standby.connect();
+        Connection writer = server.connect()) {
+      PostgresServer.sql(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      if (givesFeedback) {
+        server.awaitRow("SELECT 1 FROM pg_stat_replication WHERE backend_xmin IS NOT NULL");
+      } else {
+        // Or else PostgreSQL may prune a page, which ends the reader by chance.
+        PostgresServer.sql(writer, "BEGIN; SELECT txid_current(); SET LOCAL jit = off");
+      }
+      library.publish("a", "2");
+      sync(false);
+      deployNumbered("id");
+
+      assertThatThrownBy(() -> sync(false))
+          .hasMessageContainingAll("older transactions", "process ");
+      PostgresServer.sql(reader, "SAVEPOINT unlocked");
+      assertThat(PostgresServer.sql(reader, query + "; ROLLBACK TO unlocked")).containsExactly("1");
+
+      PostgresServer.sql(givesFeedback ? reader : writer, "COMMIT");
+      syncAndCompare();
+      if (!givesFeedback) {
+        standby.catchUpWith(server);
+        assertThatThrownBy(() -> PostgresServer.sql(reader, query))
+            .isInstanceOf(SQLException.class);
+      }
+    }
+  }
+
+  @Test
+  void aRewriteKeepsWhatAUserCommitsBeforeItsLockAtAnyDefaultIsolation() throws Exception {
+    add();
+    library.publish("a", "1");
+    sync(false);
+    addNote("books");
+    deployNumbered("id");
+    server.sql("ALTER ROLE test SET default_transaction_isolation = 'repeatable read'");
+    try (Connection user = server.connect()) {
+      PostgresServer.sql(user, "BEGIN; UPDATE %sbooks SET note = 'later'".formatted(name));
+      CompletableFuture<?> step = CompletableFuture.runAsync(() -> sync(false));
+      server.awaitRow("SELECT 1 FROM pg_locks WHERE NOT granted");
+      PostgresServer.sql(user, "COMMIT");
+      step.join();
+    } finally {
+      server.sql("ALTER ROLE test RESET default_transaction_isolation");
+    }
+
+    assertThat(server.sql("SELECT note FROM %sbooks WHERE id = 'a'".formatted(name)))
+        .containsExactly("later");
+  }
+
+  @Test
+  void anIndexGoesWithADroppedColumnThoughItsOtherColumnMoves() throws Exception {
+    deploySized("id");
+    add();
+    sync(false);
+    server.sql(
+        "CREATE INDEX %1$sboth ON %1$sbooks (text, size); CREATE INDEX %1$sone ON %1$sbooks (text)"
+            .formatted(name));
+    record Flagged(String id, boolean flag, String text) {}
+    library.deploy(
+        "flagged",
+        (pipeline, books) ->
+            pipeline.output(
+                "books",
+                books.map(Flagged.class, it -> new Flagged(it.id(), true, it.text())),
+                "id"));
+    library.publish("a", "red");
+
+    syncAndCompare();
+
+    assertThat(server.sql("SELECT indexname FROM pg_indexes"))
+        .contains(name + "one")
+        .doesNotContain(name + "both");
   }
 
   @Test

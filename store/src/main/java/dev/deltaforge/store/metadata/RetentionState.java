@@ -63,6 +63,7 @@ public record RetentionState(
    *     the branch has tried to publish, or 0. Once it has tried, the lease outlasts its time until
    *     the fence can pass that version in one step.
    * @param seconds the length for which it was taken, or null in an earlier format
+   * @param scratch whether its branch is never to be published
    */
   public record Lease(
       long version,
@@ -71,17 +72,22 @@ public record RetentionState(
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean freezes,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsBatches,
       @JsonInclude(JsonInclude.Include.NON_NULL) Long branchAim,
-      @JsonInclude(JsonInclude.Include.NON_NULL) Long seconds) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) Long seconds,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean scratch) {
     public static Lease ofBranch(long base, Instant until, long aim) {
-      return new Lease(base, until, false, false, false, aim, BRANCH_LEASE.toSeconds());
+      return new Lease(base, until, false, false, false, aim, BRANCH_LEASE.toSeconds(), false);
+    }
+
+    public static Lease ofScratchBranch(long base, Instant until) {
+      return new Lease(base, until, false, false, false, 0L, BRANCH_LEASE.toSeconds(), true);
     }
 
     private Lease lapsed() {
       return endingAt(Instant.EPOCH);
     }
 
-    private Lease endingAt(Instant end) {
-      return new Lease(version, end, halts, freezes, keepsBatches, branchAim, seconds);
+    public Lease endingAt(Instant end) {
+      return new Lease(version, end, halts, freezes, keepsBatches, branchAim, seconds, scratch);
     }
 
     /** A lease that ends further off than its length was taken under a fast clock. */
@@ -204,6 +210,13 @@ public record RetentionState(
     Map<String, Lease> branches = new HashMap<>(pins);
     branches.values().removeIf(lease -> lease.branchAim == null);
     return branches;
+  }
+
+  /** Returns the leases of the branches that may be published, by their names. */
+  public Map<String, Lease> builds() {
+    Map<String, Lease> builds = branches();
+    builds.values().removeIf(Lease::scratch);
+    return builds;
   }
 
   /** Returns whether a clean-up that finds this record must delete nothing. */

@@ -53,6 +53,7 @@ class SliceSizesTest {
   private volatile int soundWorkflows = Integer.MAX_VALUE;
   private volatile boolean stamps;
   private volatile int offset;
+  private volatile Runnable atEachWorkflow = () -> {};
   private Store store;
   private JobDriver driver;
 
@@ -91,6 +92,58 @@ class SliceSizesTest {
 
     assertThat(faults).hasPositiveValue();
     assertThat(storedBytes()).isEqualTo(before);
+  }
+
+  @Test
+  void verifyDoesNotBlameAJobThatFailsOnlyOnAPartOfItsInput() {
+    Job job =
+        pipeline -> {
+          var items =
+              pipeline
+                  .input(Input.of("items", Item.class, "id"))
+                  .filter(item -> faults.get() > 0 || rowsOfTheWorkflow.incrementAndGet() > 0);
+          pipeline.output(
+              "parents",
+              items
+                  .groupBy(Long.class, item -> item.id / 2)
+                  .leftJoin(
+                      "find",
+                      items.groupBy(Long.class, Item::id),
+                      Item.class,
+                      (item, parent) -> new Item(item.id, parent.orElseThrow().kind)),
+              "id");
+        };
+    start(job, folder);
+    driver.submit("items", items(ITEMS));
+    driver.run();
+    // Only the first try fills the disk.
+    scratchRows = 0;
+
+    assertThat(driver.engine().verify(driver.job(), 1).ok()).isTrue();
+
+    assertThat(faults).hasValue(1);
+  }
+
+  @Test
+  void aSlicedVerifyDoesNotPassForABuildNorEndWithOne() {
+    start(totals(), folder);
+    driver.submit("items", items(ITEMS));
+    driver.run();
+    scratchRows = ITEMS / 2;
+    int secondSlice = workflows.get() + 3;
+    List<Boolean> seemsToBuild = new ArrayList<>();
+    atEachWorkflow =
+        () -> {
+          if (workflows.get() == secondSlice) {
+            seemsToBuild.add(store.hasLivingBranch());
+            store.giveUpBranches();
+            store.clean(1);
+          }
+        };
+
+    assertThat(driver.engine().verify(driver.job(), 1).ok()).isTrue();
+
+    assertThat(seemsToBuild).containsExactly(false);
   }
 
   @Test
@@ -198,6 +251,7 @@ class SliceSizesTest {
     public Workflow open(JobCode job, int shards) {
       rowsOfTheWorkflow.set(0);
       workflows.incrementAndGet();
+      atEachWorkflow.run();
       Workflow real = runner.open(job, shards);
       InvocationHandler handler =
           (proxy, method, arguments) -> {
