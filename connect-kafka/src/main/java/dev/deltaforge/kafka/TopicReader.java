@@ -26,7 +26,6 @@ final class TopicReader implements AutoCloseable {
   private static final long LARGEST_BATCH_BYTES =
       Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
 
-  private static final long SMALLEST_BATCH_BYTES = LARGEST_BATCH_BYTES / 8;
   private static final int MOST_FETCHERS = Math.min(8, Runtime.getRuntime().availableProcessors());
   private static final Duration CHECK_FETCHERS = Duration.ofMillis(100);
 
@@ -35,6 +34,7 @@ final class TopicReader implements AutoCloseable {
   private List<Future<?>> fetching = List.of();
   private List<PartitionQueue> queues;
   private String topicId;
+  private ReadMemory memory;
 
   /**
    * Messages in the order in which they count, and the position after them.
@@ -61,6 +61,8 @@ final class TopicReader implements AutoCloseable {
         fetchers.add(new Fetcher(settings, LARGEST_BATCH_BYTES / ends.size()));
       }
     }
+    releaseMemory();
+    memory = new ReadMemory(LARGEST_BATCH_BYTES, ends.size());
     topicId = from.topicId();
     queues =
         IntStream.range(0, ends.size())
@@ -69,12 +71,13 @@ final class TopicReader implements AutoCloseable {
                     new PartitionQueue(
                         new TopicPartition(settings.topic(), i),
                         from.next().get(i),
-                        ends.get(i).offset()))
+                        ends.get(i).offset(),
+                        memory))
             .toList();
     for (Future<?> seeking : onEachFetcher(Fetcher::seek)) {
       seeking.get();
     }
-    fetching = onEachFetcher(Fetcher::fill);
+    fetching = onEachFetcher((fetcher, own) -> fetcher.fill(own, memory));
   }
 
   boolean isAt(Offsets offsets) {
@@ -91,7 +94,7 @@ final class TopicReader implements AutoCloseable {
       throws InterruptedException, ExecutionException {
     var byAge =
         new PriorityQueue<>(
-            Comparator.comparingLong((PartitionQueue it) -> it.head().timestamp())
+            Comparator.comparingLong(PartitionQueue::headTimestamp)
                 .thenComparingInt(it -> it.id.partition()));
     for (PartitionQueue queue : queues) {
       if (hasNext(queue)) {
@@ -99,20 +102,25 @@ final class TopicReader implements AutoCloseable {
       }
     }
     List<ConsumerRecord<byte[], byte[]>> messages = new ArrayList<>();
+    long largestBytes = memory.bytes();
     for (long bytes = 0; !byAge.isEmpty(); ) {
       PartitionQueue oldest = byAge.remove();
-      if (mustWait.test(oldest.head())) {
+      if (oldest.head() == null) {
+        oldest.demand();
+      } else if (mustWait.test(oldest.head())) {
         close();
         return new Fetched(messages, position(), /* isLast= */ true, oldest.head());
+      } else {
+        bytes += PartitionQueue.sizeOf(oldest.head());
+        messages.add(oldest.take());
       }
-      bytes += PartitionQueue.sizeOf(oldest.head());
-      messages.add(oldest.take());
-      if (bytes >= (oldest.awaitHead(Duration.ZERO) ? LARGEST_BATCH_BYTES : SMALLEST_BATCH_BYTES)) {
+      if (bytes >= (oldest.awaitHead(Duration.ZERO) ? largestBytes : largestBytes / 8)) {
         return new Fetched(messages, position(), /* isLast= */ false, null);
       } else if (hasNext(oldest)) {
         byAge.add(oldest);
       }
     }
+    releaseMemory();
     return new Fetched(messages, position(), /* isLast= */ true, null);
   }
 
@@ -120,6 +128,13 @@ final class TopicReader implements AutoCloseable {
   public void close() {
     fetchers.forEach(Fetcher::close);
     fetchers.clear();
+    releaseMemory();
+  }
+
+  private void releaseMemory() {
+    if (memory != null) {
+      memory.close();
+    }
   }
 
   private boolean hasNext(PartitionQueue queue) throws InterruptedException, ExecutionException {
@@ -134,7 +149,7 @@ final class TopicReader implements AutoCloseable {
             "Partition %d sends none of its new messages.".formatted(queue.id.partition()));
       }
     }
-    return queue.head() != null;
+    return queue.hasHead();
   }
 
   private Offsets position() {

@@ -80,8 +80,11 @@ final class Witnesses {
         List<TopicPartition> passed =
             (messages.isEmpty() ? open.keySet() : messages.partitions())
                 .stream().filter(id -> consumer.position(id) > open.get(id).offset).toList();
-        consumer.pause(passed);
         passed.forEach(open::remove);
+        if (!passed.isEmpty() && !open.isEmpty()) {
+          // For a paused partition, the consumer would keep the batch that it has fetched ahead.
+          consumer.assign(open.keySet());
+        }
         if (!open.isEmpty() && System.nanoTime() - lastNanos > ClientSettings.TIMEOUT.toNanos()) {
           throw new TimeoutException("These partitions send no messages: " + open.keySet());
         }

@@ -30,9 +30,9 @@ public final class Backlog {
   }
 
   /**
-   * Throws {@code OVERLOADED} if too many batches are pending, unless the id has been accepted or
-   * is a correction's. Batches that pass at the same time may exceed the limit. Well below it, this
-   * reads nothing.
+   * Throws {@code OVERLOADED} if too many batches or parts are pending, unless the id has been
+   * accepted or is a correction's. Batches that pass at the same time may exceed the limit. Well
+   * below it, this reads nothing.
    */
   public void admit(String id) {
     BatchGate gate = logs.batches().gate();
@@ -41,25 +41,41 @@ public final class Backlog {
       gate.requireUnsealed(logs.batches().known());
       gate.requireNotFollowing();
     }
-    if (logs.batches().knownAccepted() - logs.versions().knownInputVersion() < limits.backlog()
+    long known = logs.versions().knownInputVersion();
+    if ((logs.batches().knownAccepted() - known < limits.backlog()
+            && weightAfter(known) < limits.parts())
         || logs.batches().receipt(id).isPresent()) {
       return;
     }
-    long pending = logs.batches().knownAccepted() - logs.versions().head().inputVersion();
+    long published = logs.versions().head().inputVersion();
+    long pending = logs.batches().knownAccepted() - published;
+    long parts = weightAfter(published);
     if (pending - (id.startsWith(CORRECTION) ? RESERVE : 0) >= limits.backlog()) {
-      throw new DeltaForgeException(
-          ErrorCode.OVERLOADED,
-          String.format(
-              Locale.ROOT,
-              """
-              Cannot accept batch '%s' now: %,d batches are pending, and the limit is %,d. Send it \
+      throw full(id, pending, "batches", limits.backlog());
+    } else if (parts >= limits.parts() && !id.startsWith(CORRECTION)) {
+      throw full(id, parts, "files and parts of files", limits.parts());
+    }
+  }
+
+  /** Returns about the {@link Batch#weight} of the batches after an input version. */
+  long weightAfter(long inputVersion) {
+    return logs.batches().knownWeightAfter(inputVersion);
+  }
+
+  private static DeltaForgeException full(String id, long pending, String what, long limit) {
+    return new DeltaForgeException(
+        ErrorCode.OVERLOADED,
+        String.format(
+            Locale.ROOT,
+            """
+              Cannot accept batch '%s' now: %,d %s are pending, and the limit is %,d. Send it \
               again under the same id, once a run has published some. `status` says if runs fail. \
               If this batch is to correct such a run, give it an id that starts with '%s'.""",
-              id,
-              pending,
-              limits.backlog(),
-              CORRECTION));
-    }
+            id,
+            pending,
+            what,
+            limit,
+            CORRECTION));
   }
 
   /**
@@ -72,12 +88,16 @@ public final class Backlog {
     long most = Math.min(upTo - after, limits.runBatches());
     List<Batch> taken = new ArrayList<>();
     long bytes = 0;
+    long parts = 0;
     while (taken.size() < most) {
       long from = after + taken.size();
-      for (Batch batch :
-          logs.batches().between(from, Math.min(after + most, from + BATCHES_A_READ))) {
+      for (Batch batch : logs.batches().between(from, endOfRead(from, after + most))) {
         bytes += batch.recordBytes();
-        if (!taken.isEmpty() && batch.recordBytes() > 0 && !fits.test(bytes)) {
+        parts += batch.weight();
+        boolean isFull =
+            (!batch.parts().isEmpty() && parts > limits.parts() / 2)
+                || (batch.recordBytes() > 0 && !fits.test(bytes));
+        if (!taken.isEmpty() && isFull) {
           most = taken.size();
           break;
         }
@@ -89,6 +109,15 @@ public final class Backlog {
       taken.addAll(logs.batches().between(end, lastRollbackOr(end, upTo)));
     }
     return taken;
+  }
+
+  /** A process with a larger heap may have accepted more than this one can read at once. */
+  private long endOfRead(long from, long upTo) {
+    long count = Math.min(upTo - from, BATCHES_A_READ);
+    while (count > 1 && weightAfter(from) - weightAfter(from + count) > limits.parts() / 2) {
+      count /= 2;
+    }
+    return from + count;
   }
 
   private long lastRollbackOr(long least, long upTo) {

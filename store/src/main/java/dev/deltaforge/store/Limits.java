@@ -13,9 +13,15 @@ import dev.deltaforge.errors.ErrorCode;
  *     one
  * @param listedBatches a version that adds more batches names their range, and not their ids
  * @param manifestItems the most segments, blob files and notes in one manifest
+ * @param parts as {@code backlog}, for the pending batches' parts. A run takes half as many
  */
 public record Limits(
-    long backlog, long runBatches, long runBytesPerCore, long listedBatches, long manifestItems) {
+    long backlog,
+    long runBatches,
+    long runBytesPerCore,
+    long listedBatches,
+    long manifestItems,
+    long parts) {
   /** A run that fails goes on to all pending batches, and then needs about 1.7 KB for each. */
   private static final int HEAP_PER_BATCH = 2500;
 
@@ -25,20 +31,28 @@ public record Limits(
   /** By default, a folder on HDFS holds little more than so many uploads. */
   private static final long MOST_BACKLOG = 1_000_000;
 
+  /** Sets no limit on parts. */
+  public Limits(
+      long backlog, long runBatches, long runBytesPerCore, long listedBatches, long manifestItems) {
+    this(backlog, runBatches, runBytesPerCore, listedBatches, manifestItems, Long.MAX_VALUE);
+  }
+
   /** Returns the limits that suit the heap, but for those that system properties set. */
   public static Limits ofThisProcess() {
     long fitting = (Runtime.getRuntime().maxMemory() - HEAP_AT_REST) / HEAP_PER_BATCH;
     long backlog = setting("backlog", Math.max(LEAST_BACKLOG, Math.min(MOST_BACKLOG, fitting)));
+    long runBatches = setting("run-batches", backlog - backlog / 2);
     return new Limits(
         backlog,
-        setting("run-batches", backlog - backlog / 2),
+        runBatches,
         setting("run-bytes-per-core", 16L << 30),
         setting("listed-batches", 1000),
-        setting("manifest-items", 4096));
+        setting("manifest-items", 4096),
+        Math.max(Math.max(LEAST_BACKLOG, fitting), Math.max(backlog, 2 * runBatches)));
   }
 
   public Limits withBacklog(long batches) {
-    return new Limits(batches, runBatches, runBytesPerCore, listedBatches, manifestItems);
+    return new Limits(batches, runBatches, runBytesPerCore, listedBatches, manifestItems, parts);
   }
 
   /** Returns the most bytes of records in a run on so many cores. */

@@ -17,7 +17,10 @@ import java.util.function.BiFunction;
 public final class PendingReader implements AutoCloseable {
   private static final int MOST_TRIES = 5;
 
-  /** The readers of a process hold so many batches between them, or one reader holds more. */
+  /**
+   * The readers of a process hold so many batches of one part between them, or one reader holds
+   * more.
+   */
   private static final int MOST_BATCHES = (int) (Runtime.getRuntime().maxMemory() / 16 / 2000);
 
   private static final Semaphore BATCHES = new Semaphore(MOST_BATCHES, true);
@@ -41,8 +44,7 @@ public final class PendingReader implements AutoCloseable {
    */
   public <T> T read(BiFunction<Version, List<Batch>, T> work) {
     for (int tries = 1; ; tries++) {
-      int charge =
-          (int) Math.max(0, Math.min(MOST_BATCHES, store.accepted() - store.head().inputVersion()));
+      int charge = (int) Math.max(0, Math.min(MOST_BATCHES, pendingWeight()));
       budget.acquireUninterruptibly(charge);
       long tried = -1;
       try {
@@ -63,6 +65,12 @@ public final class PendingReader implements AutoCloseable {
       }
       lease();
     }
+  }
+
+  private long pendingWeight() {
+    long accepted = store.accepted();
+    long published = store.head().inputVersion();
+    return Math.max(accepted - published, store.backlog().weightAfter(published));
   }
 
   /** Keeps the newest version, all later ones and their batches, until this is closed. */

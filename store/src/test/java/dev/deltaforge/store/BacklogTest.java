@@ -9,11 +9,13 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.faults.Disk;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
+import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +46,36 @@ class BacklogTest extends OnAnyDisk {
     assertThat(run(Store.open(disk.connect())).batchIds())
         .containsExactly("a", "b", "correction-of-a", "back", "aside");
     assertThat(submit(store, "c").duplicate()).isFalse();
+  }
+
+  @Test
+  void theFilesOfBatchesCountTowardTheBacklogAndTheSizeOfARun() {
+    Limits tenParts = new Limits(1000, 1000, 1 << 30, 1000, 4096, 10);
+    Store store = Store.open(disk.connect(), tenParts);
+    submitFiles(store, "a", 3);
+    submitFiles(store, "b", 2);
+    submitFiles(store, "c", 8);
+
+    Store other = Store.open(disk.connect(), tenParts);
+    assertFails(ErrorCode.OVERLOADED, () -> submit(store, "d"));
+    assertFails(ErrorCode.OVERLOADED, () -> submit(other, "d"));
+    assertThat(submit(store, "correction-of-c").duplicate()).isFalse();
+    assertThat(store.backlog().firstRun(0, 4, bytes -> true))
+        .extracting(Batch::id)
+        .containsExactly("a", "b");
+    assertThat(store.backlog().firstRun(2, 4, bytes -> true))
+        .extracting(Batch::id)
+        .containsExactly("c");
+
+    run(store);
+    assertThat(submit(other, "d").duplicate()).isFalse();
+  }
+
+  private static void submitFiles(Store store, String id, int files) {
+    try (Upload upload = store.upload()) {
+      Stream<Part> parts = Stream.generate(() -> Fixtures.part(store, upload, id)).limit(files);
+      upload.accept(Fixtures.batch(id, parts.toArray(Part[]::new)));
+    }
   }
 
   @Test

@@ -83,7 +83,8 @@ final class ContentEncoding {
       return switch (coding) {
         case "gzip", "x-gzip" -> isText(body) && body.length > 0 ? body : read(new WholeGzip(body));
         case "br" -> read(new BrotliInputStream(compressed));
-        case "zstd" -> read(StreamCompression.ZSTD.decompress(compressed));
+        case "zstd" ->
+            read(StreamCompression.ZSTD.decompress(compressed, StreamCompression.Use.PAGE));
         case "deflate" -> inflate(body);
         default -> {
           // Browsers ignore what names no compression, such as a character set or aws-chunked.

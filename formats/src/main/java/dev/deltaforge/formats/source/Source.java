@@ -39,7 +39,12 @@ public interface Source {
   default InputStream decompress() throws IOException {
     boolean mayBeEmpty =
         !SourceFormat.ofName(name()).isText() || !SourceFormat.NEVER_EMPTY.matcher(name()).find();
-    return compression().decompress(mayBeEmpty ? open() : StreamCompression.notEmpty(open()));
+    return compression()
+        .decompress(mayBeEmpty ? open() : StreamCompression.notEmpty(open()), use());
+  }
+
+  default StreamCompression.Use use() {
+    return StreamCompression.Use.FILE;
   }
 
   /** Opens the decompressed bytes of a source. */

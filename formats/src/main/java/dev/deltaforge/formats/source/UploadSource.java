@@ -35,6 +35,11 @@ public record UploadSource(
   }
 
   @Override
+  public StreamCompression.Use use() {
+    return StreamCompression.Use.UPLOAD;
+  }
+
+  @Override
   public InputStream open() {
     return bytes;
   }

@@ -17,6 +17,16 @@ public enum StreamCompression {
   private static final byte[] PARQUET_START = {'P', 'A', 'R', '1'};
   private static final int ZSTD_START = 0x28;
 
+  /** What is decompressed, which decides how it waits for the memory of a long zstd window. */
+  public enum Use {
+    /** It may fail as {@code OVERLOADED}, and its client tries again. */
+    UPLOAD,
+    /** It waits for as long as other streams advance. */
+    FILE,
+    /** It does not wait: no more of its window is filled than its reader holds and counts. */
+    PAGE
+  }
+
   /** Returns what a file's name says. */
   public static StreamCompression ofName(String name) {
     return name.endsWith(".gz") ? GZIP : name.endsWith(".zst") ? ZSTD : UNSTATED;
@@ -24,8 +34,13 @@ public enum StreamCompression {
 
   /** Returns the decompressed bytes. Closing them closes {@code compressed}. */
   public InputStream decompress(InputStream compressed) throws IOException {
+    return decompress(compressed, Use.FILE);
+  }
+
+  /** As the other {@code decompress}, for what may be no file. */
+  public InputStream decompress(InputStream compressed, Use use) throws IOException {
     return decompress(
-        this == UNSTATED ? compressed : notEmpty(compressed), /* checksHeaders= */ true);
+        this == UNSTATED ? compressed : notEmpty(compressed), use, /* checksHeaders= */ true);
   }
 
   /**
@@ -34,7 +49,7 @@ public enum StreamCompression {
    * published.
    */
   public InputStream decompressAccepted(InputStream compressed) throws IOException {
-    return decompress(compressed, /* checksHeaders= */ false);
+    return decompress(compressed, Use.FILE, /* checksHeaders= */ false);
   }
 
   /** Returns the same bytes, but fails when they are read if there are none. */
@@ -59,16 +74,18 @@ public enum StreamCompression {
     };
   }
 
-  private InputStream decompress(InputStream compressed, boolean checksHeaders) throws IOException {
+  private InputStream decompress(InputStream compressed, Use use, boolean checksHeaders)
+      throws IOException {
     try {
-      return open(new PushbackInputStream(compressed, PARQUET_START.length), checksHeaders);
+      return open(new PushbackInputStream(compressed, PARQUET_START.length), use, checksHeaders);
     } catch (IOException e) {
       compressed.close();
       throw e;
     }
   }
 
-  private InputStream open(PushbackInputStream in, boolean checksHeaders) throws IOException {
+  private InputStream open(PushbackInputStream in, Use use, boolean checksHeaders)
+      throws IOException {
     int first = in.read();
     if (first < 0) {
       return in;
@@ -81,7 +98,10 @@ public enum StreamCompression {
       case UNSTATED -> in;
       case GZIP -> new Gunzip(in, checksHeaders);
       case ZSTD ->
-          new Unzstd(in, checksHeaders ? HeapLimits.ofThisProcess().zstdWindow() : Long.MAX_VALUE);
+          new Unzstd(
+              in,
+              checksHeaders ? HeapLimits.ofThisProcess().zstdWindow() : Long.MAX_VALUE,
+              ZstdWindows.OF_THIS_PROCESS.open(use));
     };
   }
 

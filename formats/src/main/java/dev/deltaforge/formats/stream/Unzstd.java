@@ -20,8 +20,12 @@ final class Unzstd extends BulkStream {
 
   private final ZstdInputStreamNoFinalizer frames;
   private final int windowLog;
+  private final ZstdWindows.Window window;
+  private final ZstdHeaders headers = new ZstdHeaders();
 
-  Unzstd(InputStream compressed, long mostWindowBytes) throws IOException {
+  Unzstd(InputStream compressed, long mostWindowBytes, ZstdWindows.Window window)
+      throws IOException {
+    this.window = window;
     PushbackInputStream in = new PushbackInputStream(compressed, FRAME_HEADER_BYTES);
     byte[] dictionary = readDictionary(in);
     windowLog = Math.min(LARGEST_WINDOW_LOG, 63 - Long.numberOfLeadingZeros(mostWindowBytes));
@@ -40,7 +44,9 @@ final class Unzstd extends BulkStream {
   @Override
   protected int readSome(byte[] into, int offset, int length) throws IOException {
     try {
-      return frames.read(into, offset, length);
+      int count = frames.read(into, offset, length);
+      window.decompressed(count);
+      return count;
     } catch (ZstdIOException e) {
       if (e.getErrorCode() != Zstd.errFrameParameterWindowTooLarge()) {
         throw e;
@@ -56,7 +62,15 @@ final class Unzstd extends BulkStream {
 
   @Override
   public void close() throws IOException {
-    frames.close();
+    try (window) {
+      frames.close();
+    }
+  }
+
+  /** Waits for the window of each frame that starts in these bytes. */
+  private void makeRoomFor(byte[] compressed, int offset, int length) {
+    long bytes = headers.scan(compressed, offset, length);
+    window.growTo(Math.min(bytes, 1L << windowLog));
   }
 
   /** Returns no bytes if the stream has no dictionary. One that it has may be compressed itself. */
@@ -91,7 +105,7 @@ final class Unzstd extends BulkStream {
    * cut frame: it reports no error if any frame has ended since its last read, whatever came after
    * that frame.
    */
-  private static final class LastByteApart extends BulkStream {
+  private final class LastByteApart extends BulkStream {
     private final PushbackInputStream in;
 
     LastByteApart(PushbackInputStream in) {
@@ -104,6 +118,7 @@ final class Unzstd extends BulkStream {
       if (count > 1) {
         in.unread(into[offset + --count]);
       }
+      makeRoomFor(into, offset, count);
       return count;
     }
 

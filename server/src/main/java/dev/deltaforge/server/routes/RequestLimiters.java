@@ -13,6 +13,7 @@ import java.util.List;
  * @param waits requests that only sleep until a run ends or a version appears
  * @param adminTasks explanations, verifications, exports and clean-ups
  * @param checks requests that need no storage, and must be answered however busy the rest is
+ * @param pages the heap that the reads' pages of rows hold
  */
 public record RequestLimiters(
     RequestLimiter uploads,
@@ -22,21 +23,26 @@ public record RequestLimiters(
     RequestLimiter openStreams,
     RequestLimiter waits,
     RequestLimiter adminTasks,
-    RequestLimiter checks) {
+    RequestLimiter checks,
+    PageMemory pages) {
   private static final long HEAP_FOR_A_DOWNLOAD = 32 << 20;
 
   public static RequestLimiters forCores(int cores) {
-    long fitting = Runtime.getRuntime().maxMemory() / HEAP_FOR_A_DOWNLOAD;
+    long heap = Runtime.getRuntime().maxMemory();
+    long fitting = heap / HEAP_FOR_A_DOWNLOAD;
     int downloads = (int) Math.min(256, Math.max(4L * cores, fitting));
+    int reads = 16 * cores + 32;
+    Duration readsWait = Duration.ofSeconds(3);
     return new RequestLimiters(
         new RequestLimiter("uploads", 2048, 2048, Duration.ZERO),
-        new RequestLimiter("reads", 16 * cores + 32, 2048, Duration.ofSeconds(3)),
+        new RequestLimiter("reads", reads, 2048, readsWait),
         new RequestLimiter("streams", 4 * cores, 256, Duration.ofSeconds(30)),
         new RequestLimiter("downloads", downloads, 512, Duration.ofSeconds(30)),
         new RequestLimiter("open streams", 1024, 1024, Duration.ZERO),
         new RequestLimiter("waits", 2048, 2048, Duration.ZERO),
         new RequestLimiter("admin tasks", 8, 256, Duration.ofSeconds(30)),
-        new RequestLimiter("checks", 256, 256, Duration.ZERO));
+        new RequestLimiter("checks", 256, 256, Duration.ZERO),
+        new PageMemory(heap, reads, readsWait));
   }
 
   public List<RequestLimiter> all() {

@@ -7,6 +7,7 @@ import dev.deltaforge.server.http.Shortcut;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.read.TableReader;
 import dev.deltaforge.store.read.TableReader.Page;
+import dev.deltaforge.store.read.TableReader.PageRoom;
 import dev.deltaforge.store.read.TableReader.RowQuery;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
@@ -34,6 +35,7 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
   private final TableOwners owners;
   private final HeadReader head;
   private final RecentVersion recent;
+  private final PageMemory memory;
 
   private record Asked(RowQuery query, OptionalLong atLeast) {
     static Asked of(String table, RequestParameters given) {
@@ -54,7 +56,8 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
     }
   }
 
-  RowReads(TableReader tables, TableOwners owners, HeadReader head) {
+  RowReads(TableReader tables, TableOwners owners, HeadReader head, PageMemory memory) {
+    this.memory = memory;
     this.owners = owners;
     this.tables = tables;
     this.head = head;
@@ -64,7 +67,8 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
     owners.serve(
         query -> {
           recent.keepFollowing();
-          return tables.rows(query).json();
+          // The server that asks reads a long page itself, where its memory is counted.
+          return tables.rows(query, (bytes, mostBytes) -> memory.requireShort(bytes)).json();
         });
   }
 
@@ -91,9 +95,14 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
   @Override
   public void handle(Context request) throws InterruptedException, IOException {
     Asked asked = Asked.of(request.pathParam("table"), new RequestParameters(request));
-    byte[] page =
-        asked.namesVersion() ? read(asked.query) : newRows(asked, request.attribute(CHOSEN));
-    Responses.bytes(request, ContentType.JSON, page);
+    try (PageMemory.Hold room = memory.hold()) {
+      byte[] page =
+          asked.namesVersion()
+              ? read(asked.query, room)
+              : newRows(asked, request.attribute(CHOSEN), room);
+      room.keep(page.length);
+      Responses.bytes(request, ContentType.JSON, page);
+    }
   }
 
   @Override
@@ -108,13 +117,13 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
         .or(() -> tables.rowsInMemory(query).map(Page::json));
   }
 
-  private byte[] read(RowQuery query) throws InterruptedException {
+  private byte[] read(RowQuery query, PageRoom room) throws InterruptedException {
     return owners
         .ask(query, shares -> tables.shareOf(query, shares))
-        .orElseGet(() -> tables.rows(query).json());
+        .orElseGet(() -> tables.rows(query, room).json());
   }
 
-  private byte[] newRows(Asked asked, CompletableFuture<Version> chosen)
+  private byte[] newRows(Asked asked, CompletableFuture<Version> chosen, PageRoom room)
       throws InterruptedException {
     long least = asked.atLeast.orElse(0);
     Version version =
@@ -124,7 +133,7 @@ final class RowReads implements Handler, Shortcut, AutoCloseable {
     while (true) {
       try {
         // If there is no such version yet, the read says so.
-        return read(asked.query.at(Math.max(least, version.number())));
+        return read(asked.query.at(Math.max(least, version.number())), room);
       } catch (DeltaForgeException e) {
         // A version expires only once there is a later one.
         if (e.code() != ErrorCode.EXPIRED) {

@@ -33,6 +33,7 @@ import java.util.TreeSet;
  * @param basisFence no later entry accepts a marker whose basis is an earlier version than this
  * @param oldestBasis the oldest version that the markers of these batches need, or 0 without any
  * @param packs by the path of each pack that these batches name, how many of them do
+ * @param furtherParts how many parts these batches have besides the first of each
  * @param positions where each source stands after this entry
  * @param sourceFences by source, a count that its next batch must name
  * @param seal null unless this store, or the one that it is a copy of, has been sealed
@@ -50,12 +51,13 @@ public record BatchEntry(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long basisFence,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long oldestBasis,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> packs,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long furtherParts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, SourcePosition> positions,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> sourceFences,
     @JsonInclude(JsonInclude.Include.NON_NULL) Seal seal) {
   static final BatchEntry FIRST =
       new BatchEntry(
-          0, List.of(), 0, 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of(), Map.of(), Map.of(),
+          0, List.of(), 0, 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of(), 0, Map.of(), Map.of(),
           null);
 
   public BatchEntry {
@@ -82,6 +84,7 @@ public record BatchEntry(
         basisFence,
         0,
         Map.of(),
+        0,
         positions,
         sourceFences,
         seal);
@@ -100,6 +103,7 @@ public record BatchEntry(
         basisFence,
         0,
         Map.of(),
+        0,
         positions,
         sourceFences,
         next);
@@ -118,6 +122,7 @@ public record BatchEntry(
         fence,
         0,
         Map.of(),
+        0,
         positions,
         sourceFences,
         seal);
@@ -138,6 +143,7 @@ public record BatchEntry(
         basisFence,
         0,
         Map.of(),
+        0,
         positions,
         fences,
         seal);

@@ -92,6 +92,14 @@ public final class BatchLog implements AutoCloseable {
     return tail.advanceTo(log.knownHead()).getValue().accepted();
   }
 
+  /**
+   * Returns the {@link Batch#weight} of the batches that this process knows after an input version.
+   * An entry that the version divides counts with all its further parts.
+   */
+  public long knownWeightAfter(long inputVersion) {
+    return knownAccepted() - inputVersion + tail.furtherPartsAfter(inputVersion);
+  }
+
   /** Returns the upload fence as this process last saw it. */
   public long knownUploadFence() {
     return tail.advanceTo(log.knownHead()).getValue().uploadFence();
@@ -379,6 +387,11 @@ public final class BatchLog implements AutoCloseable {
     private final Map<String, Receipt> receipts = new HashMap<>();
     private final Map<String, List<Refusal>> refusals = new HashMap<>();
     private final BlockCache cache = new BlockCache(Runtime.getRuntime().maxMemory() / 32);
+
+    /** By the last batch of each entry that has further parts, their running count before it. */
+    private final NavigableMap<Long, Long> furtherPartsBefore = new TreeMap<>();
+
+    private long furtherParts;
     private ArchivedIds archived = ArchivedIds.NONE;
     private volatile ArchiveReader archive;
 
@@ -423,6 +436,11 @@ public final class BatchLog implements AutoCloseable {
     /** Returns the slot before which this process knows the entries to be archived. */
     synchronized long archivedBefore() {
       return archived.slot();
+    }
+
+    synchronized long furtherPartsAfter(long inputVersion) {
+      Map.Entry<Long, Long> first = furtherPartsBefore.higherEntry(inputVersion);
+      return first == null ? 0 : furtherParts - first.getValue();
     }
 
     /** Takes in an entry that this process has just committed. */
@@ -509,6 +527,10 @@ public final class BatchLog implements AutoCloseable {
 
     private void add(long slot, BatchEntry entry) {
       entries.put(slot, entry);
+      if (entry.furtherParts() > 0) {
+        furtherPartsBefore.put(entry.accepted(), furtherParts);
+        furtherParts += entry.furtherParts();
+      }
       entry.receipts().forEach(receipt -> receipts.put(receipt.id(), receipt));
       indexRefusals(entry);
     }
@@ -530,6 +552,7 @@ public final class BatchLog implements AutoCloseable {
       cache.beginRun(current.slot());
       Map<Long, BatchEntry> old = entries.headMap(archived.slot());
       old.values().forEach(entry -> entry.receipts().forEach(gone -> receipts.remove(gone.id())));
+      old.values().forEach(entry -> furtherPartsBefore.remove(entry.accepted()));
       old.clear();
       refusals.clear();
       entries.values().forEach(this::indexRefusals);

@@ -230,6 +230,7 @@ final class GroupCommitter {
                 .min(Long::compare)
                 .orElse(0L),
             packsOf(batches),
+            batches.stream().mapToLong(it -> it.weight() - 1).sum(),
             before.positionsAfter(batches),
             before.sourceFences(),
             null);

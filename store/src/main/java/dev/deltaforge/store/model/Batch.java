@@ -139,6 +139,11 @@ public record Batch(
     return Part.basesOf(parts).stream().findFirst().orElse(Long.MAX_VALUE);
   }
 
+  /** Returns how many parts it has, but at least one. The heap that it takes goes by that. */
+  public int weight() {
+    return Math.max(1, parts.size());
+  }
+
   /** Returns the sum of {@link Part#recordBytes}. */
   public long recordBytes() {
     return parts.stream().mapToLong(Part::recordBytes).sum();

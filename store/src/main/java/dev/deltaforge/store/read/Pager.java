@@ -30,6 +30,7 @@ final class Pager {
   private final Version version;
   private final TableFiles files;
   private final RowQuery query;
+  private final TableReader.PageRoom room;
   private final KeyPrefixes keys;
   private final RowJson rowJson;
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(256);
@@ -40,7 +41,8 @@ final class Pager {
   private final int prefixLength;
   private int rows;
 
-  Pager(Version version, TableFiles files, RowQuery query) {
+  Pager(Version version, TableFiles files, RowQuery query, TableReader.PageRoom room) {
+    this.room = room;
     this.version = version;
     this.files = files;
     this.query = query;
@@ -118,12 +120,15 @@ final class Pager {
       skip -= skipped;
       passed += skipped;
       for (left -= skipped; left > 0; left--, passed++, rows++) {
-        if (rows == query.limit() || bytes.size() >= PAGE_BYTES) {
+        // A row that is longer than a page starts one, so a page's room is known before it grows.
+        boolean isFull = Math.max(bytes.size(), set.length()) >= PAGE_BYTES && rows > 0;
+        if (rows == query.limit() || isFull) {
           byte[] anchor = Arrays.copyOfRange(set.row(), prefixLength, anchorEnd);
           return Optional.of(
               new PageToken(
                   version.number(), version.id(), Partitions.of(set.row()), passed, anchor));
         }
+        room.require((long) bytes.size() + set.length(), Math.max(PAGE_BYTES, set.length()));
         rowJson.write(set.row(), out);
       }
     }

@@ -72,6 +72,11 @@ public final class TableReader implements AutoCloseable {
 
   /** Returns a page of rows. A row that occurs n times is shown n times. */
   public Page rows(RowQuery query) {
+    return rows(query, PageRoom.UNCOUNTED);
+  }
+
+  /** As the other {@code rows}, for a caller that counts the heap that its pages take. */
+  public Page rows(RowQuery query, PageRoom room) {
     if (query.limit() < 1) {
       throw new DeltaForgeException(ErrorCode.BAD_USAGE, "The limit must be at least 1.");
     }
@@ -79,7 +84,7 @@ public final class TableReader implements AutoCloseable {
     VersionTables tables = at(versionOf(query, after));
     TableFiles table = use(tables.table(query.table()));
     while (true) {
-      Pager pager = new Pager(tables.version(), table, query);
+      Pager pager = new Pager(tables.version(), table, query, room);
       try (SegmentReader reader = new SegmentReader(files, blockCache)) {
         return pager.read(reader, after);
       } catch (DeltaForgeException failure) {
@@ -106,7 +111,7 @@ public final class TableReader implements AutoCloseable {
 
     int limit = Math.min(query.limit(), MOST_ROWS_IN_MEMORY);
     var few = new RowQuery(query.table(), query.key(), query.version(), query.after(), limit);
-    Pager pager = new Pager(tables.version(), use(table), few);
+    Pager pager = new Pager(tables.version(), use(table), few, PageRoom.UNCOUNTED);
     if (!pager.isLookup()) {
       return Optional.empty();
     }
@@ -157,7 +162,8 @@ public final class TableReader implements AutoCloseable {
       return Optional.empty();
     }
     VersionTables tables = at(versionOf(query, Optional.empty()));
-    var pager = new Pager(tables.version(), use(tables.table(query.table())), query);
+    var pager =
+        new Pager(tables.version(), use(tables.table(query.table())), query, PageRoom.UNCOUNTED);
     return outgrowCache(tables) && pager.isLookup()
         ? Optional.of(Share.holding(pager.firstPartition(), store.partitions(), shares))
         : Optional.empty();
@@ -289,6 +295,17 @@ public final class TableReader implements AutoCloseable {
     private TableFiles indexOf(String name, SignedSegments segments) {
       return new TableFiles(version.table(name), segments, store.partitions());
     }
+  }
+
+  /** The heap for one page. */
+  public interface PageRoom {
+    PageRoom UNCOUNTED = (bytes, mostBytes) -> {};
+
+    /**
+     * Is called before each row, and may wait or throw. With that row the page has about {@code
+     * bytes}, and in the end about {@code mostBytes} or fewer.
+     */
+    void require(long bytes, long mostBytes);
   }
 
   /**
