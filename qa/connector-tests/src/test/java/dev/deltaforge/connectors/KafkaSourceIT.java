@@ -688,6 +688,45 @@ class KafkaSourceIT {
     assertThat(published()).isEqualTo("a=2");
   }
 
+  /** Each key's later message is in another partition, and most exceed a partition's share. */
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "zstd"})
+  void largeMessagesOfManyPartitionsAreAllTakenInOrder(String compression) throws Exception {
+    int partitions = 100;
+    topic += "-wide";
+    url = kafka.create(topic, partitions);
+    add(Map.of());
+    Map<String, String> expected = new TreeMap<>();
+    Random random = new Random(0);
+    long now = System.currentTimeMillis();
+    try (var producer =
+        kafka.producer(Map.of("compression.type", compression, "transactional.id", topic))) {
+      producer.initTransactions();
+      for (int transaction = 0; transaction < 4; transaction++) {
+        Map<String, String> sent = new HashMap<>();
+        producer.beginTransaction();
+        for (int i = transaction * 120; i < (transaction + 1) * 120; i++) {
+          String id = "k" + (100 + random.nextInt(300));
+          var message =
+              new ProducerRecord<>(
+                  topic, random.nextInt(partitions), now + i, id, book(id, "" + i));
+          message.headers().add("trace", new byte[i % 4 == 0 ? 10 : 900_000]);
+          var unused = producer.send(message);
+          sent.put(id, id + "=" + i);
+        }
+        producer.flush();
+        if (transaction == 1) {
+          producer.abortTransaction();
+        } else {
+          producer.commitTransaction();
+          expected.putAll(sent);
+        }
+      }
+    }
+
+    assertThat(synced(Resume.NONE)).isEqualTo(String.join(" ", expected.values()));
+  }
+
   @Test
   void whatCannotWorkIsRefused() {
     Map.of("format", "avro", "skip", "7", "sasl.jaas.config", "x", "security.protocol", "SASL_SSL")
