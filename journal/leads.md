@@ -13,7 +13,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: an upgrade on a disk without free inodes can use up clean-up's reserve.
 - Read: only a later list deletes the lists in `refetch/`, and no backup copies them. A day's lists share a folder, which HDFS limits to a million names.
 - Seen: `batches` counts a revisit as two lines if it precedes its fetch within the batch.
-- Read: an unconfirmed snapshot that races constant refetches gets 503 after 20 checks. That check is quadratic for a dump that changes most order values. Uploads with long zstd windows share no limit on native memory.
+- Read: an unconfirmed snapshot that races constant refetches gets 503 after 20 checks. That check is quadratic for a dump that changes most order values.
 - If a row's last reader changes an object that the row's producer emits again, later rows have the change. That breaks the rule against changing an argument.
 - Read: a CSV file whose every row has a stray separator, with no space after it, passes for one with trailing separators. `deploy --file` and `--jar` do not ask for a file's writers.
 - Read: `Stamp.parse` does not read `1.76E9`, which matters when an order moves to a `double`. A snapshot does not repair a damaged set of order values.

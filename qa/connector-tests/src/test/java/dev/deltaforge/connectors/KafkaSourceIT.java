@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -28,6 +29,7 @@ import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -692,11 +694,12 @@ class KafkaSourceIT {
   @ParameterizedTest
   @ValueSource(strings = {"none", "zstd"})
   void largeMessagesOfManyPartitionsAreAllTakenInOrder(String compression) throws Exception {
-    int partitions = 100;
+    int partitions = 250;
     topic += "-wide";
     url = kafka.create(topic, partitions);
     add(Map.of());
     Map<String, String> expected = new TreeMap<>();
+    Map<Integer, Future<RecordMetadata>> lastSent = new HashMap<>();
     Random random = new Random(0);
     long now = System.currentTimeMillis();
     try (var producer =
@@ -711,7 +714,7 @@ class KafkaSourceIT {
               new ProducerRecord<>(
                   topic, random.nextInt(partitions), now + i, id, book(id, "" + i));
           message.headers().add("trace", new byte[i % 4 == 0 ? 10 : 900_000]);
-          var unused = producer.send(message);
+          lastSent.put(message.partition(), producer.send(message));
           sent.put(id, id + "=" + i);
         }
         producer.flush();
@@ -722,6 +725,10 @@ class KafkaSourceIT {
           expected.putAll(sent);
         }
       }
+    }
+    // A commit returns before the partitions show it.
+    for (var last : lastSent.entrySet()) {
+      kafka.awaitEnd(topic, last.getKey(), last.getValue().get().offset() + 1);
     }
 
     assertThat(synced(Resume.NONE)).isEqualTo(String.join(" ", expected.values()));
