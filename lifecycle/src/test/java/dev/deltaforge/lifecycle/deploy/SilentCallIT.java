@@ -3,6 +3,10 @@ package dev.deltaforge.lifecycle.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.locks.LockSupport;
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
+import com.sun.net.httpserver.HttpServer;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -70,6 +74,38 @@ class SilentCallIT {
       Lifecycle.engine(store, runner).run(Jobs.current(store), Mode.AUTO);
 
       assertThat(store.head().table("out").digest().rows()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void soIsOneWhoseAnswerTricklesInOnTheThreadsOfItsClient() throws IOException {
+    HttpServer service = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    service.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 0);
+            for (int i = 0; i < 30; i++) {
+              LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+              exchange.getResponseBody().write('x');
+              exchange.getResponseBody().flush();
+            }
+          }
+        });
+    service.start();
+    String call =
+        """
+        java.net.http.HttpClient.newHttpClient().send(
+            java.net.http.HttpRequest.newBuilder(java.net.URI.create("http://localhost:%d/")).build(),
+            java.net.http.HttpResponse.BodyHandlers.ofString())"""
+            .formatted(service.getAddress().getPort());
+    try (Store store = storeWhoseCall(call);
+        ThreadRunner runner = runnerOf(store)) {
+      Lifecycle.engine(store, runner).run(Jobs.current(store), Mode.AUTO);
+
+      assertThat(store.head().table("out").digest().rows()).isEqualTo(1);
+    } finally {
+      service.stop(0);
     }
   }
 

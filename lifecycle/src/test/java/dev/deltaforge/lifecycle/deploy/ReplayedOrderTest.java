@@ -1,0 +1,132 @@
+package dev.deltaforge.lifecycle.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.lifecycle.restore.Takeover;
+import dev.deltaforge.lifecycle.restore.Restore;
+import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore's replay drops order values where the old store's deployments did. */
+class ReplayedOrderTest {
+  private static final String ROW = "record Row(long id, String v) {}";
+
+  @TempDir Path folder;
+  private ChangingStore site;
+  private Path place;
+
+  @BeforeEach
+  void publishAValue() throws IOException {
+    site = new ChangingStore(folder).cuttingOverAtOnce(true);
+    place = folder.resolve("store");
+    site.deployOrdered(ROW, "at");
+    send("first", 20);
+    site.run();
+  }
+
+  @AfterEach
+  void close() {
+    site.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pending", "published", "cleaned up", "replayed before"})
+  void theBatchAfterTwoChangesOfOrderDropsTheValuesOnce(String fate) throws IOException {
+    backUp();
+    changeTheOrderTwice();
+    send("lower", 10);
+    send("late", 5);
+    if (!fate.equals("pending")) {
+      site.run();
+    }
+    if (fate.equals("cleaned up")) {
+      site.store.clean(1);
+    } else if (fate.equals("replayed before")) {
+      replay();
+    }
+
+    replay();
+    send("later", 7);
+
+    assertPublishes("lower");
+  }
+
+  @Test
+  void thatBatchMayComeAfterTheRestore() throws IOException {
+    backUp();
+    changeTheOrderTwice();
+
+    replay();
+    send("lower", 10);
+
+    assertPublishes("lower");
+  }
+
+  @Test
+  void aReplayedRollbackRestoresValuesThatHaveLapsedInTheBackup() throws IOException {
+    changeTheOrderTwice();
+    backUp();
+    site.store.rollBack("undo", 2, true);
+    send("late", 10);
+    send("other", "{'id':2,'deleted':true,'at':1}");
+    site.run();
+
+    replay();
+
+    assertPublishes("second");
+  }
+
+  private void changeTheOrderTwice() throws IOException {
+    send("second", 30);
+    site.run();
+    site.deploy(ROW);
+    site.deployOrdered(ROW, "at");
+  }
+
+  private void send(String id, int at) throws IOException {
+    send(id, "{'id':1,'v':'%s','at':%d}".formatted(id, at));
+  }
+
+  private void send(String id, String line) throws IOException {
+    Files.write(folder.resolve(id + ".jsonl"), ChangingStore.bytesOf(line));
+    site.submit(Submission.fresh().withId(id), line);
+  }
+
+  private void backUp() {
+    site.store.copyTo(new LocalStorage(folder.resolve("backup")));
+  }
+
+  private void replay() throws IOException {
+    try (Stream<Path> files = Files.walk(place.resolve("input"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.delete(file);
+      }
+    }
+    place = Path.of(place + "-restored");
+    var options = new Restore.Options(id -> Optional.of(folder.resolve(id + ".jsonl").toString()), Set.of());
+    try (Store backup = Store.open(new LocalStorage(folder.resolve("backup")))) {
+      assertThat(new Takeover(new Restore(backup, place.toString()), site.store, options).run())
+          .isEqualTo(Restore.Method.REPLAY);
+    }
+    site.close();
+    site = new ChangingStore(folder, Store.open(new LocalStorage(place)));
+  }
+
+  private void assertPublishes(String id) {
+    site.run();
+    assertThat(site.table()).containsExactly("{'id':1,'v':'%s'}".formatted(id));
+  }
+}
