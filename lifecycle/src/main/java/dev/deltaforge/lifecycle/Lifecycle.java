@@ -42,9 +42,15 @@ import java.util.function.Function;
  */
 public final class Lifecycle implements Phases {
   private final PoisonPolicy poison;
+  private final RunPhase outermost;
   private final boolean quarantinesAutomatically;
 
   Lifecycle(PoisonPolicy poison) {
+    this(poison, RunPhase.NONE);
+  }
+
+  private Lifecycle(PoisonPolicy poison, RunPhase outermost) {
+    this.outermost = outermost;
     this.poison = poison;
     quarantinesAutomatically = poison.quarantines();
   }
@@ -58,9 +64,14 @@ public final class Lifecycle implements Phases {
     return new Engine(store, runner, new Lifecycle(poison));
   }
 
+  /** As {@link #engine(Store, Runner)}, with one more phase around all others. */
+  public static Engine engineWithin(RunPhase outermost, Store store, Runner runner) {
+    return new Engine(store, runner, new Lifecycle(PoisonPolicy.FAIL, outermost));
+  }
+
   @Override
   public RunPhase aroundAttempts() {
-    return RunPhase.NONE
+    return outermost
         .then(start -> !start.job().graph().checks().isEmpty(), Checks::around)
         .then(
             start -> quarantinesAutomatically || start.has(Batch.Kind.QUARANTINE),

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -97,8 +96,8 @@ public record LapsedOrder(String field, boolean isDue, List<String> earlier) {
 
   /** Returns a state with the lapses that hold after the last rollback among the batches. */
   static State rolledBack(State onto, State head, State target, List<Batch> pending) {
-    State state = onto;
-    for (String input : Note.lastingUnder(NOTES, head, target)) {
+    State state = OrderRestarts.copiedTo(onto, target);
+    for (String input : inputsIn(head, target)) {
       List<LapsedOrder> newest = in(input, head);
       // Unless the head still awaits a field, that field has returned, or batches have left it.
       Stream<LapsedOrder> restored =
@@ -111,17 +110,24 @@ public record LapsedOrder(String field, boolean isDue, List<String> earlier) {
 
   /** Returns after how many of the input's pending batches all values are dropped. */
   static Set<Integer> placesAmong(List<Batch> batches, String input, State state) {
-    return in(input, state).stream()
-        .filter(LapsedOrder::isDue)
-        .map(it -> it.placeAmong(batches))
-        .collect(Collectors.toSet());
+    Set<Integer> places = OrderRestarts.markedAmong(batches, input, state);
+    in(input, state).stream().filter(LapsedOrder::isDue).forEach(it -> places.add(it.placeAmong(batches)));
+    return places;
   }
 
   /** Returns the state that the input's batches have led to from {@code base}. */
   static State afterBatches(List<Batch> batches, String input, State base, State result) {
     List<LapsedOrder> ahead =
         in(input, base).stream().filter(it -> it.placeAmong(batches) == batches.size()).toList();
-    return savedIn(result, input, ahead);
+    List<String> restarts = new ArrayList<>(OrderRestarts.appliedTo(base, input));
+    placesAmong(batches, input, base).stream()
+        .filter(place -> place < batches.size())
+        .forEach(place -> restarts.add(batches.get(place).id()));
+    return savedIn(OrderRestarts.savedIn(result, input, restarts), input, ahead);
+  }
+
+  static List<String> inputsIn(State... states) {
+    return Note.lastingUnder(NOTES, states);
   }
 
   private int placeAmong(List<Batch> batches) {

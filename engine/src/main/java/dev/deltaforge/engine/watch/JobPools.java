@@ -141,7 +141,8 @@ public final class JobPools {
     return thread.getContextClassLoader() instanceof JobClasses job ? job.pools() : null;
   }
 
-  static List<Thread> threads() {
+  /** Returns all threads of the process. */
+  public static List<Thread> threads() {
     ThreadGroup root = Thread.currentThread().getThreadGroup();
     while (root.getParent() != null) {
       root = root.getParent();

@@ -1,5 +1,6 @@
 package dev.deltaforge.lifecycle.restore;
 
+import dev.deltaforge.engine.input.OrderRestarts;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.lifecycle.check.Precedent;
 import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
@@ -57,6 +58,14 @@ record Published(
   /** Returns the newest version that ends at an input version. */
   Optional<Version> versionAt(long input) {
     return versions.stream().filter(it -> it.inputVersion() == input).findFirst();
+  }
+
+  /** Only the newest version's state knows them. */
+  OrderRestarts orderRestarts() {
+    return versions.stream()
+        .findFirst()
+        .flatMap(any -> Damage.unlessDamaged(() -> old.atHead(head -> OrderRestarts.of(old, head))))
+        .orElse(OrderRestarts.NONE);
   }
 
   private String liveJob() {

@@ -1,5 +1,10 @@
 package dev.deltaforge.lifecycle.restore;
 
+import java.util.stream.Stream;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.engine.run.RunResult;
+import dev.deltaforge.engine.run.RunPhase;
+import dev.deltaforge.engine.input.OrderRestarts;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -35,8 +40,8 @@ import org.slf4j.LoggerFactory;
  * store did. It publishes only an input that the old store had {@link Published}, and only where a
  * rollback or a change of job needs a version. A {@link Precedent} tells the checks what passed.
  *
- * <p>The deployments are copied first, and all at once. Their places among the batches decided only
- * in which schema version each batch was read, and each receipt records that version.
+ * <p>The deployments are copied first, and all at once. Their places among the batches decided
+ * in which schema version each batch was read, which its receipt records, and the {@link OrderRestarts}.
  */
 record Replay(
     Store backup, Store old, Published published, Store restored, Restore.Options options) {
@@ -44,13 +49,15 @@ record Replay(
 
   void run(List<ReplayPlan.Step> steps) {
     DeploymentCatchUp deployments = new DeploymentCatchUp(old, restored);
+    OrderRestarts restarts = published.orderRestarts();
+    RunPhase lapses = noting(restarts, steps);
     NavigableSet<Long> targets = new TreeSet<>();
     steps.stream()
         .filter(it -> it.way() == ReplayPlan.Way.ROLLED_BACK)
         .forEach(it -> targets.add(targetOf(it.receipt())));
     // Any run but the one that makes a rollback's version takes all the backup's batches.
     if (restored.mayBeUnusedBackup() || restored.head().inputVersion() < backup.accepted()) {
-      publishEach(targets.headSet(backup.accepted()), deployments);
+      publishEach(targets.headSet(backup.accepted()), deployments, lapses);
       deployments.copy(backup);
     } else if (!followsAfterPublishing(deployments, steps)) {
       // Its records may be in schema versions that only it knows.
@@ -67,16 +74,30 @@ record Replay(
           restored.sources().beginReplayOf(old);
         }
         if (step.way() == ReplayPlan.Way.ROLLED_BACK) {
-          publishEach(targets.headSet(step.receipt().number()), deployments);
+          publishEach(targets.headSet(step.receipt().number()), deployments, lapses);
         }
-        take(step, ingest);
+        take(step.withContent(restarts.marked(step.receipt().id(), step.receipt().content())), ingest);
       }
     }
     var unused = repeatPoints(ends);
     long end = savePrecedent(published.inputVersion());
     if (end > 0 || restored.head().number() > 0) {
-      deployments.jobToMakeLive().ifPresent(job -> makeLive(job, end));
+      deployments.jobToMakeLive().ifPresent(job -> makeLive(job, end, lapses));
     }
+  }
+
+  /** Returns the phase that gives each version the lapses which no replayed batch follows. */
+  private RunPhase noting(OrderRestarts restarts, List<ReplayPlan.Step> steps) {
+    return RunPhase.NONE.then(
+        start -> !restarts.afterAll().isEmpty(),
+        (start, rest) -> {
+          long applied = start.base().inputVersion() + start.batches().size();
+          Stream<String> pending = restored.batches(applied, restored.accepted()).stream().map(Batch::id);
+          Stream<String> coming =
+              steps.stream().map(it -> it.receipt().id()).filter(id -> restored.receiptOf(id).isEmpty());
+          RunResult result = rest.apply(start);
+          return result.withState(restarts.notedIn(result.state(), Stream.concat(pending, coming).toList()));
+        });
   }
 
   private boolean followsAfterPublishing(
@@ -138,19 +159,23 @@ record Replay(
   }
 
   /** Makes the versions that rollbacks return to, and takes their input versions out of the set. */
-  private void publishEach(Set<Long> targets, DeploymentCatchUp deployments) {
+  private void publishEach(Set<Long> targets, DeploymentCatchUp deployments, RunPhase lapses) {
     for (long target : targets) {
       if (restored.head().inputVersion() < placeOf(target)) {
         JobCode job =
             deployments.jobToMakeLive().or(new Deployments(restored)::publisher).orElseThrow();
-        publish(job, savePrecedent(target));
+        publish(job, savePrecedent(target), lapses);
       }
     }
     targets.clear();
   }
 
   private long versionFor(Receipt rollback) {
-    long target = placeOf(targetOf(rollback));
+    RollbackTarget named = RollbackTarget.of(rollback).orElseThrow();
+    if (ReplayPlan.isEarlierVersionOf(backup, named)) {
+      return named.version();
+    }
+    long target = placeOf(named.inputVersion());
     long version = restored.head().number();
     while (restored.version(version).inputVersion() > target) {
       version = restored.numberBefore(version);
@@ -212,9 +237,9 @@ record Replay(
   }
 
   /** What the old store's version does not settle is left to the operator, as for any run. */
-  private void makeLive(JobCode job, long inputVersion) {
+  private void makeLive(JobCode job, long inputVersion, RunPhase lapses) {
     try {
-      publish(job, inputVersion);
+      publish(job, inputVersion, lapses);
     } catch (DeltaForgeException e) {
       if (e.code() != ErrorCode.CHECK_FAILED && !(e instanceof PoisonRecordException)) {
         throw e;
@@ -225,11 +250,11 @@ record Replay(
     }
   }
 
-  private void publish(JobCode job, long inputVersion) {
+  private void publish(JobCode job, long inputVersion, RunPhase lapses) {
     try (ThreadRunner runner =
         new ThreadRunner(restored.storage(), Restore.THREADS, BlockCache.NONE)) {
       options.recordBudget().ifPresent(runner::withRecordBudget);
-      Lifecycle.engine(restored, runner).runUpTo(job, inputVersion);
+      Lifecycle.engineWithin(lapses, restored, runner).runUpTo(job, inputVersion);
     }
   }
 }

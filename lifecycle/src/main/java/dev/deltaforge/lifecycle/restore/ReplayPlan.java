@@ -55,6 +55,16 @@ final class ReplayPlan {
    * @param logged the batch to accept, if it is {@code COPIED} or {@code REPEATED}
    */
   record Step(Receipt receipt, Way way, Batch logged) {
+    Step withContent(String content) {
+      if (content.equals(receipt.content())) {
+        return this;
+      }
+      return new Step(
+          new Receipt(receipt.id(), receipt.number(), receipt.input(), content, receipt.upload()),
+          way,
+          logged == null ? null : new Batch(logged.id(), logged.input(), content, logged.snapshot(), logged.received(), logged.parts(), logged.operation()));
+    }
+
     boolean hasEffect() {
       return way != Way.EMPTY && way != Way.SKIPPED;
     }
@@ -140,7 +150,7 @@ final class ReplayPlan {
       boolean counts = needed.contains(receipt.number()) && !changesNoInput(receipt);
       Optional<RollbackTarget> rollback = RollbackTarget.of(receipt);
       if (rollback.isPresent() && published.has(receipt) && !skipped.contains(receipt.id())) {
-        counts &= rollback.get().inputVersion() < lastWithEffect;
+        counts &= rollback.get().inputVersion() < lastWithEffect || isEarlierVersionOf(backup, rollback.get());
       }
       Receipt own = done.get(receipt.id());
       boolean hasEffect;
@@ -182,6 +192,14 @@ final class ReplayPlan {
       }
     }
     return needed;
+  }
+
+  /** Versions with the same batches may differ in whether their order values have lapsed. */
+  static boolean isEarlierVersionOf(Store backup, RollbackTarget target) {
+    return target.version() < backup.head().number()
+        && backup.kept().history(Integer.MAX_VALUE).stream()
+            .anyMatch(it -> it.number() == target.version() && it.inputVersion() == target.inputVersion())
+        && target.version() >= backup.kept().oldest();
   }
 
   /** The old store may itself have been replayed. A placeholder's numbers are another store's. */

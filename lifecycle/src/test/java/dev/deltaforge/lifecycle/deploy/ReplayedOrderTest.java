@@ -2,6 +2,7 @@ package dev.deltaforge.lifecycle.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.deltaforge.lifecycle.restore.Takeover;
 import dev.deltaforge.lifecycle.restore.Restore;
 import dev.deltaforge.protocol.Submission;
@@ -89,6 +90,19 @@ class ReplayedOrderTest {
     assertPublishes("second");
   }
 
+  @Test
+  @ExpectedToFail(value = "only versions know of lapses", withExceptions = AssertionError.class)
+  void theValuesAreDroppedEvenIfTheOldStoreHasLostItsVersions() throws IOException {
+    backUp();
+    changeTheOrderTwice();
+    send("lower", 10);
+    site.run();
+
+    replayWithout("logs/versions");
+
+    assertPublishes("lower");
+  }
+
   private void changeTheOrderTwice() throws IOException {
     send("second", 30);
     site.run();
@@ -110,18 +124,23 @@ class ReplayedOrderTest {
   }
 
   private void replay() throws IOException {
-    try (Stream<Path> files = Files.walk(place.resolve("input"))) {
+    replayWithout("input");
+  }
+
+  private void replayWithout(String lost) throws IOException {
+    try (Stream<Path> files = Files.walk(place.resolve(lost))) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
-        Files.delete(file);
+        Files.writeString(file, "damaged");
       }
     }
+    site.close();
+    Path damaged = place;
     place = Path.of(place + "-restored");
     var options = new Restore.Options(id -> Optional.of(folder.resolve(id + ".jsonl").toString()), Set.of());
-    try (Store backup = Store.open(new LocalStorage(folder.resolve("backup")))) {
-      assertThat(new Takeover(new Restore(backup, place.toString()), site.store, options).run())
+    try (Store backup = Store.open(new LocalStorage(folder.resolve("backup"))); Store old = Store.open(new LocalStorage(damaged))) {
+      assertThat(new Takeover(new Restore(backup, place.toString()), old, options).run())
           .isEqualTo(Restore.Method.REPLAY);
     }
-    site.close();
     site = new ChangingStore(folder, Store.open(new LocalStorage(place)));
   }
 

@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.operator.costly;
 
+import dev.deltaforge.engine.watch.JobPools;
+import java.util.regex.Pattern;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.costly.CostlyMap;
@@ -37,6 +39,7 @@ final class RetryingCaller<V, A> {
   /** By default 15 minutes, since the clients of some models wait ten for an answer. */
   private static final int BUDGETS_OF_SILENCE = 45;
 
+  private static final Pattern HTTP_WORKER = Pattern.compile("HttpClient-\\d+-Worker-\\d+");
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final CostlyMap<V, A> map;
@@ -120,7 +123,7 @@ final class RetryingCaller<V, A> {
     Duration limit = Duration.ofMillis(task.budgetMillis()).multipliedBy(BUDGETS_OF_SILENCE);
     return ProgressDeadline.start(
         limit,
-        () -> THREADS.getThreadCpuTime(thread),
+        () -> THREADS.getThreadCpuTime(thread) + httpWorkersNanos(),
         () -> {
           fail(
               ErrorCode.UNAVAILABLE,
@@ -131,6 +134,16 @@ final class RetryingCaller<V, A> {
           task.taint();
           hasGivenUp = true;
         });
+  }
+
+  /**
+   * The JDK's HTTP client reads replies on workers, while the caller sleeps. The job's other threads do not count, since selectors and timers wake even if nothing comes.
+   */
+  private long httpWorkersNanos() {
+    return JobPools.threads().stream()
+        .filter(it -> it.getContextClassLoader() == loader() && HTTP_WORKER.matcher(it.getName()).matches())
+        .mapToLong(it -> THREADS.getThreadCpuTime(it.getId()))
+        .sum();
   }
 
   private List<byte[]> callOnce(List<V> values, boolean isLast) throws Exception {

@@ -1,0 +1,108 @@
+package dev.deltaforge.engine.input;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.engine.batch.OrderMark;
+import dev.deltaforge.engine.state.Note;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.PendingRollback;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Where among a store's batches each {@link LapsedOrder} drops values. A replay makes no cutover between its batches, so it marks those that come first after a lapse.
+ *
+ * @param inputsByBatch by a batch's id, the inputs whose values are dropped before it
+ * @param afterAll the inputs whose values the next new batch drops
+ */
+public record OrderRestarts(Map<String, Set<String>> inputsByBatch, Set<String> afterAll) {
+  public static final OrderRestarts NONE = new OrderRestarts(Map.of(), Set.of());
+
+  private static final String NOTES = "restarts/";
+
+  /** The ids of one input's applied batches before which its values were dropped. */
+  record Applied(List<String> ids) {}
+
+  /** Reads those of a version and of the batches after it. */
+  public static OrderRestarts of(Store store, Version head) {
+    List<Batch> pending = store.batches(head.inputVersion(), store.accepted());
+    State base = LapsedOrder.baseOf(store, head, pending);
+    OrderRestarts all = new OrderRestarts(new HashMap<>(), new TreeSet<>());
+    for (State state : List.of(store.state(head.number()), base)) {
+      for (String input : Note.lastingUnder(NOTES, state)) {
+        appliedTo(state, input).forEach(id -> all.add(id, input));
+      }
+    }
+    for (String input : LapsedOrder.inputsIn(base)) {
+      List<Batch> lines = LapsedOrder.linesOf(input, PendingRollback.of(pending).later());
+      for (int place : LapsedOrder.placesAmong(lines, input, base)) {
+        if (place < lines.size()) {
+          all.add(lines.get(place).id(), input);
+        } else {
+          all.afterAll.add(input);
+        }
+      }
+    }
+    return all;
+  }
+
+  /** Returns the content with which a batch is to be replayed. */
+  public String marked(String id, String content) {
+    return inputsByBatch.getOrDefault(id, Set.of()).stream().reduce(content, OrderMark::withRestart);
+  }
+
+  /** Returns a replay's state with the lapses that follow all the batches which it has yet to apply. */
+  public State notedIn(State replayed, List<String> laterIds) {
+    State state = replayed;
+    for (String input : afterAll) {
+      List<LapsedOrder> lapses = new ArrayList<>(LapsedOrder.in(input, state));
+      lapses.add(new LapsedOrder("", /* isDue= */ true, laterIds));
+      state = LapsedOrder.savedIn(state, input, lapses);
+    }
+    return state;
+  }
+
+  /** Returns the places of the marked batches. Of a batch that slices cut, the first piece counts. */
+  static Set<Integer> markedAmong(List<Batch> batches, String input, State state) {
+    Set<String> seen = new HashSet<>(appliedTo(state, input));
+    Set<Integer> places = new TreeSet<>();
+    for (int place = 0; place < batches.size(); place++) {
+      Batch batch = batches.get(place);
+      if (OrderMark.restarts(batch.content(), input) && seen.add(batch.id())) {
+        places.add(place);
+      }
+    }
+    return places;
+  }
+
+  static State copiedTo(State onto, State from) {
+    State state = onto;
+    for (String input : Note.lastingUnder(NOTES, onto, from)) {
+      state = savedIn(state, input, appliedTo(from, input));
+    }
+    return state;
+  }
+
+  static List<String> appliedTo(State state, String input) {
+    return noteOf(input).readFrom(state).map(Applied::ids).orElse(List.of());
+  }
+
+  static State savedIn(State state, String input, List<String> ids) {
+    return ids.equals(appliedTo(state, input)) ? state : noteOf(input).savedIn(state, new Applied(ids));
+  }
+
+  private void add(String id, String input) {
+    inputsByBatch.computeIfAbsent(id, none -> new TreeSet<>()).add(input);
+  }
+
+  private static Note<Applied> noteOf(String input) {
+    return Note.lasting(NOTES + input, Codec.of(Applied.class));
+  }
+}
