@@ -14,7 +14,7 @@ It counts looks and reads no clock, so a process that was frozen is not late. Th
 | an executor's disk | a probe's answer | 2 minutes | the executor ends |
 | a function | rows | 10 budgets | the run fails |
 | an initializer, or `define` | CPU time, which makes time count a tenth | 10 budgets, or 15 minutes | the run or the load fails |
-| a costly call | its thread's CPU time | 45 budgets | the run fails, and keeps its answers |
+| a costly call | the CPU time of its thread and of the JDK's HTTP workers | 45 budgets | the run fails, and keeps its answers |
 | Kafka, PostgreSQL, OpenSearch, an Iceberg catalog | bytes, or the answer to a call | from 30 s | the connector fails |
 | a failed run | | pauses of up to 30 s | the same as a connector |
 | a connector after an outage | | pauses of up to 8 s | it tries for ever, and shows its failure |

@@ -31,8 +31,7 @@ public record OrderRestarts(Map<String, Set<String>> inputsByBatch, Set<String> 
   record Applied(List<String> ids) {}
 
   /** Reads those of a version and of the batches after it. */
-  public static OrderRestarts of(Store store, Version head) {
-    List<Batch> pending = store.batches(head.inputVersion(), store.accepted());
+  public static OrderRestarts of(Store store, Version head, List<Batch> pending) {
     State base = LapsedOrder.baseOf(store, head, pending);
     OrderRestarts all = new OrderRestarts(new HashMap<>(), new TreeSet<>());
     for (State state : List.of(store.state(head.number()), base)) {

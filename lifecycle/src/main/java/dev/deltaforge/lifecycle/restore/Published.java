@@ -1,5 +1,9 @@
 package dev.deltaforge.lifecycle.restore;
 
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.store.model.Batch;
+import java.util.function.Function;
 import dev.deltaforge.engine.input.OrderRestarts;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.lifecycle.check.Precedent;
@@ -62,10 +66,21 @@ record Published(
 
   /** Only the newest version's state knows them. */
   OrderRestarts orderRestarts() {
-    return versions.stream()
-        .findFirst()
-        .flatMap(any -> Damage.unlessDamaged(() -> old.atHead(head -> OrderRestarts.of(old, head))))
+    return restartsAmong(head -> old.batches(head.inputVersion(), old.accepted()))
+        .or(() -> restartsAmong(head -> List.of()))
         .orElse(OrderRestarts.NONE);
+  }
+
+  private Optional<OrderRestarts> restartsAmong(Function<Version, List<Batch>> pending) {
+    try {
+      return Optional.of(old.atHead(head -> OrderRestarts.of(old, head, pending.apply(head))));
+    } catch (DeltaForgeException e) {
+      // A log that has lost entries names what clean-up has taken.
+      if (e.code() != ErrorCode.EXPIRED) {
+        Damage.require(e);
+      }
+      return Optional.empty();
+    }
   }
 
   private String liveJob() {
