@@ -53,7 +53,9 @@ public final class OrderMark {
 
   /** Adds to a replayed batch's content that an input's values are dropped before it. */
   public static String withRestart(String content, String input) {
-    return restarts(content, input) ? content : content.replace(SINCE_FORMAT_6, SINCE_FORMAT_6 + restartOf(input));
+    return restarts(content, input)
+        ? content
+        : content.replace(SINCE_FORMAT_6, SINCE_FORMAT_6 + restartOf(input));
   }
 
   public static boolean restarts(String content, String input) {

@@ -111,7 +111,9 @@ public record LapsedOrder(String field, boolean isDue, List<String> earlier) {
   /** Returns after how many of the input's pending batches all values are dropped. */
   static Set<Integer> placesAmong(List<Batch> batches, String input, State state) {
     Set<Integer> places = OrderRestarts.markedAmong(batches, input, state);
-    in(input, state).stream().filter(LapsedOrder::isDue).forEach(it -> places.add(it.placeAmong(batches)));
+    in(input, state).stream()
+        .filter(LapsedOrder::isDue)
+        .forEach(it -> places.add(it.placeAmong(batches)));
     return places;
   }
 

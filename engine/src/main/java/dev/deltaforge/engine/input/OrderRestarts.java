@@ -17,7 +17,8 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Where among a store's batches each {@link LapsedOrder} drops values. A replay makes no cutover between its batches, so it marks those that come first after a lapse.
+ * Where among a store's batches each {@link LapsedOrder} drops values. A replay makes no cutover
+ * between its batches, so it marks those that come first after a lapse.
  *
  * @param inputsByBatch by a batch's id, the inputs whose values are dropped before it
  * @param afterAll the inputs whose values the next new batch drops
@@ -54,10 +55,13 @@ public record OrderRestarts(Map<String, Set<String>> inputsByBatch, Set<String> 
 
   /** Returns the content with which a batch is to be replayed. */
   public String marked(String id, String content) {
-    return inputsByBatch.getOrDefault(id, Set.of()).stream().reduce(content, OrderMark::withRestart);
+    return inputsByBatch.getOrDefault(id, Set.of()).stream()
+        .reduce(content, OrderMark::withRestart);
   }
 
-  /** Returns a replay's state with the lapses that follow all the batches which it has yet to apply. */
+  /**
+   * Returns a replay's state with the lapses that follow all the batches which it has yet to apply.
+   */
   public State notedIn(State replayed, List<String> laterIds) {
     State state = replayed;
     for (String input : afterAll) {
@@ -68,7 +72,9 @@ public record OrderRestarts(Map<String, Set<String>> inputsByBatch, Set<String> 
     return state;
   }
 
-  /** Returns the places of the marked batches. Of a batch that slices cut, the first piece counts. */
+  /**
+   * Returns the places of the marked batches. Of a batch that slices cut, the first piece counts.
+   */
   static Set<Integer> markedAmong(List<Batch> batches, String input, State state) {
     Set<String> seen = new HashSet<>(appliedTo(state, input));
     Set<Integer> places = new TreeSet<>();
@@ -94,7 +100,9 @@ public record OrderRestarts(Map<String, Set<String>> inputsByBatch, Set<String> 
   }
 
   static State savedIn(State state, String input, List<String> ids) {
-    return ids.equals(appliedTo(state, input)) ? state : noteOf(input).savedIn(state, new Applied(ids));
+    return ids.equals(appliedTo(state, input))
+        ? state
+        : noteOf(input).savedIn(state, new Applied(ids));
   }
 
   private void add(String id, String input) {

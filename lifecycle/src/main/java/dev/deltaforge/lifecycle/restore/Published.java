@@ -1,20 +1,20 @@
 package dev.deltaforge.lifecycle.restore;
 
-import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.store.model.Batch;
-import java.util.function.Function;
 import dev.deltaforge.engine.input.OrderRestarts;
 import dev.deltaforge.errors.Damage;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.check.Precedent;
 import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
 import dev.deltaforge.lifecycle.quarantine.VoidQuarantines;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**

@@ -1,12 +1,10 @@
 package dev.deltaforge.lifecycle.restore;
 
-import java.util.stream.Stream;
-import dev.deltaforge.store.model.Batch;
-import dev.deltaforge.engine.run.RunResult;
-import dev.deltaforge.engine.run.RunPhase;
 import dev.deltaforge.engine.input.OrderRestarts;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.run.RunPhase;
+import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.PoisonRecordException;
@@ -19,6 +17,7 @@ import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.store.RollbackTarget;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.JointContent;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.zset.BlockCache;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,8 +40,9 @@ import org.slf4j.LoggerFactory;
  * store did. It publishes only an input that the old store had {@link Published}, and only where a
  * rollback or a change of job needs a version. A {@link Precedent} tells the checks what passed.
  *
- * <p>The deployments are copied first, and all at once. Their places among the batches decided
- * in which schema version each batch was read, which its receipt records, and the {@link OrderRestarts}.
+ * <p>The deployments are copied first, and all at once. Their places among the batches decided in
+ * which schema version each batch was read, which its receipt records, and the {@link
+ * OrderRestarts}.
  */
 record Replay(
     Store backup, Store old, Published published, Store restored, Restore.Options options) {
@@ -76,7 +77,9 @@ record Replay(
         if (step.way() == ReplayPlan.Way.ROLLED_BACK) {
           publishEach(targets.headSet(step.receipt().number()), deployments, lapses);
         }
-        take(step.withContent(restarts.marked(step.receipt().id(), step.receipt().content())), ingest);
+        take(
+            step.withContent(restarts.marked(step.receipt().id(), step.receipt().content())),
+            ingest);
       }
     }
     var unused = repeatPoints(ends);
@@ -92,11 +95,15 @@ record Replay(
         start -> !restarts.afterAll().isEmpty(),
         (start, rest) -> {
           long applied = start.base().inputVersion() + start.batches().size();
-          Stream<String> pending = restored.batches(applied, restored.accepted()).stream().map(Batch::id);
+          Stream<String> pending =
+              restored.batches(applied, restored.accepted()).stream().map(Batch::id);
           Stream<String> coming =
-              steps.stream().map(it -> it.receipt().id()).filter(id -> restored.receiptOf(id).isEmpty());
+              steps.stream()
+                  .map(it -> it.receipt().id())
+                  .filter(id -> restored.receiptOf(id).isEmpty());
           RunResult result = rest.apply(start);
-          return result.withState(restarts.notedIn(result.state(), Stream.concat(pending, coming).toList()));
+          return result.withState(
+              restarts.notedIn(result.state(), Stream.concat(pending, coming).toList()));
         });
   }
 

@@ -62,7 +62,16 @@ final class ReplayPlan {
       return new Step(
           new Receipt(receipt.id(), receipt.number(), receipt.input(), content, receipt.upload()),
           way,
-          logged == null ? null : new Batch(logged.id(), logged.input(), content, logged.snapshot(), logged.received(), logged.parts(), logged.operation()));
+          logged == null
+              ? null
+              : new Batch(
+                  logged.id(),
+                  logged.input(),
+                  content,
+                  logged.snapshot(),
+                  logged.received(),
+                  logged.parts(),
+                  logged.operation()));
     }
 
     boolean hasEffect() {
@@ -150,7 +159,9 @@ final class ReplayPlan {
       boolean counts = needed.contains(receipt.number()) && !changesNoInput(receipt);
       Optional<RollbackTarget> rollback = RollbackTarget.of(receipt);
       if (rollback.isPresent() && published.has(receipt) && !skipped.contains(receipt.id())) {
-        counts &= rollback.get().inputVersion() < lastWithEffect || isEarlierVersionOf(backup, rollback.get());
+        counts &=
+            rollback.get().inputVersion() < lastWithEffect
+                || isEarlierVersionOf(backup, rollback.get());
       }
       Receipt own = done.get(receipt.id());
       boolean hasEffect;
@@ -198,7 +209,8 @@ final class ReplayPlan {
   static boolean isEarlierVersionOf(Store backup, RollbackTarget target) {
     return target.version() < backup.head().number()
         && backup.kept().history(Integer.MAX_VALUE).stream()
-            .anyMatch(it -> it.number() == target.version() && it.inputVersion() == target.inputVersion())
+            .anyMatch(
+                it -> it.number() == target.version() && it.inputVersion() == target.inputVersion())
         && target.version() >= backup.kept().oldest();
   }
 

@@ -2,9 +2,8 @@ package dev.deltaforge.lifecycle.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.deltaforge.lifecycle.restore.Takeover;
 import dev.deltaforge.lifecycle.restore.Restore;
+import dev.deltaforge.lifecycle.restore.Takeover;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore's replay drops order values where the old store's deployments did. */
 class ReplayedOrderTest {
@@ -136,8 +136,10 @@ class ReplayedOrderTest {
     site.close();
     Path damaged = place;
     place = Path.of(place + "-restored");
-    var options = new Restore.Options(id -> Optional.of(folder.resolve(id + ".jsonl").toString()), Set.of());
-    try (Store backup = Store.open(new LocalStorage(folder.resolve("backup"))); Store old = Store.open(new LocalStorage(damaged))) {
+    var options =
+        new Restore.Options(id -> Optional.of(folder.resolve(id + ".jsonl").toString()), Set.of());
+    try (Store backup = Store.open(new LocalStorage(folder.resolve("backup")));
+        Store old = Store.open(new LocalStorage(damaged))) {
       assertThat(new Takeover(new Restore(backup, place.toString()), old, options).run())
           .isEqualTo(Restore.Method.REPLAY);
     }

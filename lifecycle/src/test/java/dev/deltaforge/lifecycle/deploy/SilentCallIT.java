@@ -3,9 +3,6 @@ package dev.deltaforge.lifecycle.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.locks.LockSupport;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
 import com.sun.net.httpserver.HttpServer;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.local.ThreadRunner;
@@ -18,10 +15,13 @@ import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,7 +79,8 @@ class SilentCallIT {
 
   @Test
   void soIsOneWhoseAnswerTricklesInOnTheThreadsOfItsClient() throws IOException {
-    HttpServer service = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    HttpServer service =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     service.createContext(
         "/",
         exchange -> {

@@ -1,10 +1,9 @@
 package dev.deltaforge.engine.operator.costly;
 
-import dev.deltaforge.engine.watch.JobPools;
-import java.util.regex.Pattern;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.costly.CostlyMap;
+import dev.deltaforge.engine.watch.JobPools;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -23,6 +22,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -137,11 +137,15 @@ final class RetryingCaller<V, A> {
   }
 
   /**
-   * The JDK's HTTP client reads replies on workers, while the caller sleeps. The job's other threads do not count, since selectors and timers wake even if nothing comes.
+   * The JDK's HTTP client reads replies on workers, while the caller sleeps. The job's other
+   * threads do not count, since selectors and timers wake even if nothing comes.
    */
   private long httpWorkersNanos() {
     return JobPools.threads().stream()
-        .filter(it -> it.getContextClassLoader() == loader() && HTTP_WORKER.matcher(it.getName()).matches())
+        .filter(
+            it ->
+                it.getContextClassLoader() == loader()
+                    && HTTP_WORKER.matcher(it.getName()).matches())
         .mapToLong(it -> THREADS.getThreadCpuTime(it.getId()))
         .sum();
   }
