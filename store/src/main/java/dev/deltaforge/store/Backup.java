@@ -209,6 +209,9 @@ record Backup(
   private void publish(FolderCopier copier) {
     withCopy(it -> it.inventory().requirePresent());
     StoreCheck.run(target, copy.open());
+    if (copier.inUse().isPresent()) {
+      copy.prepareToReplace();
+    }
     withCopy(check);
     repartitioning.ifPresent(this::repartition);
     if (copier.inUse().isPresent()) {

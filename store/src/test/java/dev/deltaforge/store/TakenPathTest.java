@@ -3,6 +3,8 @@ package dev.deltaforge.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.store.faults.Intercepted;
+import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +13,33 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TakenPathTest {
+  @Test
+  void aRestoreThatSleptLeavesTheLogsOfAnOpenedStore(@TempDir Path folder) {
+    var target = new LocalStorage(folder.resolve("copy"));
+    FolderStorage sleeping =
+        Intercepted.storage(
+            (proxy, method, arguments) -> {
+              Object result = method.invoke(target, arguments);
+              if (method.getName().equals("move") && arguments[1].equals(".next-logs")) {
+                try (Store opened = Store.open(target)) {
+                  opened.succession().stopFollowing();
+                  opened.deploy(new byte[] {2});
+                }
+              }
+              return result;
+            });
+    try (Store backup = Store.create(new LocalStorage(folder.resolve("store")), 2)) {
+      backup.deploy(new byte[] {1});
+      backup.restoreTo(target, backup, copy -> {});
+
+      assertThatThrownBy(() -> backup.restoreTo(sleeping, backup, copy -> {}))
+          .hasMessageContaining("has overtaken this one");
+    }
+    try (Store opened = Store.open(target)) {
+      assertThat(opened.deployment().orElseThrow()).containsExactly(2);
+    }
+  }
+
   @Test
   void aLogThatFindsAnotherStoreAtItsPathStopsTheWholeStore(@TempDir Path folder)
       throws IOException {

@@ -1,6 +1,8 @@
 package dev.deltaforge.store.log;
 
 import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Provenance;
@@ -12,9 +14,17 @@ record FolderLogs(FolderStorage storage) implements LogStore {
   /** Holds whole logs that are the store's as soon as it has no others. */
   private static final String SUCCESSOR = ".next-logs";
 
+  private static final String NEW = ".new-";
+
+  /**
+   * Ends the name of a folder of one restore. Logs go only by a rename into it, so whoever deletes
+   * it has stopped that restore.
+   */
+  private static final String PERMIT = "-replaced";
+
   @Override
   public String newHome() {
-    return ".new-" + Folders.uniqueName(0);
+    return NEW + Folders.uniqueName(0);
   }
 
   @Override
@@ -24,16 +34,38 @@ record FolderLogs(FolderStorage storage) implements LogStore {
   }
 
   @Override
+  public void prepareToReplace(String home) {
+    storage.makeFolder(home + PERMIT);
+  }
+
+  @Override
+  public void revokeReplacements() {
+    List<String> permits =
+        storage.list("").stream().filter(it -> it.startsWith(NEW) && it.endsWith(PERMIT)).toList();
+    if (!permits.isEmpty()) {
+      storage.delete(permits);
+      if (installed().isPresent()) {
+        storage.delete(List.of(SUCCESSOR));
+      }
+    }
+  }
+
+  @Override
   public void replace(String home) {
     storage.markAsOriginal(home);
-    storage.delete(List.of(SUCCESSOR));
-    if (!storage.move(home, SUCCESSOR)) {
-      throw new DamagedFileException(home, "something else is writing to this copy");
+    String permit = home + PERMIT;
+    storage.move(SUCCESSOR, permit + "/" + SUCCESSOR);
+    if (!storage.move(home, SUCCESSOR)
+        || !storage.move(Folders.LOGS, permit + "/" + Folders.LOGS)) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "Another `restore` has overtaken this one, which leaves %s as it is."
+              .formatted(storage.location()));
     }
-    storage.delete(List.of(Folders.LOGS));
     if (home().isEmpty()) {
       throw new DamagedFileException(Folders.LOGS, "it is missing");
     }
+    storage.delete(List.of(permit));
   }
 
   @Override

@@ -29,6 +29,12 @@ public interface LogStore {
   /** Makes these logs the store's in one step. Returns false if there is a store already. */
   boolean install(String home);
 
+  /** Comes before the last check that the installed logs may be replaced by these. */
+  default void prepareToReplace(String home) {}
+
+  /** Makes each {@link #replace} fail that was prepared before, however long its process sleeps. */
+  default void revokeReplacements() {}
+
   /**
    * Puts these logs in the place of the installed ones, which nobody may be writing to. Whenever it
    * is cut short, the store has the earlier logs or these.

@@ -4,6 +4,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.EntryFile;
+import dev.deltaforge.store.log.LogStore;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.StoreIdentity;
 import java.util.List;
@@ -46,13 +47,18 @@ public final class BatchGate {
   /** Closes the store to all who open it from now on. This object may repeat the old batches. */
   public void follow(Followed old) {
     if (!followed().equals(Optional.of(old))) {
-      stopFollowing();
+      forgetFollowed();
       storage.putIfAbsent(FOLLOWS, EntryFile.encode(0, 0, SavedJson.write(old), new byte[0]));
     }
     isOpen = true;
   }
 
   public void stopFollowing() {
+    LogStore.of(storage).revokeReplacements();
+    forgetFollowed();
+  }
+
+  private void forgetFollowed() {
     if (follows()) {
       storage.delete(List.of(FOLLOWS));
       storage.sync("");

@@ -182,6 +182,11 @@ public final class CopiedLogs {
     return isInstalled;
   }
 
+  /** Comes before the last check that the earlier copy is unused. */
+  public void prepareToReplace() {
+    logs.prepareToReplace(home);
+  }
+
   /** Puts them in the place of an earlier copy's logs. */
   public void replaceInstalled(Instant now) {
     seal(now);
