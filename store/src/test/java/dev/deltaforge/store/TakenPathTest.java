@@ -33,7 +33,7 @@ class TakenPathTest {
       backup.restoreTo(target, backup, copy -> {});
 
       assertThatThrownBy(() -> backup.restoreTo(sleeping, backup, copy -> {}))
-          .hasMessageContaining("has overtaken this one");
+          .rootCause().hasMessageContaining("has overtaken this one");
     }
     try (Store opened = Store.open(target)) {
       assertThat(opened.deployment().orElseThrow()).containsExactly(2);
