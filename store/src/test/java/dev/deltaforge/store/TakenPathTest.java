@@ -33,7 +33,8 @@ class TakenPathTest {
       backup.restoreTo(target, backup, copy -> {});
 
       assertThatThrownBy(() -> backup.restoreTo(sleeping, backup, copy -> {}))
-          .rootCause().hasMessageContaining("has overtaken this one");
+          .rootCause()
+          .hasMessageContaining("has overtaken this one");
     }
     try (Store opened = Store.open(target)) {
       assertThat(opened.deployment().orElseThrow()).containsExactly(2);
