@@ -54,9 +54,9 @@ record FolderLogs(FolderStorage storage) implements LogStore {
   public void replace(String home) {
     storage.markAsOriginal(home);
     String permit = home + PERMIT;
-    storage.move(SUCCESSOR, permit + "/" + SUCCESSOR);
+    moveInto(permit, SUCCESSOR);
     if (!storage.move(home, SUCCESSOR)
-        || !storage.move(Folders.LOGS, permit + "/" + Folders.LOGS)) {
+        || !moveInto(permit, Folders.LOGS)) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           "Another `restore` has overtaken this one, which leaves %s as it is."
@@ -66,6 +66,17 @@ record FolderLogs(FolderStorage storage) implements LogStore {
       throw new DamagedFileException(Folders.LOGS, "it is missing");
     }
     storage.delete(List.of(permit));
+  }
+
+  private boolean moveInto(String permit, String logs) {
+    try {
+      return storage.move(logs, permit + "/" + logs);
+    } catch (DeltaForgeException e) {
+      if (storage.stamp(permit).isPresent()) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   @Override
