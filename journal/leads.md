@@ -12,11 +12,10 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Seen: the runbook's way to an older version's quarantined records fails if the backup's newer job cannot process that version. No test shows that an explicit `--keep` overrides the hold on a restored store, though it does.
 - Read: an upgrade on a disk without free inodes can use up clean-up's reserve.
 - Read: only a later list deletes the lists in `refetch/`, and no backup copies them. A day's lists share a folder, which HDFS limits to a million names.
-- Seen: `batches` counts a revisit as two lines if it precedes its fetch within the batch.
 - Read: an unconfirmed snapshot that races constant refetches gets 503 after 20 checks. That check is quadratic for a dump that changes most order values.
 - If a row's last reader changes an object that the row's producer emits again, later rows have the change. That breaks the rule against changing an argument.
 - Read: a CSV file whose every row has a stray separator, with no space after it, passes for one with trailing separators. `deploy --file` and `--jar` do not ask for a file's writers.
-- Read: `Stamp.parse` does not read `1.76E9`, which matters when an order moves to a `double`. A snapshot does not repair a damaged set of order values.
+- Read: a snapshot does not repair a damaged set of order values.
 - Read: a crash just after a commit can lose URLs that a racing batch added to the list to fetch again.
 - Read: a watched file that is overwritten with new data, and of which no copy is left, replays as a correction.
 - Seen: once a batch is accepted for a job that is then cancelled, its field types can refuse batches until the live job is deployed again.
@@ -29,6 +28,10 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: a reload can stop half-way, with old values published, if a file is damaged after its check.
 - Read: `rowsAtLeast` ignores the versions in the answers of `activity`, `deployments` and connectors. A captured `HttpClient`'s TLS settings and timeout are not hashed.
 - Seen: an Iceberg tag from before a widening under 0.3.0 gives no rows when it is filtered on that column.
+- Seen: a loss of power emptied the `core-site.xml` of `cluster env`, and `cluster up` did not mend it. A user's `NOT VALID` foreign key stopped the move of a PostgreSQL column.
+- Read: Iceberg's `grace` trusts one clock, and under a slow clock `FutureTimes` may backdate its log of snapshots. `Register.commit` applies a change again after `FORGOTTEN`.
+- Read: OpenSearch's default pipeline may drop a tombstone's flag. A PostgreSQL rewrite may break subscribers whose publication omits `truncate`.
+- Read: `ObjectLog.fill` checks no identity. If a process's first commit refills a lost entry of an older epoch, perhaps only `verify` notices.
 - No test shows that a sealed job ignores the machine's own `mime.types`.
 
 ## Limits of the newer parts

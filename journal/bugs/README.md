@@ -16,6 +16,9 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A Parquet struct of binaries was decoded as Base64 into a map](parquet-struct-of-binaries-is-read-as-base64.md)
 - [A Parquet upload's temporary copy had no checksum](a-parquet-uploads-temporary-copy-has-no-checksum.md)
 - [A PostgreSQL reader saw a replaced table empty](a-postgres-reader-sees-a-replaced-table-empty.md)
+- [A PostgreSQL rewrite lost a user's committed values](a-postgres-rewrite-loses-a-users-committed-values.md)
+- [A PostgreSQL standby showed two versions at once](a-postgres-standby-shows-two-versions-at-once.md)
+- [A PostgreSQL table that returned lost its access rules](a-postgres-table-that-returns-loses-its-access-rules.md)
 - [A WARC that was cut in a header, and then appended to, was accepted](a-warc-that-is-cut-in-a-header-is-accepted.md)
 - [A ZooKeeper secret that was set later closed nothing](zookeeper-secret-that-is-set-later-closes-nothing.md)
 - [A `StringSource` of Spring could not be compiled](a-string-source-of-spring-cannot-be-compiled.md)
@@ -24,10 +27,12 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A `deploy` that cannot load the live job asks again for unlabelled answers](a-deploy-that-cannot-load-the-live-job-asks-again-for-unlabelled-answers.md)
 - [A `serve` that failed changed what is kept](a-serve-that-fails-changes-what-is-kept.md)
 - [A backfill hid a clock from the sampled check](a-backfill-hides-a-clock-from-the-sampled-check.md)
+- [A backlog of large Kafka messages exhausted the heap](a-backlog-of-large-kafka-messages-exhausts-the-heap.md)
 - [A backlog, or many tiny runs, stopped all runs with "Too many open files"](a-backlog-of-batches-is-never-published.md)
 - [A backup at the same path on another machine joined its original's election](a-copy-at-the-same-path-joins-its-originals-election.md)
 - [A backup before the upgrade shuts out the old release](a-backup-before-the-upgrade-shuts-out-the-old-release.md)
 - [A backup beside a repair showed its original's later rows](a-backup-beside-a-repair-shows-its-originals-later-rows.md)
+- [A backup by HDFS's superuser stopped the store's clean-up](a-backup-by-hdfss-superuser-stops-the-stores-clean-up.md)
 - [A backup by root stopped the store's clean-up](a-backup-by-root-stops-the-stores-clean-up.md)
 - [A backup by this release blinds `416f7b0e` to its linked folders (open)](a-backup-by-this-release-blinds-416f7b0e-to-its-links.md)
 - [A backup called a job live without its cutover](backup-calls-an-unbuilt-job-live.md)
@@ -47,6 +52,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A block that vanished on Spark got the job blamed](a-vanished-block-gets-the-job-blamed.md)
 - [A build that lost its jump kept folders far ahead](a-branch-that-lost-its-jump-keeps-folders-far-ahead.md)
 - [A busy server never accepted a large recrawl](a-large-recrawl-with-revisits-is-never-accepted-by-a-busy-server.md)
+- [A busy server never quarantined a record that exhausted the heap](a-busy-server-never-quarantines-a-record-that-exhausts-the-heap.md)
 - [A cache below a listed folder hid a new file](a-cache-below-a-listed-folder-hides-a-new-file.md)
 - [A calling task whose run had lost its folder paid ten times](a-calling-task-without-its-folder-pays-ten-times.md)
 - [A cancellation spoils a costly map](cancel-spoils-a-costly-map-and-wrong-answers-are-saved.md)
@@ -80,10 +86,13 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A clone in its original's place deletes its input (open)](a-clone-in-its-originals-place-deletes-its-input.md)
 - [A clone that went on first deleted its original's input](a-clone-that-goes-on-first-deletes-its-originals-input.md)
 - [A cloned volume deleted its original's input](a-cloned-volume-deletes-its-originals-input.md)
+- [A cluster could not start in a folder with an accent](a-cluster-cannot-start-in-a-folder-with-an-accent.md)
+- [A cluster of three workers stopped when one was lost](a-cluster-of-three-workers-stops-when-one-is-lost.md)
 - [A command gave up on a restarting server](command-gives-up-on-a-restarting-server.md)
 - [A completed list got a sound record quarantined](a-completed-list-quarantines-a-sound-record.md)
 - [A constant that a costly map used made its token count](a-constant-that-a-costly-map-uses-makes-its-token-count.md)
 - [A constructor was applied twice in the next module](a-constructor-is-applied-twice-in-the-next-module.md)
+- [A consumer could not let go of a full disk](a-consumer-cannot-let-go-of-a-full-disk.md)
 - [A consumer's step forward was refused against the manual](a-consumers-step-forward-is-refused.md)
 - [A copied row iterated in another order](a-copied-row-iterates-in-another-order.md)
 - [A copy at the root of another volume deleted its original's input](a-copy-on-another-volume-deletes-its-originals-input.md)
@@ -97,6 +106,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A copy without state stops its sinks](a-copy-without-state-stops-its-sinks.md)
 - [A corrected file in a watched folder undoes newer files](a-corrected-file-in-a-watched-folder-undoes-newer-files.md)
 - [A corrected file that came back undid newer files](a-corrected-file-that-comes-back-undoes-newer-files.md)
+- [A costly call that was streaming its answer was stopped](a-costly-call-that-is-streaming-its-answer-is-stopped.md)
 - [A costly client's static token makes runs full (open)](a-costly-clients-static-token-makes-runs-full.md)
 - [A costly map hid a file that a step shared](a-costly-map-hides-a-file-that-a-step-shares.md)
 - [A costly map that was edited under its label mixed answers](costly-map-edited-under-its-label-mixes-answers.md)
@@ -107,13 +117,16 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A cut WARC record swallowed the next](cut-warc-record-swallows-the-next.md)
 - [A cut WARC record with only a payload digest swallowed the next](cut-warc-record-with-a-payload-digest-swallows-the-next.md)
 - [A cut answer is a step without changes](a-cut-answer-is-a-step-without-changes.md)
+- [A cutover failed on batches that a rival had cleaned up](a-cutover-fails-on-batches-that-a-rival-has-cleaned-up.md)
 - [A damaged store left its late batches behind](a-damaged-store-leaves-its-late-batches-behind.md)
+- [A data-only restore left a PostgreSQL table stale](a-data-only-restore-leaves-a-postgres-table-stale.md)
 - [A decimal lost its scale while a widening was built](a-decimal-loses-its-scale-while-a-widening-is-built.md)
 - [A declared `TZ` is accepted and ignored](a-declared-tz-is-accepted-and-ignored.md)
 - [A deep function before an overflowing chain got a sound record blamed](a-deep-function-before-an-overflowing-chain-blames-a-sound-record.md)
 - [A delete marker in another letter case was ignored without a word](a-marker-in-another-case-is-ignored-without-a-word.md)
 - [A delete removed the wrong row under another replica identity](debezium-deletes-the-wrong-row-under-another-replica-identity.md)
 - [A delete under another key converter deleted nothing](a-debezium-delete-under-another-key-deletes-nothing.md)
+- [A deployment during a takeover left no store open](a-deployment-during-a-takeover-leaves-no-store-open.md)
 - [A deployment forgot the payloads that came during its build](a-deployment-forgets-the-payloads-that-came-during-its-build.md)
 - [A deployment hid a changing map, and corrupted its sums](a-deployment-hides-a-changing-map-and-corrupts-its-sums.md)
 - [A deployment kept stale line numbers](deploy-keeps-stale-line-numbers.md)
@@ -129,6 +142,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A dropped table lost all its Iceberg tags](a-dropped-table-loses-all-its-iceberg-tags.md)
 - [A failed deployment's answers went to a corrected function](abandoned-answers-return-unannounced.md)
 - [A failed replay takes away the choice to skip](a-failed-replay-takes-away-the-choice-to-skip.md)
+- [A failed scratch disk flooded the lasting disks with logs](a-failed-scratch-disk-floods-the-lasting-disks-with-logs.md)
 - [A failure printed a record's control characters](a-failure-prints-a-records-control-characters-on-the-terminal.md)
 - [A file that a costly map handed on from afar mixed rows](a-file-that-a-costly-map-hands-on-from-afar-mixes-rows.md)
 - [A file that a costly map handed to a setter mixed rows](a-file-that-a-costly-map-hands-to-a-setter-mixes-rows.md)
@@ -148,6 +162,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A file that was corrected before the rollback undid newer files](a-file-corrected-before-the-rollback-undoes-newer-files.md)
 - [A file that was read on first use mixed rows](file-read-on-first-use-mixes-rows-without-warning.md)
 - [A file whose name a step computed mixed rows](a-file-whose-name-is-computed-mixes-rows.md)
+- [A final pipeline stopped the OpenSearch sink](a-final-pipeline-stops-the-opensearch-sink.md)
 - [A finished export stopped clean-up for an hour](finished-export-stops-clean-up-for-an-hour.md)
 - [A finished file of another user is overtaken by a newer one](a-finished-file-of-another-user-is-overtaken-by-a-newer-one.md)
 - [A flipped bit in the shuffle was published](flipped-partition-in-the-shuffle-is-published.md)
@@ -164,6 +179,9 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A frozen server deleted the export that had replaced its own](frozen-server-deletes-the-export-that-replaced-its-own.md)
 - [A frozen server removed a source that was added again](a-frozen-server-removes-a-connector-that-was-added-again.md)
 - [A frozen server repeated a reload or a skip](a-frozen-server-repeats-a-source-sync-over-later-batches.md)
+- [A frozen target held up deployments and other sinks](a-frozen-target-holds-up-deployments-and-other-sinks.md)
+- [A frozen target stopped all runs on a cluster](a-frozen-target-stops-all-runs-on-a-cluster.md)
+- [A full backlog gave a source advice that it cannot follow](a-full-backlog-keeps-out-a-sources-correction.md)
 - [A full ext4 disk kept the files of dead runs](a-full-ext4-disk-keeps-the-files-of-dead-runs.md)
 - [A full scratch disk quarantines sound records](a-full-scratch-disk-quarantines-sound-records.md)
 - [A full scratch disk turns sound records into failures](a-full-scratch-disk-turns-sound-records-into-failures.md)
@@ -179,6 +197,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A job for a newer Java makes servers refuse sound batches](a-job-for-a-newer-java-makes-servers-refuse-sound-batches.md)
 - [A job gets no content type for files that Java knows](a-job-gets-no-content-type-for-files-that-java-knows.md)
 - [A job on an H2 file never runs incrementally](a-job-on-an-h2-file-never-runs-incrementally.md)
+- [A job that always exhausted direct memory never failed its deployment](a-job-that-always-exhausts-direct-memory-never-fails-its-deployment.md)
 - [A job that closed `System.out` silenced the process](a-job-that-closes-system-out-silences-the-process.md)
 - [A job that could not be inspected hid what a costly map loaded](a-job-that-cannot-be-inspected-hides-what-a-costly-map-loads.md)
 - [A job that had grown by small batches never turned to a full run](a-grown-job-never-turns-to-a-full-run.md)
@@ -191,6 +210,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A job that went through all settings could not run on Spark](a-job-that-walks-the-settings-cannot-run-on-spark.md)
 - [A job whose tables were all empty kept the state of every old version](empty-tables-keep-old-state.md)
 - [A job with a sorted map of Guava's could not run on Spark](a-sorted-map-of-guava-cannot-run-on-spark.md)
+- [A job with programs or native code missed the loss of a new scratch file](a-job-with-programs-misses-the-loss-of-a-new-scratch-file.md)
 - [A job's log lines landed in the results of commands](a-jobs-log-lines-land-in-changes-and-json.md)
 - [A job's own delete is taken for the machine's fault](a-jobs-own-delete-is-taken-for-the-machines-fault.md)
 - [A join changed a large array for other partners](a-join-changes-a-large-array-for-other-partners.md)
@@ -201,6 +221,9 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A killed cancel with a fast clock cancelled every run](a-killed-cancel-with-a-fast-clock-cancels-every-run.md)
 - [A killed clean-up left its trash](a-killed-clean-up-leaves-its-trash.md)
 - [A killed server's compaction kept its files](a-killed-servers-compaction-keeps-its-files.md)
+- [A killing record was never quarantined if each start had a new temporary folder](a-killing-record-is-never-quarantined-if-each-start-has-a-new-tmp.md)
+- [A killing record was never quarantined if pods started slowly](a-killing-record-is-never-quarantined-if-pods-start-slowly.md)
+- [A lagging consumer's changes exhausted the heap](a-lagging-consumers-changes-exhaust-the-heap.md)
 - [A large page exhausted a small server's heap](a-large-page-exhausts-a-small-servers-heap.md)
 - [A late `sink sync` took the target back from a restored store](a-late-sink-sync-takes-the-target-back.md)
 - [A late batch for a dropped input failed a deployment](a-late-batch-for-a-dropped-input-fails-a-deployment.md)
@@ -211,6 +234,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A leader that no executor reached gave way late](a-leader-that-no-executor-reaches-gives-way-late.md)
 - [A leader that no executor reached kept the lead for minutes](a-leader-that-no-executor-reaches-keeps-the-lead.md)
 - [A leader that sees another folder skips files and reorders them](a-leader-that-sees-another-folder-skips-files-and-reorders-them.md)
+- [A leader whose puts were lost stopped uploads at all servers](a-leader-whose-puts-are-lost-stops-uploads-at-all-servers.md)
 - [A leader with an older `--keep` expired what the store was told to keep](a-leader-with-an-older-keep-expires-what-the-store-was-told-to-keep.md)
 - [A leader's own call hid its closed port](a-leaders-own-call-hides-its-closed-port.md)
 - [A leap second merged two input keys](a-leap-second-merges-two-input-keys.md)
@@ -244,10 +268,12 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A name that starts with -h submitted nothing, with exit 0](a-name-that-starts-with-dash-h-submits-nothing-with-exit-0.md)
 - [A nested Parquet column was missed without a warning](a-nested-parquet-column-is-missed-without-a-warning.md)
 - [A new Java let a held deployment replace the live job](a-new-java-lets-a-held-deployment-replace-the-live-job.md)
+- [A new PostgreSQL column was out of order](a-new-postgres-column-is-out-of-order.md)
 - [A new ZooKeeper path never published](a-new-zookeeper-path-never-publishes.md)
 - [A new field dropped a user's PostgreSQL column](a-new-field-drops-a-users-postgres-column.md)
 - [A new field dropped the access rules of a sink's table](a-new-field-drops-the-access-rules-of-a-sinks-table.md)
 - [A new file with an earlier name and bytes was dropped](a-new-file-with-an-earlier-name-and-bytes-is-dropped.md)
+- [A new key emptied a user's PostgreSQL column](a-new-key-empties-a-users-postgres-column.md)
 - [A new leader ignored an approval](a-new-leader-ignores-an-approval.md)
 - [A new record rested on a base that only a cache had](a-new-record-rests-on-a-base-that-only-a-cache-has.md)
 - [A null became its column's default](debeziums-default-settings-turn-null-into-the-columns-default.md)
@@ -258,7 +284,9 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A parameter of a held `Transformer` mixed rows](a-parameter-of-a-held-transformer-mixes-rows.md)
 - [A pattern's predicate from a service mixes rows](a-patterns-predicate-from-a-service-mixes-rows.md)
 - [A paused clean-up ended a newer pin](a-paused-clean-up-ends-a-newer-pin.md)
+- [A paused restore deleted the logs of a store that had taken over](a-paused-restore-deletes-the-logs-of-a-store-that-has-taken-over.md)
 - [A paused restore wakes and deletes the restored store's input](a-paused-restore-wakes-and-deletes-the-restored-stores-input.md)
+- [A pin did not hold after a fast clock was put right](a-pin-does-not-hold-after-a-fast-clock-was-put-right.md)
 - [A pin under a fast clock stopped clean-up for days](a-pin-under-a-fast-clock-stops-clean-up.md)
 - [A pin under a slow clock lapsed at once](a-pin-under-a-slow-clock-lapses-at-once.md)
 - [A plain `clean` or `run` expired what a server was told to keep](clean-through-a-server-ignores-its-keep.md)
@@ -311,6 +339,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A repeat from the inbox failed after a cancelled deployment](inbox-repeat-fails-after-a-cancelled-deployment.md)
 - [A repeat spent its id on other files than the first try took](repeated-inbox-glob-accepts-part-of-the-batch.md)
 - [A repeat was refused after a deployment](accepted-batch-is-called-refused.md)
+- [A repeat with a later fetch was refused](a-repeat-with-a-later-fetch-is-refused.md)
 - [A repeat without --input was refused after a deployment](repeat-without-input-is-refused-after-a-deployment.md)
 - [A repeated approval was told that nothing was approved](a-repeated-approval-is-told-that-nothing-was-approved.md)
 - [A repeated archive was refused once a check skipped a revisit](a-repeated-archive-is-refused-once-a-check-skips-a-revisit.md)
@@ -318,11 +347,14 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A repeated put of the same bytes stops a source](a-repeated-put-of-the-same-bytes-stops-a-source.md)
 - [A repeated replay goes back to the retired job](a-repeated-replay-goes-back-to-the-retired-job.md)
 - [A repeated replay keeps a source that was removed](a-repeated-replay-keeps-a-source-that-was-removed.md)
+- [A repeated restore dropped the cluster's first batch, or closed its store](a-repeated-restore-drops-the-clusters-first-batch.md)
 - [A repeated restore misses new sources sinks and pins](a-repeated-restore-misses-new-sources-sinks-and-pins.md)
+- [A repeated restore that filled the disk could not be cleaned](a-repeated-restore-that-fills-the-disk-cannot-be-cleaned.md)
 - [A repeated snapshot left deleted rows](a-repeated-debezium-snapshot-leaves-deleted-rows.md)
 - [A replay dropped the first content of a reused name](a-replay-drops-the-first-content-of-a-reused-name.md)
 - [A replay forgets what the store was told to keep](a-replay-forgets-what-the-store-was-told-to-keep.md)
 - [A replay ignores the record budget](a-replay-ignores-the-record-budget.md)
+- [A replay kept order values that two deployments had dropped](a-replay-keeps-order-values-that-two-deployments-dropped.md)
 - [A replay lets a held deployment pass its checks](a-replay-lets-a-held-deployment-pass-its-checks.md)
 - [A replay of two sources undid newer files](a-replay-of-two-sources-undoes-newer-files.md)
 - [A replay publishes a held batch](a-replay-publishes-a-held-batch.md)
@@ -333,12 +365,15 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A replayed deployment that had never gone live dropped a field](a-replayed-deployment-that-never-went-live-drops-a-field.md)
 - [A replayed rollback after a cutover dropped a field of the good batches](a-replayed-rollback-after-a-cutover-drops-a-field-of-the-good-batches.md)
 - [A replayed rollback kept a mistake that the backup had pending](a-replayed-rollback-keeps-a-mistake-that-the-backup-has-pending.md)
+- [A replayed version had no sources' positions](a-replayed-version-has-no-positions.md)
 - [A reply of S3 that is cut after its headers fails a sound deployment](a-reply-of-s3-cut-after-its-headers-fails-a-sound-deployment.md)
+- [A resignation at the start of a term took effect late](a-resignation-at-the-start-of-a-term-takes-effect-late.md)
 - [A resource with a combining accent had another file's URL](a-resource-with-a-combining-accent-has-another-files-url.md)
 - [A resource's URL opens the wrong file or none](a-resources-url-opens-the-wrong-file-or-none.md)
 - [A restore after lost disks was never served](a-restore-after-lost-disks-is-never-served.md)
 - [A restore by the runbook dropped a newer field for good](a-restore-by-the-runbook-drops-a-field-for-good.md)
 - [A restore cannot get past an old quarantine](a-restore-cannot-get-past-an-old-quarantine.md)
+- [A restore did not see `ID.csv`](a-restore-does-not-see-a-csv-file-named-after-its-batch.md)
 - [A restore fails on a batch that was only pending](a-restore-fails-on-a-batch-that-was-only-pending.md)
 - [A restore forgets the URLs to fetch again](a-restore-forgets-the-urls-to-fetch-again.md)
 - [A restore leaves a late return to an earlier job behind (open)](a-late-return-to-an-earlier-job-is-left-behind.md)
@@ -352,6 +387,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A restore under an earlier name was fenced for good](a-restore-under-an-earlier-name-is-fenced-for-good.md)
 - [A restore used version numbers again](a-restore-uses-version-numbers-again.md)
 - [A restore without a rollback leaves a chained input wrong](a-restore-without-a-rollback-leaves-a-chained-input-wrong.md)
+- [A restore without ids took a backup of another history](a-restore-without-ids-takes-a-backup-of-another-history.md)
+- [A restored Iceberg catalog stopped the sink for good](a-restored-iceberg-catalog-stops-the-sink-for-good.md)
 - [A restored OpenSearch snapshot lacked rows for good](a-restored-opensearch-snapshot-lacks-rows-for-good.md)
 - [A restored plain copy used version numbers again](a-restored-plain-copy-uses-version-numbers-again.md)
 - [A restored store accepted a half-copied upload](restored-store-accepts-half-copied-upload.md)
@@ -367,10 +404,15 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A revisit of an earlier fetch left a stale page](warc-revisit-of-an-older-capture-leaves-a-stale-page.md)
 - [A revisit of another URL left a stale page](warc-revisit-of-another-url-leaves-a-stale-page.md)
 - [A rollback could replace every record without `--confirm`](a-rollback-replaces-every-record-unconfirmed.md)
+- [A rollback did not restore order values after two deployments](a-rollback-does-not-restore-order-values-after-two-deployments.md)
 - [A rollback did not withdraw a deployment's approval](a-rollback-does-not-withdraw-a-deployments-approval.md)
 - [A rollback that was replayed after a restore returned to another input](a-replayed-rollback-returns-to-another-input.md)
 - [A rollback, a snapshot and a release in one run lost a record](a-release-after-a-rollback-and-a-snapshot-loses-the-record.md)
 - [A root that may not change owners could not write](root-that-may-not-chown-cannot-write.md)
+- [A run during a sliced `verify` ignored the deployment](a-run-during-a-sliced-verify-ignores-the-deployment.md)
+- [A run outgrew a small scratch disk for good](a-run-outgrows-a-small-scratch-disk-for-good.md)
+- [A run that found a damaged body still failed after resending](a-run-that-found-a-damaged-body-fails-after-resending.md)
+- [A running server filled a lost entry's slot again, despite its witness](a-running-server-refills-a-lost-entry-despite-its-witness.md)
 - [A scan of the job's jars finds nothing](a-scan-of-the-jobs-jars-finds-nothing.md)
 - [A scratch disk that is full for a moment fails a sound deployment](a-scratch-disk-that-is-full-for-a-moment-fails-a-sound-deployment.md)
 - [A scratch folder that a library deleted failed the run](a-scratch-folder-that-a-library-deletes-fails-the-run.md)
@@ -388,14 +430,21 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A server that was elected again while it started Spark never published again](a-server-elected-again-while-it-starts-spark-hangs.md)
 - [A server that woke up repeated an old `clean`, and expired newer versions](a-server-that-wakes-repeats-an-old-clean-and-expires-newer-versions.md)
 - [A server went on reading a damaged file that had been replaced](a-server-ignores-a-file-restored-from-a-backup.md)
+- [A server went on when another store took its path](a-server-goes-on-when-another-store-takes-its-path.md)
 - [A server without tokens obeyed other users](a-server-without-tokens-obeys-other-users.md)
 - [A shallow walk above the store failed every run](a-shallow-walk-above-the-store-fails-every-run.md)
 - [A short outage of reads hides a stale revisit (open)](a-short-read-outage-hides-a-stale-revisit.md)
+- [A short outage silenced a source four times as long](a-short-outage-silences-a-source-four-times-as-long.md)
 - [A sink called a restored table up to date](a-sink-calls-a-restored-table-up-to-date.md)
 - [A sink with another prefix dropped the first prefix's tables](a-sink-with-another-prefix-drops-the-first-prefixs-tables.md)
 - [A sink's URL chose a class to run](a-sinks-url-chooses-a-class-to-run.md)
 - [A sink's password went to whichever host was named](a-sinks-password-goes-to-whichever-host-is-named.md)
 - [A skipped batch over several inputs stops the restored store](a-skipped-batch-over-several-inputs-stops-the-restored-store.md)
+- [A sliced `verify` failed a sound version](a-sliced-verify-fails-a-sound-version.md)
+- [A sliced build joined rows that the final input excludes](a-sliced-build-joins-rows-that-the-final-input-excludes.md)
+- [A sliced build that filled the disk kept its files](a-sliced-build-that-fills-the-disk-keeps-its-files.md)
+- [A sliced full run did not get past a changing map](a-sliced-full-run-does-not-get-past-a-changing-map.md)
+- [A sliced run that kept failing grew the store without bound](a-sliced-run-that-keeps-failing-grows-the-store.md)
 - [A slow clock expired what `--keep-for` and consumers keep](a-slow-clock-expires-what-keep-for-and-consumers-keep.md)
 - [A slow first attempt held all uploads](a-slow-first-attempt-holds-all-uploads.md)
 - [A slow replay still expired the version of its rollback](a-slow-replay-still-expires-its-rollback.md)
@@ -415,9 +464,12 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A staged export discarded quarantined records](a-staged-export-discards-quarantined-records.md)
 - [A staged file passed by the new job's check](staged-file-passes-by-the-new-check.md)
 - [A static ObjectMapper could not run on Spark](a-static-object-mapper-cannot-run-on-spark.md)
+- [A static initializer that never ended hung every run](a-static-initializer-that-never-ends-hangs-every-run.md)
 - [A step that compressed was rebuilt for files that it never read](a-step-that-compresses-is-rebuilt-for-files-it-never-reads.md)
+- [A stopped load of a table left its copy on the scratch disk](a-stopped-load-of-a-table-leaves-its-copy.md)
 - [A store in a read-only image could not be read](a-store-on-a-read-only-image-cannot-be-read.md)
 - [A store that was renamed in HDFS got no server](a-renamed-store-gets-no-server.md)
+- [A store that was restored to a new cluster took no batch](a-store-restored-to-a-new-cluster-takes-no-batch.md)
 - [A stranger could forge and read the leader's status in ZooKeeper](a-stranger-can-forge-and-read-the-status-in-zookeeper.md)
 - [A stream of slow poison records was never published](a-stream-of-slow-poison-records-is-never-published.md)
 - [A stream with poison records is never published](a-stream-with-poison-records-is-never-published.md)
@@ -427,6 +479,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A stylesheet with a stamp could not run on Spark](a-stylesheet-with-a-stamp-cannot-run-on-spark.md)
 - [A sum that overflowed was published as a negative number](a-sum-that-overflows-is-published-as-a-negative-number.md)
 - [A takeover of a served copy loses the last batches](a-takeover-of-a-served-copy-loses-the-last-batches.md)
+- [A takeover that came before its file is refused for good](a-takeover-that-came-before-its-file-is-refused-for-good.md)
 - [A takeover under load seals the store and cannot finish](a-takeover-under-load-seals-the-store-and-cannot-finish.md)
 - [A team's own Spark rebuilt every step that uses Jackson](own-spark-rebuilds-every-step-that-uses-jackson.md)
 - [A template for one nested field unmapped its siblings](a-template-for-one-nested-field-unmaps-its-siblings.md)
@@ -456,9 +509,14 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A walk of a sorted copy of the variables could not run on Spark](a-walk-of-a-sorted-copy-of-the-variables-cannot-run-on-spark.md)
 - [A walk that read only names mixed rows](a-walk-that-reads-only-names-mixes-rows.md)
 - [A walk whose files were read by another path mixed rows](a-walk-whose-files-are-read-by-another-path-mixes-rows.md)
+- [A widened PostgreSQL column lost its indexes and grants](a-widened-postgres-column-loses-its-indexes-and-grants.md)
+- [A widened PostgreSQL column was null in older snapshots](a-widened-postgres-column-is-null-in-older-snapshots.md)
 - [A wildcard made any batch a duplicate](a-wildcard-makes-any-batch-a-duplicate.md)
 - [A woken server replaced a newer export](a-woken-server-replaces-a-newer-export.md)
+- [A worker that was paused for long never rejoined](a-worker-that-was-paused-for-long-never-rejoins.md)
+- [A worker's fifth executor crashed for ever](a-workers-fifth-executor-crashes-for-ever.md)
 - [A zone, or a plug-in's setting, mixed rows](a-zone-or-a-plug-ins-setting-mixes-rows.md)
+- [Abandoned connections held up a server without tokens](abandoned-connections-hold-up-a-server-without-tokens.md)
 - [Adding a sink again ends its pause in a copy](adding-a-sink-again-ends-its-pause-in-a-copy.md)
 - [After a fast clock a backup reuses its original's version numbers](after-a-fast-clock-a-backup-reuses-its-originals-version-numbers.md)
 - [After a job had started a program, edits were not seen](after-a-job-starts-a-program-edits-are-not-seen.md)
@@ -479,6 +537,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An accepted batch of 0.1 was called unaccepted](an-accepted-batch-of-0-1-is-called-unaccepted.md)
 - [An accepted inbox batch was reported as refused](accepted-inbox-batch-is-reported-refused.md)
 - [An accessor was applied twice in the next module](an-accessor-is-applied-twice-in-the-next-module.md)
+- [An added control machine that led lost all ingest processes](an-added-control-machine-that-leads-loses-all-ingest-processes.md)
 - [An altered PostgreSQL table kept its old layout](an-altered-postgres-table-keeps-its-old-layout.md)
 - [An archived file is taken again after `--skip-changed`](an-archived-file-is-taken-again-after-skip-changed.md)
 - [An archived partition is taken again after a deployment](an-archived-partition-is-taken-again-after-a-deployment.md)
@@ -493,6 +552,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An endless recursion before a long chain was not quarantined](an-endless-recursion-before-a-chain-is-not-quarantined.md)
 - [An erasure-coded inbox file was lost with two disks](erasure-coded-inbox-file-is-lost-with-two-disks.md)
 - [An exception leaves a buffer in another record's row](exception-leaves-a-buffer-in-another-row.md)
+- [An executor on a lost Kubernetes node was never replaced](an-executor-on-a-lost-kubernetes-node-is-never-replaced.md)
+- [An expired Debezium topic passed if it was first read as plain records](an-expired-debezium-topic-passed-if-first-read-as-plain.md)
 - [An export deleted a user's converted copy of its file](export-deletes-a-converted-file.md)
 - [An export forgot the date of a revisit](an-export-forgets-the-date-of-a-revisit.md)
 - [An export from servers was empty after a loss of power](export-from-servers-is-empty-after-power-loss.md)
@@ -501,6 +562,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An export of an input deleted the table of its name](an-export-of-an-input-deletes-the-table-of-its-name.md)
 - [An export of an input left out quarantined records in silence](an-export-of-an-input-leaves-out-quarantined-records-in-silence.md)
 - [An export replaced a link that led nowhere](an-export-replaces-a-dangling-link.md)
+- [An export through servers failed on a full or read-only store](an-export-through-servers-fails-on-a-full-or-read-only-store.md)
 - [An exported input with a long decimal was refused](exported-input-with-a-long-decimal-is-refused.md)
 - [An idle timeout stopped every long PostgreSQL load](an-idle-timeout-stops-every-long-postgres-load.md)
 - [An inbox batch's file names broke clean-up for good](inbox-file-names-break-clean-up.md)
@@ -508,9 +570,12 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An inbox file that root submitted stopped all runs](an-inbox-file-taken-by-root-stops-all-runs.md)
 - [An inbox name with the stand-in for a colon failed a backup](a-name-with-the-stand-in-for-a-colon-fails-a-backup.md)
 - [An inbox on its own volume was never accepted](inbox-on-its-own-volume-is-never-accepted.md)
+- [An index on a dropped and a moved column stopped the PostgreSQL sink](an-index-on-a-dropped-and-a-moved-column-stops-the-postgres-sink.md)
+- [An ingest process never got over a lost scratch folder](an-ingest-process-never-gets-over-a-lost-scratch-folder.md)
 - [An input's check had no time limit](an-inputs-check-has-no-time-limit.md)
 - [An interrupted `verify` stopped clean-up for ten minutes](an-interrupted-verify-stops-clean-up.md)
 - [An interrupted reload did not start over](an-interrupted-reload-does-not-start-over.md)
+- [An interrupted reload skipped an Iceberg version](an-interrupted-reload-skips-an-iceberg-version.md)
 - [An object that two steps shared kept stale rows](deploy-keeps-stale-rows-of-a-shared-object.md)
 - [An old function's first answers reached its successor](an-old-functions-first-answers-reach-its-successor.md)
 - [An old skip drops sound messages of a new topic](an-old-skip-drops-sound-messages-of-a-new-topic.md)
@@ -520,6 +585,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An open ZooKeeper passed by the tokens](an-open-zookeeper-passes-by-tokens-and-export-root.md)
 - [An open file on HDFS was accepted without most of its lines](open-hdfs-file-is-accepted-without-its-lines.md)
 - [An open inbox file was accepted cut short through a server](open-inbox-file-is-accepted-through-a-server.md)
+- [An open transaction let a moved key's older message win](an-open-transaction-let-a-moved-keys-older-message-win.md)
 - [An order that was added again dropped newer lines](an-order-that-is-added-again-drops-newer-lines.md)
 - [An order value of pandas was refused from ten million on](an-order-value-of-pandas-is-refused.md)
 - [An outage ended a held build for good](an-outage-ends-a-held-build-for-good.md)
@@ -540,10 +606,13 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An upgraded server never built its deployment](an-upgraded-server-never-builds-its-deployment.md)
 - [An upgraded store kept a reserve that is too small for HDFS](an-upgraded-store-keeps-a-small-reserve.md)
 - [An upload without a length was accepted as an empty batch](an-upload-without-a-length-is-an-empty-batch.md)
+- [Another input's receipts, sent as a snapshot, got 500](another-inputs-receipts-as-a-snapshot-get-500.md)
 - [Approved rows held a deployment again](approved-rows-hold-a-deployment-again.md)
 - [Automatic quarantine fails a run beside a new input](automatic-quarantine-fails-a-run-beside-a-new-input.md)
 - [Backup and verify miss a source's damaged marks](backup-and-verify-miss-a-sources-damaged-marks.md)
+- [Batches of many files exhausted the heap](batches-of-many-files-exhaust-the-heap.md)
 - [Blocks of two attempts were blamed on the job](blocks-of-two-attempts-are-blamed-on-the-job.md)
+- [Borrowed executors were held for good after a master's failover](borrowed-executors-are-held-for-good-after-a-masters-failover.md)
 - [Both checks passed a sum of doubles over a `float` field](test-kit-passes-a-sum-of-doubles.md)
 - [CSV was read as other rows than its writer meant](csv-is-read-as-other-rows-than-were-meant.md)
 - [Changes on the command line follows another history](changes-on-the-command-line-follows-another-history.md)
@@ -558,6 +627,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Copies of one page exhausted the heap](copies-of-one-page-exhaust-the-heap.md)
 - [Copying a shared map quarantined a sound record](copying-a-shared-map-quarantines-a-sound-record.md)
 - [Crafted Parquet files passed by their charge](parquet-pages-pass-by-their-charge.md)
+- [Damage in a dropped input stopped each full run on request](damage-in-a-dropped-input-stops-a-full-run.md)
+- [Deleted records stayed in the dictionary for good](deleted-records-stay-in-the-dictionary-for-good.md)
 - [Deletes that were compacted away stayed in the input](kafka-deletes-that-were-compacted-away-stay-in-the-input.md)
 - [Deploying a job twice hid its hold](deploying-a-job-twice-hides-its-hold.md)
 - [Each path in the inbox had all processes scanned](many-inbox-paths-scan-all-processes-for-each.md)
@@ -572,17 +643,24 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Idle connections without a token stopped a server](idle-connections-without-a-token-stop-a-server.md)
 - [In a container, the inbox missed a writer on the host](inbox-in-a-container-loses-the-hosts-writer.md)
 - [Input checks keep retired jobs in the heap](input-checks-keep-retired-jobs-in-the-heap.md)
+- [Kafka's headers exhausted the heap](kafka-headers-exhaust-the-heap.md)
 - [Links into the inbox reversed a batch](links-into-the-inbox-reverse-a-batch.md)
 - [Long receipts exhausted a server's heap](receipts-exhaust-the-servers-heap.md)
+- [Long zstd windows took more memory than the server had](long-zstd-windows-take-more-memory-than-the-server-has.md)
 - [Look-ups in a copy of the variables made every run full](look-ups-in-a-copy-of-the-variables-make-every-run-full.md)
+- [Lost races paused a sink for an hour](lost-races-pause-a-sink-for-an-hour.md)
 - [Many Parquet splits at once exhausted the heap](parquet-splits-at-once-exhaust-the-heap.md)
+- [Many built-in sums exhausted a small heap](many-built-in-sums-exhaust-a-small-heap.md)
 - [Many pending lines blinded the guard of a snapshot](many-pending-lines-blind-the-snapshot-guard.md)
 - [Many query parameters exhausted the heap](many-query-parameters-exhaust-the-heap.md)
+- [Many rankings of one total exhausted a small heap](many-rankings-of-one-total-exhaust-a-small-heap.md)
 - [Merged decimals differed from a rerun](merged-decimals-differ-from-a-rerun.md)
 - [Ninety tables stopped the OpenSearch sink](ninety-tables-stop-the-opensearch-sink.md)
+- [No task read past the disk cache](no-task-reads-past-the-disk-cache.md)
 - [Odd keys on S3 were left out of a batch](odd-keys-on-s3-are-left-out.md)
 - [Of two exports that overlapped, one published part of a table](export-is-confirmed-without-its-files.md)
 - [Older Iceberg tags matched no filter after a new field](an-older-iceberg-tag-matches-no-filter-after-a-new-field.md)
+- [Older records of one source undid another's](older-records-of-one-source-undid-anothers.md)
 - [On Java 24, a value inside a JDK object mixes rows](on-java-24-a-value-inside-a-jdk-object-mixes-rows.md)
 - [One damaged file could take many full runs to mend](one-damaged-file-takes-many-full-runs-to-mend.md)
 - [One damaged file left many kept versions unreadable for good](a-damaged-derived-file-leaves-kept-versions-unreadable.md)
@@ -597,12 +675,17 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [One lost executor failed a sound deployment for good](lost-executor-fails-a-sound-deployment.md)
 - [One poison record held all uploads during a sound batch's calls](one-poison-record-holds-all-uploads-for-a-sound-batchs-calls.md)
 - [One poison record held all uploads during a sound batch's maps](one-poison-record-holds-all-uploads-for-a-sound-batchs-maps.md)
+- [One run under a fast clock let a table shrink unheld](one-run-under-a-fast-clock-lets-a-table-shrink-unheld.md)
+- [One silent call of a costly map stopped all versions](one-silent-call-of-a-costly-map-stops-all-versions.md)
+- [One stalled put to S3 stopped all versions](one-stalled-put-to-s3-stops-all-versions.md)
+- [One step under a fast clock stopped the Iceberg sink](one-step-under-a-fast-clock-stops-the-iceberg-sink.md)
 - [One unreadable derived file stopped every backup](an-unreadable-derived-file-stops-every-backup.md)
 - [One variable from the map made runs full under a scheduler](one-variable-from-the-map-makes-runs-full-under-a-scheduler.md)
 - [One version from a fast clock stopped `--keep-for`](a-version-from-a-fast-clock-stops-keep-for.md)
 - [One worker with a newer Java fails a sound deployment](one-worker-with-a-newer-java-fails-a-sound-deployment.md)
 - [One worker's full scratch disk drops an archive's pages](one-workers-full-scratch-disk-drops-an-archives-pages.md)
 - [One worker's full scratch disk refuses sound batches for good](one-workers-full-scratch-disk-refuses-sound-batches-for-good.md)
+- [One worker's hung disk stopped all versions](one-workers-hung-disk-stops-all-versions.md)
 - [OpenSearch found a deleted key by its id](opensearch-finds-a-deleted-key-by-its-id.md)
 - [OpenSearch lost rows for good under an async translog](opensearch-loses-rows-for-good-under-an-async-translog.md)
 - [Order values outlived two deployments without a batch](order-values-outlive-two-deployments-without-a-batch.md)
@@ -634,6 +717,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Regular keys in a map made a table unreadable](map-keys-make-a-table-unreadable.md)
 - [Replacing workers by the runbook lost the store](replacing-workers-by-the-runbook-loses-the-store.md)
 - [Requests and file names were taken for something else](requests-and-names-are-taken-for-something-else.md)
+- [Resending did not repair damage that `get` had found](resending-does-not-repair-damage-that-get-found.md)
 - [Reserved field names stopped the sinks without advice](reserved-field-names-stop-the-sinks.md)
 - [Reused executor ids made runs fail on a healthy cluster](reused-executor-ids-make-runs-fail.md)
 - [Revisits exhausted the heap below the backlog's limit](revisits-exhaust-the-heap-below-the-backlogs-limit.md)
@@ -642,9 +726,13 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Rows whose keys were shifted were lost](debezium-loses-rows-whose-keys-are-shifted-or-swapped.md)
 - [Runs on the store starved a deployment](runs-on-the-store-starve-a-deployment.md)
 - [Semicolons in a path exhausted the heap](semicolons-in-a-path-exhaust-the-heap.md)
+- [Sending a record again did not replace its damaged body](resending-does-not-replace-a-damaged-body.md)
+- [Servers with an underscore in their name never reached each other](servers-with-an-underscore-in-their-name-never-reach-each-other.md)
 - [Slices of a reused buffer had a sound record quarantined](slices-of-a-reused-buffer-quarantine-a-sound-record.md)
 - [Slices of one array had a sound record quarantined](slices-of-one-array-quarantine-a-sound-record.md)
+- [Slow readers of pages exhausted the heap](slow-readers-of-pages-exhaust-the-heap.md)
 - [Snappy stayed broken after a full temporary folder](snappy-stays-broken-after-a-full-temporary-folder.md)
+- [Some bad Kafka messages were not named by their offset](some-bad-messages-are-not-named-by-their-offset.md)
 - [Some cells and names of sound CSV were misread](csv-cells-and-names-are-misread.md)
 - [Some pages were decoded unlike a browser does](warc-page-is-decoded-unlike-a-browser.md)
 - [Sound CSV that 0.3.0 read was refused](sound-csv-of-0.3.0-is-now-refused.md)
@@ -659,6 +747,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [The answer to a `HEAD`, an `OPTIONS` or a `POST` emptied or deleted a page](answer-to-a-head-request-empties-a-page.md)
 - [The answer to a `POST` replaced a page, if its request was not next to it](a-post-that-is-apart-from-its-response-replaces-a-page.md)
 - [The check for refilled lists exceeded a record's budget](the-check-for-refilled-lists-exceeds-a-records-budget.md)
+- [The check of compacted tombstones trusted clocks and settings](the-tombstone-check-trusted-clocks-and-settings.md)
 - [The checks of a store's identity made a slow writer lose more races](identity-checks-make-a-slow-writer-lose-more-races.md)
 - [The client took any JSON for an acknowledgement](submit-believes-any-json-answer.md)
 - [The clients leave a server on a slow link](the-clients-leave-a-server-on-a-slow-link.md)
@@ -667,6 +756,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [The console said "Cancelled" of a run that had published](the-console-says-cancelled-of-a-run-that-published.md)
 - [The console's Find asked for another key](the-consoles-find-asks-for-another-key.md)
 - [The console's link for the optional key "null" led to the absent key](the-consoles-link-misses-the-key-null.md)
+- [The disk cache filled its disk](the-disk-cache-fills-its-disk.md)
 - [The first run on an earlier release's store forgot what to keep](the-first-run-on-an-earlier-releases-store-forgets-its-keep.md)
 - [The folder of a Delta Lake table brought back deleted rows](a-delta-lake-folder-brings-back-deleted-rows.md)
 - [The greatest date stopped the PostgreSQL sink](the-greatest-date-stops-the-postgres-sink.md)
@@ -708,6 +798,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Two dots after a link that led nowhere named another store](dot-dot-after-a-dead-link-names-another-store.md)
 - [Two fields of one name lost a column](two-fields-of-one-name-lose-a-column.md)
 - [Two readers of a result with its own codec stopped all runs](two-readers-of-a-result-with-its-own-codec-stop-all-runs.md)
+- [Two reloads escaped their check](two-reloads-escaped-their-check.md)
 - [Two sinks that loaded at once shared one alias](two-sinks-that-load-at-once-share-one-opensearch-alias.md)
 - [Two table sources on one input cannot be reloaded](two-table-sources-on-one-input-cannot-be-reloaded.md)
 - [URLs that are not UTF-8 shared one key](warc-urls-that-are-not-utf8-share-a-key.md)
@@ -719,6 +810,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Upserts delete every key for a new field](upserts-delete-every-key-for-a-new-field.md)
 - [Verify passes a backup that cannot be restored](verify-passes-a-backup-that-cannot-be-restored.md)
 - [Verify passes a backup that has lost a source's position](verify-passes-a-backup-that-has-lost-a-sources-position.md)
+- [With TLS, a cluster without its store was healthy](with-tls-a-cluster-without-its-store-is-healthy.md)
 - [With `--every now`, a mistake could not be undone after seconds](with-every-now-a-mistake-cannot-be-undone-after-seconds.md)
 - [Without Perl, the inbox missed a writer on the host](inbox-in-a-container-without-perl-loses-the-hosts-writer.md)
 - [`--keep-answers` failed where only the servers had the key](keep-answers-fails-where-only-the-servers-have-the-key.md)
@@ -726,6 +818,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [`ReducerCheck` fails a sound reducer that checks its count](reducer-check-fails-a-sound-reducer-that-checks-its-count.md)
 - [`ReducerCheck` passed a lawless reducer](reducer-check-passes-a-lawless-reducer.md)
 - [`backup` succeeded on damaged data](backup-succeeds-on-damaged-data.md)
+- [`batches` counted an early revisit twice](batches-counts-an-early-revisit-twice.md)
 - [`bytes_written` let a writer read kept input](bytes-written-lets-a-writer-read-kept-input.md)
 - [`cancel` cannot stop a blocked read](cancel-cannot-stop-a-blocked-read.md)
 - [`changes --from 0` expired](changes-from-version-0-expire.md)
@@ -737,6 +830,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [`init` failed for a job whose `define` kept a port](init-fails-for-a-job-whose-define-keeps-a-port.md)
 - [`node` restarted the servers that a restore had stopped](node-restarts-the-servers-that-a-restore-has-stopped.md)
 - [`rowsAtLeast` is older than a known version](rows-at-least-is-older-than-a-known-version.md)
+- [`run --spark` ended the leader's application](run-with-spark-ends-the-leaders-application.md)
 - [`submit` called a sound batch bad if a deployment came between its files and its commit](submit-calls-a-sound-batch-bad-if-a-deploy-comes-between.md)
 - [`submit` crashed the JVM on its class archive](submit-crashes-on-its-class-archive.md)
 - [`submit` needed rights above its prefix](submit-needs-rights-above-its-prefix.md)
@@ -748,4 +842,5 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [`tryMap` left a buffer in the next record's row](trymap-leaves-a-buffer-in-the-next-record.md)
 - [`tryMap` publishes a fault of the installation](trymap-publishes-a-missing-library.md)
 - [`verify --spark` ended the leader's run](verify-with-spark-ends-the-leaders-run.md)
+- [`verify` filled a scratch disk that every run had fitted](verify-fills-a-scratch-disk-that-every-run-fitted.md)
 - [`verify` on a store was overtaken by clean-up](verify-on-a-store-is-overtaken-by-clean-up.md)

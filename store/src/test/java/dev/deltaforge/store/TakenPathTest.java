@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import java.lang.reflect.InvocationTargetException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,7 +20,8 @@ class TakenPathTest {
     FolderStorage sleeping =
         Intercepted.storage(
             (proxy, method, arguments) -> {
-              Object result = method.invoke(target, arguments);
+              Object result;
+try { result = method.invoke(target, arguments); } catch (InvocationTargetException e) { throw e.getCause(); }
               if (method.getName().equals("move") && arguments[1].equals(".next-logs")) {
                 try (Store opened = Store.open(target)) {
                   opened.succession().stopFollowing();
@@ -33,7 +35,7 @@ class TakenPathTest {
       backup.restoreTo(target, backup, copy -> {});
 
       assertThatThrownBy(() -> backup.restoreTo(sleeping, backup, copy -> {}))
-          .rootCause()
+          
           .hasMessageContaining("has overtaken this one");
     }
     try (Store opened = Store.open(target)) {
