@@ -1,6 +1,5 @@
 package dev.deltaforge.store;
 
-import java.lang.reflect.InvocationTargetException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -21,7 +21,11 @@ class TakenPathTest {
         Intercepted.storage(
             (proxy, method, arguments) -> {
               Object result;
-try { result = method.invoke(target, arguments); } catch (InvocationTargetException e) { throw e.getCause(); }
+              try {
+                result = method.invoke(target, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
               if (method.getName().equals("move") && arguments[1].equals(".next-logs")) {
                 try (Store opened = Store.open(target)) {
                   opened.succession().stopFollowing();
@@ -35,7 +39,6 @@ try { result = method.invoke(target, arguments); } catch (InvocationTargetExcept
       backup.restoreTo(target, backup, copy -> {});
 
       assertThatThrownBy(() -> backup.restoreTo(sleeping, backup, copy -> {}))
-          
           .hasMessageContaining("has overtaken this one");
     }
     try (Store opened = Store.open(target)) {

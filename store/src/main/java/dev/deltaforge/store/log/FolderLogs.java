@@ -55,8 +55,7 @@ record FolderLogs(FolderStorage storage) implements LogStore {
     storage.markAsOriginal(home);
     String permit = home + PERMIT;
     moveInto(permit, SUCCESSOR);
-    if (!storage.move(home, SUCCESSOR)
-        || !moveInto(permit, Folders.LOGS)) {
+    if (!storage.move(home, SUCCESSOR) || !moveInto(permit, Folders.LOGS)) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           "Another `restore` has overtaken this one, which leaves %s as it is."
