@@ -26,7 +26,7 @@ It is when the bytes after the last checkpoint exceed those before it. A draft t
 
 Slices need state between them, which all workers can read. A draft would be swept by the next version, so the state lies on a branch that is never published, and has no checkpoints.
 A run in one piece is the better check, since it retracts nothing and writes nothing. So only the scratch disks make `verify` take slices, and `run-bytes-per-core` does not.
-A store that is read-only, full or in an earlier format is verified in one piece.
+A store that is read-only or in an earlier format is verified in one piece. So is one whose slices would take over half of its free room, which batches need.
 
 ## Still open: poison records in a sliced build
 

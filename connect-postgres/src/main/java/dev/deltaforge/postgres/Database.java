@@ -25,6 +25,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.copy.CopyOut;
+import org.postgresql.jdbc.AutoSave;
 
 /** One session, whose failures are {@link DeltaForgeException}s. */
 final class Database implements AutoCloseable {
@@ -55,7 +56,16 @@ final class Database implements AutoCloseable {
   }
 
   private void connect() {
-    connection = call(() -> new Driver().connect(spec.url(), settings));
+    connection =
+        call(
+            () -> {
+              Connection opened = new Driver().connect(spec.url(), settings);
+              // A savepoint of the driver's after a truncation would forbid COPY FREEZE.
+              if (opened instanceof PGConnection postgres) {
+                postgres.setAutosave(AutoSave.NEVER);
+              }
+              return opened;
+            });
   }
 
   /** A server or a proxy may end a session that is idle. */

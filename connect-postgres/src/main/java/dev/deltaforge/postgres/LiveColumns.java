@@ -164,7 +164,11 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
               UNION ALL SELECT c.tableoid, c.oid FROM pg_index JOIN pg_class c ON c.oid = indexrelid
               WHERE indrelid = attrelid AND indisvalid AND NOT indisclustered AND NOT indisreplident
                 AND reltablespace = 0 AND obj_description(c.oid, 'pg_class') IS NULL)))""";
+    // Old rows that are exempt from a constraint could not be put back.
+    String exempts =
+        "SELECT 1 FROM pg_constraint WHERE conrelid = to_regclass(?) AND NOT convalidated AND conname <> ?";
     return !database.hasForeignKeyTo(live)
+        && database.run(exempts, live, PostgresSink.STAMP).isEmpty()
         && misplaced.stream()
             .allMatch(it -> database.run(isHeld, live, it.name(), PostgresSink.STAMP).isEmpty());
   }

@@ -43,8 +43,10 @@ public record Rerun(Run run, State state) {
   }
 
   private State inSlicesOf(long sliceBytes) {
+    long roomForBatches = freeBytes() / 2;
     Branch branch;
     try {
+      requireRoom(roomForBatches + state.bytes());
       branch = run.store().scratchBranch();
     } catch (DeltaForgeException e) {
       return withoutWriting(e);
@@ -52,13 +54,17 @@ public record Rerun(Run run, State state) {
     try (branch) {
       Draft draft = branch.draft(branch.base());
       return inSlicesOf(
-          sliceBytes, new Destination(draft.inputFolder(), draft.stateFolder()), branch);
+          sliceBytes,
+          new Destination(draft.inputFolder(), draft.stateFolder()),
+          branch,
+          roomForBatches);
     } catch (DiskFullException e) {
       return withoutWriting(e);
     }
   }
 
-  private State inSlicesOf(long sliceBytes, Destination destination, Branch branch) {
+  private State inSlicesOf(
+      long sliceBytes, Destination destination, Branch branch, long roomForBatches) {
     long bytes = CostModel.inputBytesIn(state);
     int count = Math.toIntExact(bytes / sliceBytes + 1);
     List<String> small = SmallInputs.in(state, run.job(), count, sliceBytes);
@@ -66,6 +72,7 @@ public record Rerun(Run run, State state) {
     int length = 1;
     for (int next = 0; next < count; ) {
       var share = new MapShare(next, next + length, count, bytes / count + 1, small);
+      requireRoom(roomForBatches + state.bytes() / count * length);
       try {
         reached = adding(share, reached, destination);
         next = share.until();
@@ -87,6 +94,16 @@ public record Rerun(Run run, State state) {
     return run.compute(reached, pending, share.from() == 0 ? FULL : SlicedRun.LATER, destination)
         .withOverdueCompactions(run.compactor(), reached, destination)
         .state();
+  }
+
+  private void requireRoom(long bytes) {
+    if (freeBytes() < bytes) {
+      throw new DiskFullException("They may take only half of the store's free room.", null);
+    }
+  }
+
+  private long freeBytes() {
+    return run.store().storage().freeBytes().orElse(Long.MAX_VALUE);
   }
 
   /** The store may be read-only or full, and the work may fit after all. */

@@ -13,6 +13,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -297,6 +298,36 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
 
     assertThat(server.sql("SELECT note FROM %sbooks WHERE id = 'a'".formatted(name)))
         .containsExactly("later");
+  }
+
+  @Test
+  void aRewriteWorksThoughTheUrlAsksForSavepoints() throws Exception {
+    String url = server.url(gate.port()) + "&autosave=always";
+    library.service.addConnector(
+        new ConnectorSpec(
+            ConnectorSpec.Kind.SINK, name, url, List.of(), Map.of(), Map.of("prefix", name)),
+        null);
+    library.publish("a", "1");
+    sync(false);
+
+    deployNumbered("id");
+
+    syncAndCompare();
+  }
+
+  @Test
+  void aNewFieldIsNotStoppedByAConstraintFromWhichOldRowsAreExempt() throws Exception {
+    add();
+    library.publish("old", "red");
+    sync(false);
+    server.sql("ALTER TABLE %sbooks ADD CHECK (id <> 'old') NOT VALID".formatted(name));
+    library.publish("old", null);
+
+    deploySized("id");
+    sync(false);
+
+    assertThat(server.sql("SELECT id FROM %sbooks WHERE size > 0".formatted(name)))
+        .containsExactly("new");
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -144,6 +146,29 @@ class SliceSizesTest {
     assertThat(driver.engine().verify(driver.job(), 1).ok()).isTrue();
 
     assertThat(seemsToBuild).containsExactly(false);
+  }
+
+  @Test
+  void verifyTakesNoSlicesThatWouldLeaveBatchesLittleRoom() {
+    start(totals(), folder);
+    driver.submit("items", items(ITEMS));
+    driver.run();
+    scratchRows = ITEMS / 2;
+    Storage disk = new LocalStorage(folder.resolve("store"));
+    OptionalLong free = OptionalLong.of(store.state(1).bytes());
+    Storage tight =
+        (Storage)
+            Proxy.newProxyInstance(
+                Storage.class.getClassLoader(),
+                new Class<?>[] {Storage.class},
+                (proxy, method, arguments) ->
+                    method.getName().equals("freeBytes") ? free : method.invoke(disk, arguments));
+
+    try (Store same = Store.open(tight);
+        Runner runner = new Faulty(new ThreadRunner(same.storage(), 1))) {
+      assertThatThrownBy(() -> Lifecycle.engine(same, runner).verify(driver.job(), 1))
+          .hasMessageContaining("No space left");
+    }
   }
 
   @Test
