@@ -59,6 +59,20 @@ class MistakesTest {
   }
 
   @Test
+  void aHostThatIsListedTwiceIsNoSpare() {
+    Path conf = folder.resolve("twice");
+
+    run("cluster", "new", conf, "--control=c[1-3]", "--workers=w[1-2],w[2-3]")
+        .failed(2, "at least 4 workers");
+    run("cluster", "new", conf, "--control=c1,c[1-2]", "--workers=w[1-4]")
+        .failed(2, "c1 is listed twice");
+
+    assertThat(conf).doesNotExist();
+    run("cluster", "new", conf, "--control=c[1-3]", "--workers=w[1-4],w4");
+    assertThat(conf.resolve("cluster.toml")).exists();
+  }
+
+  @Test
   void aClusterThatTheLossOfOneWorkerWouldStopIsNotDescribed() {
     Path conf = folder.resolve("conf");
 

@@ -16,6 +16,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /** Puts a cluster's description and its secret into a folder. */
@@ -38,24 +41,49 @@ public final class Descriptions {
    * Refuses a cluster that the loss of one machine would stop. One that is all on this machine is
    * for trials, and no description could make it survive that.
    */
-  public static void requireSpareDataNode(Description description) {
-    Optional<String> lack = lackOfSpareDataNode(description);
-    if (lack.isPresent() && !new Topology(description).isOnLoopback()) {
+  public static void requireSpareMachines(Description description) {
+    Topology topology = new Topology(description);
+    Optional<String> lack = lackOfSpareDataNode(description).or(() -> sharedControlHost(topology));
+    if (lack.isPresent() && !topology.isOnLoopback()) {
       throw new DeltaForgeException(ErrorCode.BAD_USAGE, lack.get() + " Nothing was written.");
     }
   }
 
+  private static Optional<String> sharedControlHost(Topology topology) {
+    return Stream.of(Role.ZOOKEEPER, Role.JOURNAL, Role.NAMENODE, Role.MASTER)
+        .flatMap(role -> onRepeatedHosts(topology, role).stream())
+        .findFirst()
+        .map(
+            daemon ->
+                "%s is listed twice for '%s', so its loss could stop the cluster. List it once."
+                    .formatted(daemon.host(), daemon.role()));
+  }
+
+  /**
+   * Returns those that share a host with an earlier one, unless the cluster has just one machine.
+   */
+  private static List<Daemon> onRepeatedHosts(Topology topology, Role role) {
+    if (topology.isOnLoopback()
+        || topology.all().stream().map(Daemon::host).distinct().count() == 1) {
+      return List.of();
+    }
+    Set<String> hosts = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    return topology.of(role).stream().filter(daemon -> !hosts.add(daemon.host())).toList();
+  }
+
   private static Optional<String> lackOfSpareDataNode(Description description) {
-    int dataNodes = new Topology(description).of(Role.DATANODE).size();
+    Topology topology = new Topology(description);
+    int machines =
+        topology.of(Role.DATANODE).size() - onRepeatedHosts(topology, Role.DATANODE).size();
     boolean needsFewer = description.settings().getOrDefault("dfs.replication", "").matches("[12]");
-    if (dataNodes != Topology.REPLICAS || needsFewer) {
+    if (!topology.hasHdfs() || machines > Topology.REPLICAS || needsFewer) {
       return Optional.empty();
     }
     return Optional.of(
         """
-        Every write needs %d DataNodes, and this cluster has no more, so it accepts nothing while \
-        one is away. Give it at least %d workers."""
-            .formatted(dataNodes, dataNodes + 1));
+        Every write needs %d DataNodes, and only %d workers have one, so the cluster cannot spare \
+        any. Give it at least %d workers, each listed once."""
+            .formatted(Topology.REPLICAS, machines, Topology.REPLICAS + 1));
   }
 
   /** Names the hosts of the NameNodes, which would otherwise move if a control machine is added. */

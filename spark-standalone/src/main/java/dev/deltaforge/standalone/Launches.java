@@ -1,10 +1,13 @@
 package dev.deltaforge.standalone;
 
+import dev.deltaforge.errors.NoRoom;
+import dev.deltaforge.store.io.DiskProbe;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -34,27 +37,30 @@ final class Launches {
 
   /** Notes a launch, and returns how long it must wait. Only one that follows many others must. */
   Duration admit() {
-    hasLackedAFolder = !takesAFolder();
+    probe(any -> true);
     long now = nanoTime.getAsLong();
     long owedNanos = Math.max(0, paidUntilNanos - now) + pauseNanos;
     paidUntilNanos = now + owedNanos;
     return Duration.ofNanos(Math.max(0, owedNanos - burstNanos));
   }
 
-  /** Returns false from a launch for which the disk took no folder, until the disk takes one. */
+  /**
+   * Returns false while the disk takes no folder. A full disk counts only once a launch has met it,
+   * since the executors that run may yet make room.
+   */
   boolean arePossible() {
-    hasLackedAFolder = hasLackedAFolder && !takesAFolder();
+    probe(refusal -> hasLackedAFolder || !NoRoom.explains(refusal));
     return !hasLackedAFolder;
   }
 
-  private boolean takesAFolder() {
+  private void probe(Predicate<IOException> counts) {
     try {
-      Files.delete(Files.createTempDirectory(Files.createDirectories(folder), "probe"));
-      return true;
+      DiskProbe.writeIn(Files.createDirectories(folder));
+      hasLackedAFolder = false;
     } catch (IOException e) {
       LoggerFactory.getLogger(Launches.class)
           .warn("No executor can start until {} takes a new folder: {}", folder, e.toString());
-      return false;
+      hasLackedAFolder = counts.test(e);
     }
   }
 }

@@ -30,11 +30,27 @@ class LaunchesTest {
   }
 
   @Test
+  void aDiskThatFailsWhileNoExecutorStartsIsNoticed() throws IOException {
+    Path executors = folder.resolve("executors");
+    Launches launches = new Launches(executors, 4, () -> 0);
+    var unused = launches.admit();
+
+    Files.delete(executors);
+    Files.createFile(executors);
+    assertThat(launches.arePossible()).isFalse();
+
+    Files.delete(executors);
+    assertThat(launches.arePossible()).isTrue();
+  }
+
+  @Test
   void aWorkerIsUnfitFromALaunchWithoutAFolderUntilItsDiskWorks() throws IOException {
-    Path blocked = Files.createFile(folder.resolve("executors"));
+    Path blocked = folder.resolve("executors");
     Launches launches = new Launches(blocked, 4, () -> 0);
     assertThat(launches.arePossible()).isTrue();
 
+    Files.deleteIfExists(blocked);
+    Files.createFile(blocked);
     var unused = launches.admit();
     assertThat(launches.arePossible()).isFalse();
 

@@ -188,6 +188,9 @@ public final class RowCopier {
       return copyCollection(collection, type, isFlat, depth);
     } else if (value instanceof Map<?, ?> map) {
       return copyMap(map, type, isFlat, depth);
+    } else if (isForHolding && value.getClass().isArray() && Array.getLength(value) == 0) {
+      // It cannot change, and a later step may know it by its identity.
+      return value;
     }
     mutableCopies++;
     if (value instanceof BitSet bits) {

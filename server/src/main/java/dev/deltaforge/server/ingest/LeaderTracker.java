@@ -1,10 +1,14 @@
 package dev.deltaforge.server.ingest;
 
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.NoRoom;
 import dev.deltaforge.server.peer.Calls;
 import dev.deltaforge.server.peer.Peers;
 import dev.deltaforge.server.peer.Roster;
 import dev.deltaforge.store.io.Daemons;
+import dev.deltaforge.store.io.DiskProbe;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,9 +97,22 @@ final class LeaderTracker implements AutoCloseable {
     }
   }
 
-  /** Returns the problem, if no server answers as the leader. */
+  /** Uploads need the temporary folder. One that is only full has room again when they end. */
+  private static Optional<String> diskFailure() {
+    try {
+      DiskProbe.writeIn(Path.of(System.getProperty("java.io.tmpdir")));
+      return Optional.empty();
+    } catch (IOException e) {
+      return NoRoom.explains(e)
+          ? Optional.empty()
+          : Optional.of("Its temporary folder has failed: " + e);
+    }
+  }
+
+  /** Returns the problem, if no server answers as the leader, or this can take no uploads. */
   private Optional<String> report() {
     String problem = "The servers have elected none.";
+    Optional<String> diskFailure = diskFailure();
     boolean rejected = false;
     List<String> toAsk = new ArrayList<>(servers);
     for (int i = 0; i < toAsk.size(); i++) {
@@ -103,7 +120,11 @@ final class LeaderTracker implements AutoCloseable {
       try {
         Roster.Reply reply =
             calls.ask(
-                url, Roster.TOPIC, roster.report(ownUrl, false), Roster.Reply.class, () -> true);
+                url,
+                Roster.TOPIC,
+                roster.report(ownUrl, diskFailure.isPresent()),
+                Roster.Reply.class,
+                () -> true);
         if (reply.leads()) {
           isOutdated = ownUrl != null && !reply.generation().equals(roster.generation());
           if (isOutdated) {
@@ -111,9 +132,10 @@ final class LeaderTracker implements AutoCloseable {
             break;
           }
           roster.follow(reply);
+          isRejected = false;
           servers = Stream.concat(Stream.of(url), servers.stream()).distinct().toList();
-          isListed = true;
-          return Optional.empty();
+          isListed = diskFailure.isEmpty();
+          return diskFailure;
         }
         // A server may have been added since this process started.
         if (reply.otherLeader() != null && !toAsk.contains(reply.otherLeader())) {

@@ -387,6 +387,50 @@ class SharedRowsTest {
   }
 
   @Test
+  void anEmptyArrayInATriedResultKeepsItsIdentity() {
+    record Body(byte[] bytes, List<byte[]> refilled) {}
+    byte[] missing = new byte[0];
+    BiConsumer<Text, Consumer<Body>> mark =
+        (text, out) -> {
+          List<byte[]> refilled = new ArrayList<>(List.of(new byte[0]));
+          out.accept(new Body(missing, refilled));
+          refilled.set(0, missing);
+          out.accept(new Body(missing, refilled));
+          out.accept(new Body(new byte[0], refilled));
+        };
+    Function<Body, String> show =
+        body -> (body.bytes() == missing) + " " + (body.refilled().get(0) == missing);
+
+    assertThat(tried(Body.class, mark, show))
+        .containsExactlyInAnyOrder("true false", "true true", "false true");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a constant that could change is copied, as a buffer must be",
+      withExceptions = AssertionError.class)
+  void aConstantInATriedResultKeepsItsIdentity() {
+    byte[] missing = {-1};
+
+    assertThat(tried(byte[].class, (text, out) -> out.accept(missing), it -> "" + (it == missing)))
+        .containsExactly("true");
+  }
+
+  @Test
+  void aLaterStepMaySpoilABufferThatATriedFunctionFillsAlikeForEachResult() {
+    byte[] scratch = new byte[1];
+    BiConsumer<Text, Consumer<byte[]>> fill =
+        (text, out) -> {
+          for (int i = 0; i < 2; i++) {
+            scratch[0] = 7;
+            out.accept(scratch);
+          }
+        };
+
+    assertThat(tried(byte[].class, fill, bytes -> "" + bytes[0]++)).containsOnly("7");
+  }
+
+  @Test
   void orTheListBehindAReadOnlyView() {
     BiConsumer<Text, Consumer<Text>> grow =
         (text, out) -> {

@@ -39,7 +39,7 @@ final class NewCommand extends FolderCommand {
     Description hosts =
         Description.ofHosts(firstPort, Map.of("control", control, "worker", workers));
     Description description = Descriptions.withFixedNameNodes(hosts.with(options.description()));
-    Descriptions.requireSpareDataNode(description);
+    Descriptions.requireSpareMachines(description);
     Path file = Descriptions.create(folder, description);
     Path secret = Secret.beside(file);
     return report(

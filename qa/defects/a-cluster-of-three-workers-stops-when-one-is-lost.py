@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""Every write needs three DataNodes, so a cluster of three workers accepts nothing while one is away.
+One that exists, or is all on loopback, is started with only a warning. The control has four workers."""
+import os
+import time
+from common import WORK, broken, df, verdict
+from machines import CONTROL, OPTIONS, WORKERS, healthy, http, say, start, status, stop
+
+
+def works_without_one(name):
+    os.mkdir(f"{WORK}/{name}")
+    os.chdir(f"{WORK}/{name}")
+    df("cluster", "new", "conf", "--control", ",".join(CONTROL), "--workers", ",".join(WORKERS), "--every", "off",
+       "--serve-option=--standby=false", *OPTIONS)
+    start()
+    healthy() or broken("the cluster did not start")
+    server = status()["servers"][0]
+
+    def publishes(batch):
+        answer = http("PUT", f"{server}/v1/inputs/crawl/batches/{batch}",
+                      b'{"url":"https://a.com/%s","html":"a"}\n' % batch.encode(), 30)
+        return http("POST", f"{server}/v1/runs", timeout=60) if answer[0] == 200 else answer
+
+    publishes("first")[0] == 200 or broken("no first version")
+    stop(WORKERS[-1:])
+    end = time.time() + 75  # HDFS gives a DataNode up after a minute.
+    while (answer := publishes("second"))[0] != 200 and time.time() < end:
+        time.sleep(2)
+    say(name, answer[0], "" if answer[0] == 200 else answer[1])
+    stop()
+    return answer[0] == 200
+
+
+WORKERS.append("127.0.1.4")
+works_without_one("four") or broken("the control")
+WORKERS.pop()
+held = works_without_one("three")
+verdict(not held, "two of three workers went on" if held else "with one of three workers away, nothing was accepted or published")
