@@ -35,4 +35,5 @@ WORKERS.append("127.0.1.4")
 works_without_one("four") or broken("the control")
 WORKERS.pop()
 held = works_without_one("three")
-verdict(not held, "two of three workers went on" if held else "with one of three workers away, nothing was accepted or published")
+verdict(not held, "two of three workers went on" if held
+        else "with one of three workers away, nothing was accepted or published")

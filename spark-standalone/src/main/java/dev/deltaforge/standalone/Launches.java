@@ -1,14 +1,9 @@
 package dev.deltaforge.standalone;
 
-import dev.deltaforge.errors.NoRoom;
-import dev.deltaforge.store.io.DiskProbe;
-import java.io.IOException;
-import java.nio.file.Files;
+import dev.deltaforge.spark.worker.DiskState;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
-import org.slf4j.LoggerFactory;
 
 /**
  * Says when a worker may start an executor, and whether it can. Confined to one thread at a time.
@@ -37,7 +32,7 @@ final class Launches {
 
   /** Notes a launch, and returns how long it must wait. Only one that follows many others must. */
   Duration admit() {
-    probe(any -> true);
+    hasLackedAFolder = DiskState.of(folder) != DiskState.WORKING;
     long now = nanoTime.getAsLong();
     long owedNanos = Math.max(0, paidUntilNanos - now) + pauseNanos;
     paidUntilNanos = now + owedNanos;
@@ -49,18 +44,8 @@ final class Launches {
    * since the executors that run may yet make room.
    */
   boolean arePossible() {
-    probe(refusal -> hasLackedAFolder || !NoRoom.explains(refusal));
+    DiskState disk = DiskState.of(folder);
+    hasLackedAFolder = disk == DiskState.FAILED || (disk == DiskState.FULL && hasLackedAFolder);
     return !hasLackedAFolder;
-  }
-
-  private void probe(Predicate<IOException> counts) {
-    try {
-      DiskProbe.writeIn(Files.createDirectories(folder));
-      hasLackedAFolder = false;
-    } catch (IOException e) {
-      LoggerFactory.getLogger(Launches.class)
-          .warn("No executor can start until {} takes a new folder: {}", folder, e.toString());
-      hasLackedAFolder = counts.test(e);
-    }
   }
 }
