@@ -96,7 +96,9 @@ public enum Library implements Code {
       unused ->
           Files.probeContentType(Path.of("a.html")).equals("text/html")
               && Files.probeContentType(Path.of("a.deb"))
-                  .equals("application/vnd.debian.binary-package")),
+                  .equals("application/vnd.debian.binary-package")
+              // From the machine's own table, the JDK would give this in lower case.
+              && Files.probeContentType(Path.of("a.a2l")).equals("application/A2L")),
   IMAGES(
       unused ->
           ImageIO.write(

@@ -28,9 +28,10 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     return new PostgresServer(home);
   }
 
+  /** By then the rows are staged, and the step's transaction has locked the checkpoint. */
   @Override
   int messagesUntilRowsAreSent() {
-    return 30;
+    return 39;
   }
 
   /** Each book has one word, so both tables are of one version only if they have the same words. */
