@@ -3,7 +3,6 @@ package dev.deltaforge.cli;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.restore.Restore;
-import dev.deltaforge.store.RestoreFence;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.io.FileStatus;
@@ -60,15 +59,11 @@ public final class LeftBehind {
               .succession()
               .followed()
               .filter(it -> it.location().equals(oldLocation) || isAt(it.identity(), oldLocation))
-              .map(
-                  it ->
-                      restored
-                          .succession()
-                          .succeedFenced(it.identity(), new RestoreFence(restored)))
+              .map(it -> restored.succession().succeedFenced(it.identity()))
               .orElse(true);
       if (!isDone) {
         LOG.error(
-            "{} lacks nothing, but a restore to it has not ended. If that was killed, restore with --no-catch-up.",
+            "{} lacks no batch, but a restore to it has not ended. If that has failed or was killed, repeat it.",
             restoredLocation);
       }
       return isDone;

@@ -5,6 +5,7 @@ import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.lifecycle.restore.Restore;
 import dev.deltaforge.lifecycle.restore.Takeover;
 import dev.deltaforge.store.Store;
@@ -123,6 +124,92 @@ class TakeoverTest {
     LeftBehind.takeOver(shop.restored.toString(), shop.old.toString());
 
     assertThatThrownBy(() -> replaceLogs(() -> {})).hasMessageContaining("has begun to serve");
+  }
+
+  @Test
+  void aRepeatThatBeganBeforeARehearsalReplacesNoLogs() {
+    shop.catchUp().succeeded();
+    shop.rehearse();
+
+    assertThatThrownBy(() -> replaceLogs(() -> {})).hasMessageContaining("nothing was copied");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoreThatWasOpenedKeepsItsLogsAndStaysOpen(boolean isBehind) {
+    shop.catchUp().succeeded();
+    shop.rehearse();
+    if (isBehind) {
+      submit(shop.old, "late").succeeded();
+    }
+
+    try (Store served = Store.open(new LocalStorage(shop.restored))) {
+      shop.catchUp().succeeded();
+      served.identityGuard().check();
+    }
+    submit(shop.restored, "own").succeeded();
+    assertThat(run("batches", shop.restored).out().contains("late")).isEqualTo(isBehind);
+  }
+
+  @Test
+  void aStoreThatIsOpenedWhileARepeatCopiesKeepsItsLogsAndStaysOpen() {
+    shop.catchUp().succeeded();
+    var hasOpened = new AtomicBoolean();
+    Runnable open =
+        () -> {
+          if (restoredHas(".new-") && !hasOpened.getAndSet(true)) {
+            shop.rehearse();
+          }
+        };
+
+    try (Store served = Store.open(new LocalStorage(shop.restored))) {
+      assertThatThrownBy(() -> catchUpWith(open)).isInstanceOf(DeltaForgeException.class);
+      served.identityGuard().check();
+    }
+    submit(shop.restored, "own").succeeded();
+  }
+
+  @Test
+  void theLauncherWaitsForAReplayThatWasKilledAfterItsLastBatch() throws IOException {
+    shop = new Shop(folder.resolve("moving"));
+    json("backup", shop.old, shop.backup, "--partitions=3");
+    shop.catchUp().succeeded();
+    json("source", "add", shop.old, "files", "--from", shop.batches);
+    submit(shop.old, "late").succeeded();
+    Runnable kill =
+        () -> {
+          if (run("batches", shop.restored).out().contains("late")) {
+            throw new IllegalStateException("killed");
+          }
+        };
+    assertThatThrownBy(() -> catchUpWith(kill)).hasMessageContaining("killed");
+
+    assertThat(LeftBehind.takeOver(shop.restored.toString(), shop.old.toString())).isFalse();
+    shop.catchUp().succeeded();
+    assertThat(LeftBehind.takeOver(shop.restored.toString(), shop.old.toString())).isTrue();
+    assertThat(run("source", "list", shop.restored).out()).contains("files");
+  }
+
+  private boolean restoredHas(String prefix) {
+    return new LocalStorage(shop.restored).list("").stream().anyMatch(it -> it.startsWith(prefix));
+  }
+
+  private void catchUpWith(Runnable beforeEachCallToOld) {
+    var disk = new LocalStorage(shop.old);
+    InvocationHandler acting =
+        (proxy, method, arguments) -> {
+          beforeEachCallToOld.run();
+          try {
+            return method.invoke(disk, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    try (Store old = Store.open(Intercepted.storage(acting));
+        Store backup = Store.open(new LocalStorage(shop.backup))) {
+      var options = new Restore.Options(id -> Optional.empty(), Set.of());
+      new Restore(backup, shop.restored.toString()).catchUpFrom(old, options);
+    }
   }
 
   private void replaceLogs(Runnable justBefore) {

@@ -26,17 +26,49 @@ public record RestoreFence(Store restored) {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreFence.class);
   private static final String CLEANED = "cleaned";
   private static final String KEPT = "kept-";
+  private static final String OPENED = Folders.LOGS + "/" + KEPT + "open";
+  private static final String CATCHING_UP = "catching-up-";
+
+  /** Returns false once a restore can only add to these logs. */
+  public boolean mayReplaceLogs() {
+    return !hasMarker(KEPT) && !mayDelete();
+  }
 
   /** Returns whether a clean-up's deletes may yet arrive, and take files that are copied now. */
-  public boolean mayDelete() {
+  private boolean mayDelete() {
     return hasMarker(CLEANED);
   }
 
-  /** Keeps every later restore from replacing these logs, or returns false if one has begun to. */
+  /**
+   * Call this before a catch-up changes the store. Returns the markers to delete once it has done
+   * all: its own, and those of earlier tries.
+   */
+  public List<String> beginCatchUp() {
+    return addMarker(CATCHING_UP);
+  }
+
+  /** Returns whether the store has ever been allowed to take batches of its own. */
+  public boolean wasOpened() {
+    return restored.storage().confirm(() -> restored.storage().size(OPENED)).isPresent();
+  }
+
+  /** Keeps every later restore from replacing these logs, and gives up unfinished catch-ups. */
+  void open() {
+    if (!wasOpened()) {
+      restored.storage().putIfAbsent(OPENED, new byte[0]);
+    }
+    restored.storage().delete(markers(CATCHING_UP));
+  }
+
+  /** Keeps every later restore from replacing these logs, or returns false if one has not ended. */
   boolean keepLogs() {
+    // A waiting launcher asks again and again, and its marker would fail the restore.
+    if (isUnfinished()) {
+      return false;
+    }
     String marker = Folders.LOGS + "/" + KEPT + UUID.randomUUID();
     restored.storage().putIfAbsent(marker, new byte[0]);
-    if (restored.storage().confirm(this::isRaised)) {
+    if (restored.storage().confirm(this::isUnfinished)) {
       restored.storage().delete(List.of(marker));
       return false;
     }
@@ -52,14 +84,11 @@ public record RestoreFence(Store restored) {
    * Returns the markers of this try and of those that it takes over from, but of no later one.
    */
   List<String> raise() {
-    List<String> markers = new ArrayList<>(markers());
-    String own = fence() + "-" + UUID.randomUUID();
-    markers.add(own);
-    restored.storage().putIfAbsent(own, new byte[0]);
+    List<String> markers = addMarker(fence() + "-");
     if (restored.storage().confirm(() -> hasMarker(KEPT))) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
-          "A cluster has begun to serve %s, so nothing was copied."
+          "%s was opened for batches, or a cluster has begun to serve it, so nothing was copied."
               .formatted(restored.storage().location()));
     }
     if (restored.storage().confirm(this::mayDelete)) {
@@ -98,11 +127,22 @@ public record RestoreFence(Store restored) {
   }
 
   private boolean isRaised() {
-    return !markers().isEmpty();
+    return !markers(fence()).isEmpty();
   }
 
-  private List<String> markers() {
-    String prefix = fence();
+  private boolean isUnfinished() {
+    return isRaised() || !markers(CATCHING_UP).isEmpty();
+  }
+
+  private List<String> addMarker(String prefix) {
+    List<String> markers = new ArrayList<>(markers(prefix));
+    String own = prefix + UUID.randomUUID();
+    markers.add(own);
+    restored.storage().putIfAbsent(own, new byte[0]);
+    return markers;
+  }
+
+  private List<String> markers(String prefix) {
     return restored.storage().list("").stream().filter(name -> name.startsWith(prefix)).toList();
   }
 

@@ -12,10 +12,12 @@ import java.util.Optional;
 public final class Succession {
   private final StoreIdentity identity;
   private final BatchLog batches;
+  private final RestoreFence restores;
 
-  Succession(StoreIdentity identity, BatchLog batches) {
+  Succession(StoreIdentity identity, BatchLog batches, RestoreFence restores) {
     this.identity = identity;
     this.batches = batches;
+    this.restores = restores;
   }
 
   /** Keeps this store from taking batches, except through this object, which replays the old. */
@@ -28,9 +30,9 @@ public final class Succession {
 
   /**
    * Opens this store for good, once the one that it follows is fenced, and so can take no seal.
-   * Returns false, and leaves it closed, if a restore has begun to replace its logs.
+   * Returns false, and leaves it closed, if a restore to it has not ended.
    */
-  public boolean succeedFenced(StoreIdentity old, RestoreFence restores) {
+  public boolean succeedFenced(StoreIdentity old) {
     if (!batches.gate().succeeds(old) && !restores.keepLogs()) {
       return false;
     }
@@ -48,8 +50,9 @@ public final class Succession {
     return batches.gate().followed();
   }
 
-  /** Lets this store take batches of its own. */
+  /** Lets this store take batches of its own. From then on, no restore replaces its logs. */
   public void stopFollowing() {
+    restores.open();
     batches.gate().stopFollowing();
   }
 

@@ -11,11 +11,13 @@ import dev.deltaforge.store.Limits;
 import dev.deltaforge.store.ReplayPin;
 import dev.deltaforge.store.RestoreFence;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.Succession;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.Registry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -97,40 +99,58 @@ public record Restore(Store backup, String location) {
   /** Restores the backup with all that {@code old} has accepted since, or says what is lacking. */
   public Method catchUpFrom(Store damaged, Options options) {
     Store old = damaged.withFilesFrom(backup, backedUp(Folders.JOBS, Folders.IDS), folder -> false);
-    Method method = copyOrReplay(old, damaged, options);
+    List<String> markers = new ArrayList<>();
+    Method method =
+        copyOrReplay(
+            old, damaged, options, it -> markers.addAll(new RestoreFence(it).beginCatchUp()));
     try (Store restored = Store.open(Storage.at(location))) {
-      restored.succession().follow(old);
+      if (restored.succession().followed().isPresent()) {
+        restored.succession().follow(old);
+      }
       restored.history().copyAnswersFrom(old);
       restored.storage().delete(List.of(NO_CATCH_UP));
+      if (new RestoreFence(restored).wasOpened()) {
+        restored.succession().stopFollowing();
+      }
+      restored.storage().delete(markers);
     }
     return method;
   }
 
-  private Method copyOrReplay(Store old, Store damaged, Options options) {
+  /** Calls {@code begin} with the restored store before its logs change. */
+  private Method copyOrReplay(Store old, Store damaged, Options options, Consumer<Store> begin) {
     checkFollowsBackup(old, options);
     // A copy would take the place of versions that readers may have seen, or write files again
     // whose deletes are on their way. A replay accepts no file that clean-up has given up.
-    boolean mayCopy =
-        ifRestored(it -> isUnused(it, old) && !new RestoreFence(it).mayDelete()).orElse(true);
+    boolean mayCopy = ifRestored(it -> mayReplaceLogs(it, old)).orElse(true);
     Optional<Store> whole =
         mayCopy && options.skipped().isEmpty() && old.partitions() == backup.partitions()
             ? repaired(damaged)
             : Optional.empty();
     // The check took long, so the restored store is looked at again.
     if (whole.isPresent() && ifRestored(restored -> isUnused(restored, old)).orElse(true)) {
-      copy(whole.get(), copy -> copy.succession().follow(old));
+      copy(whole.get(), begin.andThen(copy -> copy.succession().follow(old)));
       try (Store restored = Store.open(Storage.at(location))) {
         takeConnectors(restored.consumers().registry(), restored);
       }
       return Method.COPY;
     }
     try (ReplayPin unused = damaged.history().pinForReplay()) {
-      replay(old, options);
+      replay(old, options, begin);
     }
     return Method.REPLAY;
   }
 
-  private void replay(Store old, Options options) {
+  private boolean mayReplaceLogs(Store restored, Store old) {
+    boolean isUnused = isUnused(restored, old);
+    // An earlier release, or a killed command, may have opened it and left no record of that.
+    if (restored.succession().followed().isEmpty()) {
+      restored.succession().stopFollowing();
+    }
+    return isUnused && new RestoreFence(restored).mayReplaceLogs();
+  }
+
+  private void replay(Store old, Options options, Consumer<Store> begin) {
     Jobs.checkJars(old);
     // Read before the batches, so that the plan has all that this version reflects.
     Published published = Published.by(old);
@@ -138,12 +158,20 @@ public record Restore(Store backup, String location) {
     Optional<List<ReplayPlan.Step>> resumed = ifRestored(plan::remainingFor);
     List<ReplayPlan.Step> steps = resumed.orElseGet(() -> plan.remainingFor(backup));
     if (resumed.isEmpty()) {
-      copy(backup, copy -> copy.succession().follow(old));
+      copy(backup, begin.andThen(copy -> copy.succession().follow(old)));
     }
     // These batches were acknowledged, so none may be turned away.
     Limits limits = Limits.ofThisProcess().withBacklog(Long.MAX_VALUE);
     try (Store restored = Store.open(Storage.at(location), limits)) {
-      restored.succession().follow(old);
+      begin.accept(restored);
+      Succession succession = restored.succession();
+      if (succession.succeedsFenced(old)) {
+        throw refusal("A cluster has begun to serve %s.".formatted(location));
+      }
+      // A store that was opened is closed only while it is given older batches.
+      if (!steps.isEmpty() || succession.followed().isPresent()) {
+        succession.follow(old);
+      }
       if (!steps.isEmpty()) {
         restored.sources().beginReplayOf(old);
       }
@@ -339,6 +367,12 @@ public record Restore(Store backup, String location) {
                       .formatted(location));
             }
             beforeInstall.accept(copy);
+            if (new RestoreFence(copy).wasOpened()) {
+              copy.succession().stopFollowing();
+              throw refusal(
+                  "%s was opened for batches during the restore. Repeat the command."
+                      .formatted(location));
+            }
           });
     }
   }
