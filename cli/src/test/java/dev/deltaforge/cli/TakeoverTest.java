@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only one of a store and its copies accepts batches, and nothing takes one for the other. */
 class TakeoverTest {
@@ -187,6 +188,18 @@ class TakeoverTest {
     assertThat(LeftBehind.takeOver(shop.restored.toString(), shop.old.toString())).isFalse();
     shop.catchUp().succeeded();
     assertThat(LeftBehind.takeOver(shop.restored.toString(), shop.old.toString())).isTrue();
+    assertThat(run("source", "list", shop.restored).out()).contains("files");
+  }
+
+  @Test
+  @ExpectedToFail(value = "the launcher compares no connectors", withExceptions = AssertionError.class)
+  void aSourceThatWasAddedJustBeforeTheLaunchersTakeoverComesWithARepeat() {
+    shop.catchUp().succeeded();
+    json("source", "add", shop.old, "files", "--from", shop.batches);
+    LeftBehind.find(shop.restored.toString(), shop.old.toString(), lacking -> shop.catchUp());
+    LeftBehind.takeOver(shop.restored.toString(), shop.old.toString());
+    shop.catchUp().succeeded();
+
     assertThat(run("source", "list", shop.restored).out()).contains("files");
   }
 
