@@ -192,7 +192,9 @@ class TakeoverTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the launcher compares no connectors", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "the launcher compares no connectors",
+      withExceptions = AssertionError.class)
   void aSourceThatWasAddedJustBeforeTheLaunchersTakeoverComesWithARepeat() {
     shop.catchUp().succeeded();
     json("source", "add", shop.old, "files", "--from", shop.batches);
