@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -27,6 +28,20 @@ final class Folders {
       Files.readAllLines(file).forEach(line -> rows.add(Cli.parse(line)));
     }
     return rows;
+  }
+
+  /** Returns the files that are not empty, smallest first. The folder need not exist. */
+  static List<Path> bySize(Path folder) throws IOException {
+    return (Files.exists(folder) ? files(folder) : List.<Path>of()).stream()
+        .filter(file -> file.toFile().length() > 0)
+        .sorted(Comparator.<Path>comparingLong(file -> file.toFile().length()).thenComparing(file -> file))
+        .toList();
+  }
+
+  static void flipABit(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
   }
 
   /** Flips a bit in every sixteenth byte of every file. */

@@ -57,6 +57,11 @@ final class Jars {
     compile("Poison", jar, UnaryOperator.identity());
   }
 
+  /** Compiles the job {@code com.example.Catalog}, which its parameters change. */
+  static void catalog(Path jar) throws IOException {
+    compile("Catalog", jar, UnaryOperator.identity());
+  }
+
   /** Compiles the job {@code com.example.Hoard}, whose records fill the heap or halt the JVM. */
   static void hoard(Path jar) throws IOException {
     compile("Hoard", jar, UnaryOperator.identity());

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * one's table. The model says where a source must stop, and every other sync must succeed. Replay
  * one case with {@code -Dseed=N}. {@code RandomTopicIT} does the same for Kafka.
  */
+@Tag("seeded")
 class RandomSourcesTest extends SourceCase {
   private static final int STEPS = 25;
 
@@ -58,11 +60,7 @@ class RandomSourcesTest extends SourceCase {
   private Path next;
 
   static LongStream seeds() {
-    Long only = Long.getLong("seed");
-    return only != null
-        ? LongStream.of(only)
-        : LongStream.range(
-            0, Integer.getInteger("seeds", Boolean.getBoolean("allSeeds") ? 200 : 4));
+    return Seeds.of(4, 200);
   }
 
   @ParameterizedTest

@@ -18,7 +18,12 @@ record Shard(Suite suite, List<TestMethod> methods, int seconds) {
   /** Quick classes share a JVM for about this long, to pay for its start. */
   private static final int SHARED_SECONDS = 30;
 
-  /** Puts each method into exactly one shard, given the seconds of the slower classes. */
+  /** With all its seeds, a class tagged {@code seeded} runs in so many JVMs, each with a share. */
+  private static final int SEED_SHARES = 16;
+
+  private static final int SEED_SHARE_SECONDS = 300;
+
+  /** Puts each test into exactly one shard, given the seconds of the slower classes. */
   static List<Shard> divide(Suite suite, List<TestMethod> methods, Map<String, Integer> known) {
     List<Shard> shards = new ArrayList<>();
     List<TestMethod> shared = new ArrayList<>();
@@ -28,6 +33,13 @@ record Shard(Suite suite, List<TestMethod> methods, int seconds) {
             .collect(groupingBy(TestMethod::className, TreeMap::new, toList()))
             .values()) {
       int seconds = known.getOrDefault(ofClass.get(0).className(), suite.integration() ? 60 : 4);
+      if (ofClass.get(0).tags().contains("seeded") && suite.jvmOptions().contains("-DallSeeds=true")) {
+        for (int share = 0; share < SEED_SHARES; share++) {
+          Suite ofShare = suite.withOptions("-DseedShares=" + SEED_SHARES, "-DseedShare=" + share);
+          shards.add(new Shard(ofShare, ofClass, SEED_SHARE_SECONDS));
+        }
+        continue;
+      }
       if (suite.integration() || seconds >= SHARED_SECONDS) {
         shards.addAll(new Shard(suite, ofClass, seconds).slices());
         continue;

@@ -111,6 +111,11 @@ record Suite(
     }
   }
 
+  Suite withOptions(String... more) {
+    List<String> all = Stream.concat(jvmOptions.stream(), Stream.of(more)).toList();
+    return new Suite(module, integration, serial, all, group, excludedArtifacts);
+  }
+
   boolean includes(TestMethod method) {
     return method.className().endsWith("IT") == integration
         && (group.isEmpty() || method.tags().contains(group));

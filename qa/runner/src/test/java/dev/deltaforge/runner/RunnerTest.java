@@ -39,6 +39,19 @@ class RunnerTest {
   }
 
   @Test
+  void allSeedsAreDividedOverShards() {
+    List<TestMethod> methods = methods("RandomTest", 1, "seeded");
+
+    List<Shard> shards = Shard.divide(suite().withOptions("-DallSeeds=true"), methods, Map.of());
+
+    assertThat(shards).hasSize(16);
+    for (int i = 0; i < shards.size(); i++) {
+      assertThat(shards.get(i).suite().jvmOptions()).contains("-DseedShares=16", "-DseedShare=" + i);
+    }
+    assertThat(Shard.divide(suite(), methods, Map.of())).hasSize(1);
+  }
+
+  @Test
   void aMethodWithoutAResultFailsTheRun() throws Exception {
     List<TestMethod> methods = methods("ATest", 2);
     Result first = new Result(Result.Kind.PASSED, 0, methods.get(0).id());

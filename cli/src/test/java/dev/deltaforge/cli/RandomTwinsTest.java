@@ -1,0 +1,340 @@
+package dev.deltaforge.cli;
+
+import static dev.deltaforge.cli.Cli.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.cli.Twins.Pair;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Two stores get the same random commands, and one is again and again replaced by its restore: by
+ * copy, by replay or with other partitions. The twin is the oracle, so a new feature costs one more
+ * action here. Replay one case with {@code -Dseed=N}.
+ */
+@Tag("seeded")
+class RandomTwinsTest {
+  private static final int MOVES = 3;
+
+  private static Path jar;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
+  private final List<List<Object>> sent = new ArrayList<>();
+  private final List<String> docs = new ArrayList<>();
+
+  /** The source's files, newest first. */
+  private final Deque<Path> landed = new ArrayDeque<>();
+
+  /** The versions that both stores have. */
+  private final List<Pair<Long>> versions = new ArrayList<>();
+
+  private Random random;
+  private Twins twins;
+  private int step;
+
+  /** Whether a pending batch may be a rollback, or repeat a large record. */
+  private boolean mayDependOnAVersion;
+
+  @BeforeAll
+  static void compileTheJob(@TempDir Path jars) throws IOException {
+    jar = jars.resolve("catalog.jar");
+    Jars.catalog(jar);
+  }
+
+  static LongStream seeds() {
+    return Seeds.of(3, 200);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRestoredStoreEqualsItsTwin(long seed) throws IOException {
+    random = new Random(seed * 7919);
+    twins = new Twins(folder);
+    try {
+      begin();
+      for (int move = 0; move < MOVES; move++) {
+        actAWhile();
+        move(backUp(folder.resolve("backup" + move)));
+      }
+      actAWhile();
+      settle();
+      twins.assertSinksCatchUp();
+      twins.one("verify", twins.stores().moving()).succeeded();
+    } catch (AssertionError e) {
+      throw new AssertionError("Seed %d: %s%n%s".formatted(seed, e.getMessage(), twins.trace()), e);
+    }
+  }
+
+  private void begin() throws IOException {
+    Pair<Path> stores = twins.stores();
+    Files.createDirectories(folder.resolve("sent"));
+    Path drop = Files.createDirectories(folder.resolve("drop"));
+    twins.both("init", stores, "--pipeline=com.example.Catalog", "--jar", jar, "--partitions=2").succeeded();
+    twins.both("source", "add", stores, "in", "--from", drop, "--input=docs", "--option=repeats=take").succeeded();
+    twins.both("sink", "add", stores, "out", "--to", twins.sinks()).succeeded();
+    Path first = Files.writeString(folder.resolve("sent/first.jsonl"), "{\"id\": \"a\", \"text\": \"x\"}\n");
+    sent.add(List.of("--id=first", first, "--input=docs"));
+    twins.both("submit", stores, sent.get(0)).succeeded();
+    settle();
+  }
+
+  private void actAWhile() throws IOException {
+    for (int left = random.nextInt(2, 12); left > 0; left--) {
+      act();
+    }
+  }
+
+  /** A command may be refused, if both stores refuse it. */
+  private void act() throws IOException {
+    Pair<Path> stores = twins.stores();
+    String id = "--id=step" + ++step;
+    switch (random.nextInt(25)) {
+      case 0, 1, 2 -> run(anyOf(List.of(), List.of("--mode=full"), List.of("--on-poison=quarantine")));
+      case 3, 4, 5 -> settle();
+      case 6, 7, 8 -> landAFile();
+      case 9, 10 -> rollBack(id);
+      case 11, 12 -> twins.both(anyOf("quarantine", "release"), stores, "--input=docs", key(), id);
+      case 13, 14, 15 -> deploy();
+      case 16 -> twins.both("cancel", stores, "--deployment");
+      case 17 -> twins.both("submit", stores, sent.get(random.nextInt(sent.size())));
+      case 18 -> twins.assertSinksCatchUp();
+      default -> submit();
+    }
+  }
+
+  private void submit() throws IOException {
+    String id = "step" + step;
+    List<Object> words = new ArrayList<>(List.of("--id", id));
+    words.addAll(oneIn(7) ? List.of("--snapshot", "--confirm") : List.of());
+    if (oneIn(4)) {
+      words.add("--into");
+      for (String input : List.of("docs", "prices")) {
+        words.add(input + "=" + write("sent/%s/%s/lines.jsonl".formatted(id, input), input));
+      }
+    } else {
+      String input = anyOf("docs", "docs", "prices");
+      words.addAll(List.of(write("sent/" + id + ".jsonl", input), "--input", input));
+    }
+    twins.both("submit", twins.stores(), words);
+    sent.add(words);
+  }
+
+  private void landAFile() throws IOException {
+    Path file = write("drop/%04d.jsonl".formatted(step), "docs");
+    Files.setLastModifiedTime(file, FileTime.fromMillis(1000L * step));
+    if (twins.both("source", "sync", twins.stores(), "in").code() != 0) {
+      mayDependOnAVersion = true;
+      String answer = anyOf("--replay", "--replay", "--skip");
+      twins.both("source", "sync", twins.stores(), "in", answer).succeeded();
+      if (answer.equals("--skip")) {
+        versions.clear(); // So that a later replay has only the newest files.
+      }
+    }
+    landed.push(file);
+    keepTheSourcesBatches();
+  }
+
+  private void keepTheSourcesBatches() throws IOException {
+    Iterator<Path> files = landed.iterator();
+    for (JsonNode batch : json("batches", twins.stores().moving()).get("batches")) {
+      Path kept = folder.resolve("sent").resolve(batch.get("id").asText());
+      if (!batch.get("id").asText().startsWith("source.") || Files.exists(kept)) {
+        return;
+      }
+      Files.createDirectories(kept);
+      for (int lines = batch.get("lines").asInt(); lines > 0; ) {
+        Path file = files.next();
+        lines -= Files.readAllLines(Files.copy(file, kept.resolve(file.getFileName()))).size();
+      }
+    }
+  }
+
+  private void rollBack(String id) {
+    if (!versions.isEmpty()) {
+      Pair<Long> to = versions.get(Math.max(0, versions.size() - random.nextInt(1, 5)));
+      twins.both("rollback", twins.stores(), "--to", to, "--confirm", id);
+      mayDependOnAVersion = true;
+    }
+  }
+
+  private void deploy() throws IOException {
+    List<String> parameters =
+        List.of(
+            "--param=order=" + anyOf("", "at", "seen"),
+            "--param=wide=" + oneIn(2),
+            "--param=fixed=" + oneIn(4));
+    twins.both("deploy", twins.stores(), "--jar", jar, parameters);
+    if (oneIn(2)) {
+      settle();
+    }
+  }
+
+  private Cli.Result run(List<String> options) throws IOException {
+    Cli.Result result = twins.both("run", twins.stores(), options);
+    twins.assertEqual();
+    if (result.code() == 0) {
+      versions.add(twins.stores().map(store -> json("status", store).get("version").asLong()));
+    }
+    return result;
+  }
+
+  /** Publishes all, by quarantining poison records, approving holds and cancelling a job that fails. */
+  private void settle() throws IOException {
+    for (int tries = 0; run(List.of("--on-poison=quarantine")).code() != 0; tries++) {
+      assertThat(tries).as("approvals").isLessThan(5);
+      Pair<String> hold = twins.stores().map(it -> json("status", it).at("/holds/0/id").asText());
+      if (hold.staying().isEmpty()) {
+        twins.both("cancel", twins.stores(), "--deployment").succeeded();
+      } else {
+        twins.both("approve", twins.stores(), "--hold", hold).succeeded();
+      }
+    }
+    mayDependOnAVersion = false;
+  }
+
+  private Path backUp(Path backup) throws IOException {
+    Path store = twins.stores().moving();
+    if (!oneIn(4)) {
+      twins.one("backup", store, backup).succeeded();
+      return backup;
+    }
+    // Such a copy publishes a pending rollback or marker by itself, and has one version.
+    String partitions = "--partitions=" + anyOf(3, 5, 7);
+    if (mayDependOnAVersion) {
+      settle();
+    }
+    twins.one("backup", store, backup, partitions).succeeded();
+    versions.clear();
+    return backup;
+  }
+
+  private void move(Path backup) throws IOException {
+    List<Pair<Long>> backedUp = List.copyOf(versions);
+    restoreWhatVerifyPasses(backup);
+    actAWhile();
+    Path restored = Path.of(backup + "-restored");
+    if (oneIn(3)) {
+      restore(backup, restored, List.of()).succeeded();
+      twins.assertShowsWhatWasPublished(restored);
+      twins.one("submit", restored, write("stray.jsonl", "prices"), "--input=prices").failed(1, "--take-over");
+      actAWhile();
+    }
+    Cli.Result result = restore(backup, restored, List.of("--take-over"));
+    if (Files.exists(restored) && result.err().contains("Restore to another place")) {
+      restored = Path.of(backup + "-elsewhere");
+      result = restore(backup, restored, List.of("--take-over"));
+    }
+    result.succeeded();
+    twins.assertShowsWhatWasPublished(restored);
+    twins.one("submit", twins.stores().moving(), write("stray.jsonl", "prices"), "--input=prices").failed(1, "sealed");
+    twins.moveTo(restored);
+    if (result.json().get("catch_up").asText().equals("replay")) {
+      versions.retainAll(backedUp);
+      run(List.of());
+    } else {
+      twins.assertEqual();
+    }
+  }
+
+  /** Flips bits, and keeps those that {@code verify} passes. They must then make no difference. */
+  private void restoreWhatVerifyPasses(Path backup) throws IOException {
+    twins.one("verify", backup).succeeded();
+    var copies = new Pair<>(Path.of(backup + "-sound"), Path.of(backup + "-damaged"));
+    twins.one("restore", backup, copies.staying(), "--no-catch-up").succeeded();
+    List<Path> passed = new ArrayList<>();
+    for (String top : List.of("ids", "uploads", "input", "jobs", "logs")) {
+      // Files have random names, so a seed chooses among them by size.
+      List<Path> files = Folders.bySize(backup.resolve(top));
+      int place = (int) (random.nextDouble() * files.size());
+      for (Path file : files.stream().skip(place).limit(1).toList()) {
+        Folders.flipABit(file);
+        if (Cli.run("verify", backup).code() == 0) {
+          twins.note("damaged " + file);
+          passed.add(file);
+        } else {
+          Folders.flipABit(file);
+        }
+      }
+    }
+    twins.one("restore", backup, copies.moving(), "--no-catch-up").succeeded();
+    twins.both("source", "sync", copies, "in");
+    twins.both("run", copies, "--on-poison=quarantine");
+    twins.assertEqual(copies);
+    for (Path file : passed) {
+      Folders.flipABit(file);
+    }
+  }
+
+  /** Damages the old store for as long as the restore takes. A second flip undoes the first. */
+  private Cli.Result restore(Path backup, Path restored, List<String> options) throws IOException {
+    Path old = twins.stores().moving();
+    List<Path> lost = Folders.bySize(old.resolve(anyOf("input", "input", "nothing")));
+    for (Path file : lost) {
+      Folders.damage(file);
+    }
+    Path batches = folder.resolve("sent");
+    Cli.Result result =
+        twins.one("restore", backup, restored, "--catch-up-from", old, "--batches", batches, "--json", options);
+    for (Path file : lost) {
+      Folders.damage(file);
+    }
+    return result;
+  }
+
+  private Path write(String name, String input) throws IOException {
+    Path file = folder.resolve(name);
+    Files.createDirectories(file.getParent());
+    return Files.write(file, Stream.generate(() -> line(input)).limit(random.nextInt(1, 6)).toList());
+  }
+
+  /** A large record that comes again is stored as a marker. */
+  private String line(String input) {
+    String start = "{\"id\": \"%s\", \"at\": %d, \"seen\": %d, ".formatted(key(), step / 4 + random.nextInt(6), step / 4 + random.nextInt(6));
+    if (oneIn(5)) {
+      return start + "\"deleted\": true}";
+    } else if (input.equals("prices")) {
+      return start + "\"cents\": %d}".formatted(oneIn(8) ? 0 : 1 + step);
+    } else if (!docs.isEmpty() && oneIn(3)) {
+      mayDependOnAVersion = true;
+      return docs.get(Math.max(0, docs.size() - random.nextInt(1, 7)));
+    }
+    byte[] bytes = new byte[anyOf(2, 2, 700, 4000)];
+    random.nextBytes(bytes);
+    String text = oneIn(10) ? "boom" : HexFormat.of().formatHex(bytes);
+    docs.add(start + "\"text\": \"%s\", \"tag\": \"%s\"}".formatted(text, anyOf("p", "q")));
+    return docs.get(docs.size() - 1);
+  }
+
+  private String key() {
+    return anyOf("a", "b", "c", "d", "e", "f");
+  }
+
+  private boolean oneIn(int count) {
+    return random.nextInt(count) == 0;
+  }
+
+  @SafeVarargs
+  private <T> T anyOf(T... all) {
+    return all[random.nextInt(all.length)];
+  }
+}
