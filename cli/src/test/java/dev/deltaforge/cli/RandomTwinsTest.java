@@ -189,27 +189,34 @@ class RandomTwinsTest {
     }
   }
 
-  private Cli.Result run(List<String> options) throws IOException {
-    Cli.Result result = twins.both("run", twins.stores(), options);
+  private Pair<Cli.Result> run(List<String> options) throws IOException {
+    Pair<Cli.Result> results = twins.resultsOf("run", twins.stores(), options);
     twins.assertEqual();
-    if (result.code() == 0) {
+    if (results.staying().code() == 0) {
       versions.add(twins.stores().map(store -> json("status", store).get("version").asLong()));
     }
-    return result;
+    return results;
   }
 
-  /** Publishes all, by quarantining poison records, approving holds and cancelling a job that fails. */
+  /** Publishes all: quarantines poison records, approves holds, and replaces a job that fails. */
   private void settle() throws IOException {
-    for (int tries = 0; run(List.of("--on-poison=quarantine")).code() != 0; tries++) {
-      assertThat(tries).as("approvals").isLessThan(5);
-      Pair<String> hold = twins.stores().map(it -> json("status", it).at("/holds/0/id").asText());
-      if (hold.staying().isEmpty()) {
-        twins.both("cancel", twins.stores(), "--deployment").succeeded();
+    Pair<Path> stores = twins.stores();
+    for (int tries = 0; ; tries++) {
+      assertThat(tries).as("tries to publish").isLessThan(8);
+      Pair<Cli.Result> results = run(List.of("--on-poison=quarantine"));
+      String failure = results.staying().err();
+      if (results.staying().code() == 0) {
+        mayDependOnAVersion = false;
+        return;
+      } else if (failure.contains("--hold ")) {
+        Pair<String> hold = results.map(it -> it.err().replaceFirst("(?s).*--hold (\\w+).*", "$1"));
+        twins.both("approve", stores, "--hold", hold).succeeded();
+      } else if (failure.contains("more than half")) {
+        twins.both("deploy", stores, "--jar", jar, "--param=fixed=true").succeeded();
       } else {
-        twins.both("approve", twins.stores(), "--hold", hold).succeeded();
+        twins.both("cancel", stores, "--deployment").succeeded();
       }
     }
-    mayDependOnAVersion = false;
   }
 
   private Path backUp(Path backup) throws IOException {

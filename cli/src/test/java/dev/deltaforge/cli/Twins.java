@@ -53,10 +53,15 @@ final class Twins {
 
   /** Runs a command for each half of its pairs, and requires that both end alike. */
   Cli.Result both(Object... words) {
+    return resultsOf(words).staying();
+  }
+
+  /** As {@link #both}, with each store's result. */
+  Pair<Cli.Result> resultsOf(Object... words) {
     Cli.Result staying = one(half(words, Pair::staying));
     Cli.Result moving = one(half(words, Pair::moving));
     assertThat(moving.code()).as("the exit code").isEqualTo(staying.code());
-    return staying;
+    return new Pair<>(staying, moving);
   }
 
   /** Runs a command, and notes it in the trace. A list stands for its items. */
