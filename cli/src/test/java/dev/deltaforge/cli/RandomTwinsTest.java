@@ -241,15 +241,16 @@ class RandomTwinsTest {
     actAWhile();
     Path restored = Path.of(backup + "-restored");
     if (oneIn(3)) {
-      restore(backup, restored, List.of()).succeeded();
+      restore(backup, restored, oneIn(3), List.of()).succeeded();
       twins.assertShowsWhatWasPublished(restored);
       twins.one("submit", restored, write("stray.jsonl", "prices"), "--input=prices").failed(1, "--take-over");
       actAWhile();
     }
-    Cli.Result result = restore(backup, restored, List.of("--take-over"));
+    boolean isSound = oneIn(3);
+    Cli.Result result = restore(backup, restored, isSound, List.of("--take-over"));
     if (Files.exists(restored) && result.err().contains("Restore to another place")) {
       restored = Path.of(backup + "-elsewhere");
-      result = restore(backup, restored, List.of("--take-over"));
+      result = restore(backup, restored, isSound, List.of("--take-over"));
     }
     result.succeeded();
     twins.assertShowsWhatWasPublished(restored);
@@ -293,9 +294,9 @@ class RandomTwinsTest {
   }
 
   /** Damages the old store for as long as the restore takes. A second flip undoes the first. */
-  private Cli.Result restore(Path backup, Path restored, List<String> options) throws IOException {
+  private Cli.Result restore(Path backup, Path restored, boolean isSound, List<String> options) throws IOException {
     Path old = twins.stores().moving();
-    List<Path> lost = Folders.bySize(old.resolve(anyOf("input", "input", "nothing")));
+    List<Path> lost = isSound ? List.of() : Folders.bySize(old.resolve("input"));
     for (Path file : lost) {
       Folders.damage(file);
     }

@@ -1,0 +1,83 @@
+package dev.deltaforge.cli;
+
+import static dev.deltaforge.cli.Cli.json;
+import static dev.deltaforge.cli.Cli.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A replay uses the newest job, but the jobs before it have left their traces in the input. */
+class ReplayedJobsTest {
+  @TempDir Path folder;
+  private Path jar;
+  private Path old;
+  private Path backup;
+  private Path batches;
+
+  @BeforeEach
+  void backUpAnOrderedInput() throws IOException {
+    jar = folder.resolve("catalog.jar");
+    old = folder.resolve("old");
+    backup = folder.resolve("backup");
+    batches = Files.createDirectories(folder.resolve("batches"));
+    Jars.catalog(jar);
+    json("init", old, "--pipeline=com.example.Catalog", "--jar", jar, "--partitions=2", "--param=order=at");
+    publish("first", 9);
+    json("backup", old, backup);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the replay keeps order values that the old store dropped", withExceptions = AssertionError.class)
+  void anOrderThatLeftAndReturnedHasDroppedItsValues() throws IOException {
+    submit("gone", "{\"id\": \"b\", \"deleted\": true, \"at\": 9}");
+    goLive("order=seen");
+    goLive("order=at");
+    submit("back", "{\"id\": \"b\", \"text\": \"x\", \"at\": 1}");
+    json("run", old);
+
+    assertAReplayGivesTheSameRows();
+  }
+
+  @Test
+  @ExpectedToFail(value = "the replay runs the newest job on a record that it never had", withExceptions = AssertionError.class)
+  void aRollbackReturnsToARecordThatOnlyAnEarlierJobCouldMap() throws IOException {
+    goLive("fixed=true");
+    long version = publish("boom", 10);
+    publish("mistake", 11);
+    json("rollback", old, "--to", version, "--confirm");
+    publish("sound", 12);
+    goLive("fixed=false");
+
+    assertAReplayGivesTheSameRows();
+  }
+
+  private void assertAReplayGivesTheSameRows() throws IOException {
+    var rows = run("get", old, "docs").lines();
+    Path restored = folder.resolve("restored");
+    Folders.damage(old.resolve("input"));
+    json("restore", backup, restored, "--catch-up-from", old, "--batches", batches);
+    json("run", restored);
+    assertThat(run("get", restored, "docs").lines()).containsExactlyInAnyOrderElementsOf(rows);
+  }
+
+  private long publish(String text, int at) throws IOException {
+    submit(text, "{\"id\": \"a\", \"text\": \"%s\", \"at\": %d}".formatted(text, at));
+    return json("run", old).get("version").asLong();
+  }
+
+  private void submit(String id, String line) throws IOException {
+    Path file = Files.writeString(batches.resolve(id + ".jsonl"), line + "\n");
+    json("submit", old, file, "--id", id, "--input=docs");
+  }
+
+  private void goLive(String parameter) {
+    json("deploy", old, "--jar", jar, "--param", parameter);
+    json("run", old);
+  }
+}
