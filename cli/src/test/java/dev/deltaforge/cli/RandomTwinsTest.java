@@ -212,7 +212,7 @@ class RandomTwinsTest {
         Pair<String> hold = results.map(it -> it.err().replaceFirst("(?s).*--hold (\\w+).*", "$1"));
         twins.both("approve", stores, "--hold", hold).succeeded();
       } else if (failure.contains("more than half")) {
-        twins.both("deploy", stores, "--jar", jar, "--param=fixed=true").succeeded();
+        twins.both("deploy", stores, "--jar", jar, "--param=order=", "--param=wide=true", "--param=fixed=true").succeeded();
       } else {
         twins.both("cancel", stores, "--deployment").succeeded();
       }

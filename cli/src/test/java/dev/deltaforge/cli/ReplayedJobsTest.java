@@ -36,8 +36,8 @@ class ReplayedJobsTest {
   @ExpectedToFail(value = "the replay keeps order values that the old store dropped", withExceptions = AssertionError.class)
   void anOrderThatLeftAndReturnedHasDroppedItsValues() throws IOException {
     submit("gone", "{\"id\": \"b\", \"deleted\": true, \"at\": 9}");
-    goLive("order=seen");
-    goLive("order=at");
+    goLive("seen", false);
+    goLive("at", false);
     submit("back", "{\"id\": \"b\", \"text\": \"x\", \"at\": 1}");
     json("run", old);
 
@@ -47,12 +47,12 @@ class ReplayedJobsTest {
   @Test
   @ExpectedToFail(value = "the replay runs the newest job on a record that it never had", withExceptions = AssertionError.class)
   void aRollbackReturnsToARecordThatOnlyAnEarlierJobCouldMap() throws IOException {
-    goLive("fixed=true");
+    goLive("at", true);
     long version = publish("boom", 10);
     publish("mistake", 11);
     json("rollback", old, "--to", version, "--confirm");
     publish("sound", 12);
-    goLive("fixed=false");
+    goLive("at", false);
 
     assertAReplayGivesTheSameRows();
   }
@@ -76,8 +76,8 @@ class ReplayedJobsTest {
     json("submit", old, file, "--id", id, "--input=docs");
   }
 
-  private void goLive(String parameter) {
-    json("deploy", old, "--jar", jar, "--param", parameter);
+  private void goLive(String order, boolean fixed) {
+    json("deploy", old, "--jar", jar, "--param=order=" + order, "--param=fixed=" + fixed);
     json("run", old);
   }
 }

@@ -118,7 +118,7 @@ public final class SharedFolder implements Deployment {
     return "server-" + (server + 1);
   }
 
-  private static int freePort() {
+  public static int freePort() {
     try (ServerSocket socket = new ServerSocket(0)) {
       return socket.getLocalPort();
     } catch (IOException e) {
