@@ -33,7 +33,6 @@ class ReplayedJobsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the replay keeps order values that the old store dropped", withExceptions = AssertionError.class)
   void anOrderThatLeftAndReturnedHasDroppedItsValues() throws IOException {
     submit("gone", "{\"id\": \"b\", \"deleted\": true, \"at\": 9}");
     goLive("seen", false);

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Neither may change an outcome, and no stall may outlast its fault. Replay one case with {@code
  * -Dseed=N}, which fixes the steps and the faults, but not the servers' timing.
  */
+@Tag("long")
 class PassingFaultsIT {
   private static final int SERVERS = 3;
   private static final int ALL_SERVERS = (1 << SERVERS) - 1;
@@ -35,7 +37,7 @@ class PassingFaultsIT {
 
   static LongStream seeds() {
     Long only = Long.getLong("seed");
-    return only == null ? LongStream.range(0, 2) : LongStream.of(only);
+    return only == null ? LongStream.range(0, Integer.getInteger("seeds", 10)) : LongStream.of(only);
   }
 
   @ParameterizedTest
