@@ -32,10 +32,13 @@ final class Folders {
 
   /** Returns the files that are not empty, smallest first. The folder need not exist. */
   static List<Path> bySize(Path folder) throws IOException {
-    return (Files.exists(folder) ? files(folder) : List.<Path>of()).stream()
-        .filter(file -> file.toFile().length() > 0)
-        .sorted(Comparator.<Path>comparingLong(file -> file.toFile().length()).thenComparing(file -> file))
-        .toList();
+    return (Files.exists(folder) ? files(folder) : List.<Path>of())
+        .stream()
+            .filter(file -> file.toFile().length() > 0)
+            .sorted(
+                Comparator.<Path>comparingLong(file -> file.toFile().length())
+                    .thenComparing(file -> file))
+            .toList();
   }
 
   static void flipABit(Path file) throws IOException {

@@ -3,17 +3,17 @@ package dev.deltaforge.cli;
 import static dev.deltaforge.cli.Cli.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.cli.Twins.Pair;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -89,10 +89,16 @@ class RandomTwinsTest {
     Pair<Path> stores = twins.stores();
     Files.createDirectories(folder.resolve("sent"));
     Path drop = Files.createDirectories(folder.resolve("drop"));
-    twins.both("init", stores, "--pipeline=com.example.Catalog", "--jar", jar, "--partitions=2").succeeded();
-    twins.both("source", "add", stores, "in", "--from", drop, "--input=docs", "--option=repeats=take").succeeded();
+    twins
+        .both("init", stores, "--pipeline=com.example.Catalog", "--jar", jar, "--partitions=2")
+        .succeeded();
+    twins
+        .both(
+            "source", "add", stores, "in", "--from", drop, "--input=docs", "--option=repeats=take")
+        .succeeded();
     twins.both("sink", "add", stores, "out", "--to", twins.sinks()).succeeded();
-    Path first = Files.writeString(folder.resolve("sent/first.jsonl"), "{\"id\": \"a\", \"text\": \"x\"}\n");
+    Path first =
+        Files.writeString(folder.resolve("sent/first.jsonl"), "{\"id\": \"a\", \"text\": \"x\"}\n");
     sent.add(List.of("--id=first", first, "--input=docs"));
     twins.both("submit", stores, sent.get(0)).succeeded();
     settle();
@@ -109,7 +115,8 @@ class RandomTwinsTest {
     Pair<Path> stores = twins.stores();
     String id = "--id=step" + ++step;
     switch (random.nextInt(25)) {
-      case 0, 1, 2 -> run(anyOf(List.of(), List.of("--mode=full"), List.of("--on-poison=quarantine")));
+      case 0, 1, 2 ->
+          run(anyOf(List.of(), List.of("--mode=full"), List.of("--on-poison=quarantine")));
       case 3, 4, 5 -> settle();
       case 6, 7, 8 -> landAFile();
       case 9, 10 -> rollBack(id);
@@ -212,7 +219,16 @@ class RandomTwinsTest {
         Pair<String> hold = results.map(it -> it.err().replaceFirst("(?s).*--hold (\\w+).*", "$1"));
         twins.both("approve", stores, "--hold", hold).succeeded();
       } else if (failure.contains("more than half")) {
-        twins.both("deploy", stores, "--jar", jar, "--param=order=", "--param=wide=true", "--param=fixed=true").succeeded();
+        twins
+            .both(
+                "deploy",
+                stores,
+                "--jar",
+                jar,
+                "--param=order=",
+                "--param=wide=true",
+                "--param=fixed=true")
+            .succeeded();
       } else {
         twins.both("cancel", stores, "--deployment").succeeded();
       }
@@ -243,7 +259,9 @@ class RandomTwinsTest {
     if (oneIn(3)) {
       restore(backup, restored, oneIn(3), List.of()).succeeded();
       twins.assertShowsWhatWasPublished(restored);
-      twins.one("submit", restored, write("stray.jsonl", "prices"), "--input=prices").failed(1, "--take-over");
+      twins
+          .one("submit", restored, write("stray.jsonl", "prices"), "--input=prices")
+          .failed(1, "--take-over");
       actAWhile();
     }
     boolean isSound = oneIn(3);
@@ -254,7 +272,9 @@ class RandomTwinsTest {
     }
     result.succeeded();
     twins.assertShowsWhatWasPublished(restored);
-    twins.one("submit", twins.stores().moving(), write("stray.jsonl", "prices"), "--input=prices").failed(1, "sealed");
+    twins
+        .one("submit", twins.stores().moving(), write("stray.jsonl", "prices"), "--input=prices")
+        .failed(1, "sealed");
     twins.moveTo(restored);
     if (result.json().get("catch_up").asText().equals("replay")) {
       versions.retainAll(backedUp);
@@ -294,7 +314,8 @@ class RandomTwinsTest {
   }
 
   /** Damages the old store for as long as the restore takes. A second flip undoes the first. */
-  private Cli.Result restore(Path backup, Path restored, boolean isSound, List<String> options) throws IOException {
+  private Cli.Result restore(Path backup, Path restored, boolean isSound, List<String> options)
+      throws IOException {
     Path old = twins.stores().moving();
     List<Path> lost = isSound ? List.of() : Folders.bySize(old.resolve("input"));
     for (Path file : lost) {
@@ -302,7 +323,16 @@ class RandomTwinsTest {
     }
     Path batches = folder.resolve("sent");
     Cli.Result result =
-        twins.one("restore", backup, restored, "--catch-up-from", old, "--batches", batches, "--json", options);
+        twins.one(
+            "restore",
+            backup,
+            restored,
+            "--catch-up-from",
+            old,
+            "--batches",
+            batches,
+            "--json",
+            options);
     for (Path file : lost) {
       Folders.damage(file);
     }
@@ -312,12 +342,15 @@ class RandomTwinsTest {
   private Path write(String name, String input) throws IOException {
     Path file = folder.resolve(name);
     Files.createDirectories(file.getParent());
-    return Files.write(file, Stream.generate(() -> line(input)).limit(random.nextInt(1, 6)).toList());
+    return Files.write(
+        file, Stream.generate(() -> line(input)).limit(random.nextInt(1, 6)).toList());
   }
 
   /** A large record that comes again is stored as a marker. */
   private String line(String input) {
-    String start = "{\"id\": \"%s\", \"at\": %d, \"seen\": %d, ".formatted(key(), step / 4 + random.nextInt(6), step / 4 + random.nextInt(6));
+    String start =
+        "{\"id\": \"%s\", \"at\": %d, \"seen\": %d, "
+            .formatted(key(), step / 4 + random.nextInt(6), step / 4 + random.nextInt(6));
     if (oneIn(5)) {
       return start + "\"deleted\": true}";
     } else if (input.equals("prices")) {

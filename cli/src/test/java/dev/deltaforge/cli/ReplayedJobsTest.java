@@ -27,7 +27,14 @@ class ReplayedJobsTest {
     backup = folder.resolve("backup");
     batches = Files.createDirectories(folder.resolve("batches"));
     Jars.catalog(jar);
-    json("init", old, "--pipeline=com.example.Catalog", "--jar", jar, "--partitions=2", "--param=order=at");
+    json(
+        "init",
+        old,
+        "--pipeline=com.example.Catalog",
+        "--jar",
+        jar,
+        "--partitions=2",
+        "--param=order=at");
     publish("first", 9);
     json("backup", old, backup);
   }
@@ -44,7 +51,9 @@ class ReplayedJobsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the replay runs the newest job on a record that it never had", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "the replay runs the newest job on a record that it never had",
+      withExceptions = AssertionError.class)
   void aRollbackReturnsToARecordThatOnlyAnEarlierJobCouldMap() throws IOException {
     goLive("at", true);
     long version = publish("boom", 10);

@@ -68,7 +68,13 @@ final class Twins {
   Cli.Result one(Object... words) {
     Cli.Result result = Cli.run(flat(words).toArray());
     String command = flat(words).map(String::valueOf).collect(Collectors.joining(" "));
-    trace.add(result.code() == 0 ? command : "%s -> %.400s".formatted(command, result.err().replaceAll("(?m)^(Running|Reading|Building).*\n", "").strip()));
+    trace.add(
+        result.code() == 0
+            ? command
+            : "%s -> %.400s"
+                .formatted(
+                    command,
+                    result.err().replaceAll("(?m)^(Running|Reading|Building).*\n", "").strip()));
     assertThat(result.err()).doesNotContain("Unexpected failure");
     return result;
   }

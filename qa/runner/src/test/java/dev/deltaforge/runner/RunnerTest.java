@@ -46,7 +46,8 @@ class RunnerTest {
 
     assertThat(shards).hasSize(16);
     for (int i = 0; i < shards.size(); i++) {
-      assertThat(shards.get(i).suite().jvmOptions()).contains("-DseedShares=16", "-DseedShare=" + i);
+      assertThat(shards.get(i).suite().jvmOptions())
+          .contains("-DseedShares=16", "-DseedShare=" + i);
     }
     assertThat(Shard.divide(suite(), methods, Map.of())).hasSize(1);
   }

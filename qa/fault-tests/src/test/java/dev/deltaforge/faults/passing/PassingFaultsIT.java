@@ -30,22 +30,28 @@ import org.junit.jupiter.params.provider.MethodSource;
 class PassingFaultsIT {
   private static final int SERVERS = 3;
   private static final int ALL_SERVERS = (1 << SERVERS) - 1;
-  private static final String CAN_RUN = "unshare --mount true && test -x " + Postgres.PROGRAMS + "/initdb";
+  private static final String CAN_RUN =
+      "unshare --mount true && test -x " + Postgres.PROGRAMS + "/initdb";
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path folder;
 
   static LongStream seeds() {
     Long only = Long.getLong("seed");
-    return only == null ? LongStream.range(0, Integer.getInteger("seeds", 10)) : LongStream.of(only);
+    return only == null
+        ? LongStream.range(0, Integer.getInteger("seeds", 10))
+        : LongStream.of(only);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void noOutcomeChanges(long seed) throws IOException {
-    assumeThat(Shell.attempt(Map.of(), "sh", "-c", CAN_RUN).exitCode()).as("this needs root and PostgreSQL").isZero();
+    assumeThat(Shell.attempt(Map.of(), "sh", "-c", CAN_RUN).exitCode())
+        .as("this needs root and PostgreSQL")
+        .isZero();
     Shell.run("chmod", "a+x", folder);
-    List<Integer> ports = Stream.generate(SharedFolder::freePort).distinct().limit(SERVERS + 1).toList();
+    List<Integer> ports =
+        Stream.generate(SharedFolder::freePort).distinct().limit(SERVERS + 1).toList();
     try (var postgres = new Postgres(folder.resolve("postgres"), ports.get(SERVERS));
         var servers = new Servers(folder, ports.subList(0, SERVERS))) {
       postgres.start();

@@ -22,7 +22,10 @@ record Postgres(Path data, int port) implements AutoCloseable {
   /** Returns each row as JSON, and none if there is no such table. */
   List<String> rows(String table) {
     String query = "SELECT row_to_json(t) FROM " + table + " t";
-    return attempt("psql -At -h 127.0.0.1 -p " + port + " -c '" + query + "'").out().lines().toList();
+    return attempt("psql -At -h 127.0.0.1 -p " + port + " -c '" + query + "'")
+        .out()
+        .lines()
+        .toList();
   }
 
   @Override

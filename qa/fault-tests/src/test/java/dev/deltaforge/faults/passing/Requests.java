@@ -67,7 +67,8 @@ final class Requests {
       }
       Matcher wanted = WANTED.matcher(answer.body());
       if (answer.status() == 409 && wanted.find()) {
-        request = new Request(words[0], request.path(), body, List.of(wanted.group(1), wanted.group(2)));
+        request =
+            new Request(words[0], request.path(), body, List.of(wanted.group(1), wanted.group(2)));
       } else if (TRY_AGAIN.contains(answer.status())) {
         turnedAway += answer.body().contains("No space left") ? 1 : 0;
         cure();
@@ -75,8 +76,11 @@ final class Requests {
       } else {
         return answer;
       }
-      deadlineUs = Math.min(deadlineUs, Clock.nowUs() + LONGEST_STALL.toSeconds() * Clock.SECOND_US);
-      assertThat(Clock.nowUs()).withFailMessage("%s stalls: %s", line, answer).isLessThan(deadlineUs);
+      deadlineUs =
+          Math.min(deadlineUs, Clock.nowUs() + LONGEST_STALL.toSeconds() * Clock.SECOND_US);
+      assertThat(Clock.nowUs())
+          .withFailMessage("%s stalls: %s", line, answer)
+          .isLessThan(deadlineUs);
     }
   }
 

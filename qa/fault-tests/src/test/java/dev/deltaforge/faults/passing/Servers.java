@@ -44,7 +44,15 @@ final class Servers implements AutoCloseable {
       Path log = folder.resolve(port + ".log");
       processes.add(
           cli(JVM + " -Djava.io.tmpdir=" + disk)
-              .start(log, "serve", store, "--port", port, "--elect", "--every=now", "--on-poison=quarantine"));
+              .start(
+                  log,
+                  "serve",
+                  store,
+                  "--port",
+                  port,
+                  "--elect",
+                  "--every=now",
+                  "--on-poison=quarantine"));
     }
     for (String url : urls()) {
       Clock.await(url, () -> new Http(null).get(url, "/v1/status", Http.PATIENT).isOk());
@@ -63,7 +71,8 @@ final class Servers implements AutoCloseable {
   Cure fillScratchDisks(int servers) {
     for (int i = 0; i < disks.size(); i++) {
       if ((servers >> i) % 2 == 1) {
-        Shell.Result filling = Shell.attempt(Map.of(), "cp", "--sparse=never", "/dev/zero", disks.get(i) + "/filler");
+        Shell.Result filling =
+            Shell.attempt(Map.of(), "cp", "--sparse=never", "/dev/zero", disks.get(i) + "/filler");
         assertThat(filling.err()).contains("No space left");
       }
     }

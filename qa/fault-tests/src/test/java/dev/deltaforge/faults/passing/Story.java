@@ -37,7 +37,8 @@ final class Story {
   }
 
   private final Map<String, Integer> orders = new TreeMap<>();
-  private final Map<String, Map<String, Integer>> inputs = Map.of("orders", orders, "fees", new TreeMap<>());
+  private final Map<String, Map<String, Integer>> inputs =
+      Map.of("orders", orders, "fees", new TreeMap<>());
   private final Map<String, Integer> ofFiles = new TreeMap<>();
   private final Servers servers;
   private final Postgres postgres;
@@ -147,7 +148,8 @@ final class Story {
     submit("orders", entries());
     publish();
     requests.cure();
-    var unused = Clock.within(Requests.LONGEST_STALL, () -> published("fees").equals(expected("fees")));
+    var unused =
+        Clock.within(Requests.LONGEST_STALL, () -> published("fees").equals(expected("fees")));
   }
 
   /** A removal whose answer was lost finds nothing to remove when it is repeated. */
@@ -209,7 +211,8 @@ final class Story {
   }
 
   private static Map<String, Integer> amounts(Iterable<JsonNode> rows) {
-    return Maps.transformValues(Maps.uniqueIndex(rows, row -> row.get("id").asText()), row -> row.get("amount").asInt());
+    return Maps.transformValues(
+        Maps.uniqueIndex(rows, row -> row.get("id").asText()), row -> row.get("amount").asInt());
   }
 
   private static String lines(Map<String, Integer> entries) {
