@@ -2,7 +2,7 @@
 
 **Found by** `RandomTwinsTest`.
 
-**How it showed.** `restore` failed on a poison record that the old store had long replaced. An earlier job had mapped that record, and a rollback had returned to its version.
+**How it showed.** A repeated `restore` failed on a poison record that the old store had long replaced. An earlier job had mapped that record, and a rollback had returned to its version.
 
 **Cause.** `Replay.publishEach` makes each version that a rollback needs with the newest job, which never had that input.
 

@@ -18,6 +18,7 @@ class ReplayedJobsTest {
   private Path jar;
   private Path old;
   private Path backup;
+  private Path restored;
   private Path batches;
 
   @BeforeEach
@@ -25,6 +26,7 @@ class ReplayedJobsTest {
     jar = folder.resolve("catalog.jar");
     old = folder.resolve("old");
     backup = folder.resolve("backup");
+    restored = folder.resolve("restored");
     batches = Files.createDirectories(folder.resolve("batches"));
     Jars.catalog(jar);
     json(
@@ -34,9 +36,9 @@ class ReplayedJobsTest {
         "--jar",
         jar,
         "--partitions=2",
-        "--param=order=at");
+        "--param=order=at", "--param=fixed=true");
     publish("first", 9);
-    json("backup", old, backup);
+    json("backup", old, backup, "--partitions=3"); // So that each catch-up is a replay.
   }
 
   @Test
@@ -55,9 +57,9 @@ class ReplayedJobsTest {
       value = "the replay runs the newest job on a record that it never had",
       withExceptions = AssertionError.class)
   void aRollbackReturnsToARecordThatOnlyAnEarlierJobCouldMap() throws IOException {
-    goLive("at", true);
     long version = publish("boom", 10);
     publish("mistake", 11);
+    replay();
     json("rollback", old, "--to", version, "--confirm");
     publish("sound", 12);
     goLive("at", false);
@@ -67,11 +69,13 @@ class ReplayedJobsTest {
 
   private void assertAReplayGivesTheSameRows() throws IOException {
     var rows = run("get", old, "docs").lines();
-    Path restored = folder.resolve("restored");
-    Folders.damage(old.resolve("input"));
-    json("restore", backup, restored, "--catch-up-from", old, "--batches", batches);
+    replay();
     json("run", restored);
     assertThat(run("get", restored, "docs").lines()).containsExactlyInAnyOrderElementsOf(rows);
+  }
+
+  private void replay() {
+    json("restore", backup, restored, "--catch-up-from", old, "--batches", batches);
   }
 
   private long publish(String text, int at) throws IOException {
