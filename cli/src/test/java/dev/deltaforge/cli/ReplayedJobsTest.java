@@ -36,7 +36,8 @@ class ReplayedJobsTest {
         "--jar",
         jar,
         "--partitions=2",
-        "--param=order=at", "--param=fixed=true");
+        "--param=order=at",
+        "--param=fixed=true");
     publish("first", 9);
     json("backup", old, backup, "--partitions=3"); // So that each catch-up is a replay.
   }
