@@ -32,7 +32,10 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: Iceberg's `grace` trusts one clock, and under a slow clock `FutureTimes` may backdate its log of snapshots. `Register.commit` applies a change again after `FORGOTTEN`.
 - Read: OpenSearch's default pipeline may drop a tombstone's flag. A PostgreSQL rewrite may break subscribers whose publication omits `truncate`.
 - Read: `ObjectLog.fill` checks no identity. If a process's first commit refills a lost entry of an older epoch, perhaps only `verify` notices.
-- No test shows that a sealed job ignores the machine's own `mime.types`.
+- Read: while a replay into an opened store is paused, a server that has passed the gate may take a batch, which older ones then follow. The replay may also reset a position that a sync moved meanwhile.
+- Read: a replay that publishes nothing does not carry over the lapse of an order that no batch follows.
+- Read: [the shares of the heap](memory-shares.md) add up to more than the heap, and the probes of a scratch disk have no deadline.
+- Seen: a sealed job's `probeContentType` differs from plain Java's in letter case, as for `a.a2l`.
 
 ## Limits of the newer parts
 

@@ -193,6 +193,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A half-closed connection called a sound batch wrong](half-closed-connection-calls-a-sound-batch-wrong.md)
 - [A header could override the method](a-header-overrides-the-method.md)
 - [A hold or an outage lets a poison record fail a sound deployment](a-hold-or-an-outage-lets-a-poison-record-fail-a-sound-deployment.md)
+- [A host that was listed twice passed for a spare](a-host-that-is-listed-twice-passes-for-a-spare.md)
 - [A job cannot use the JDK's seeded generators](a-job-cannot-use-the-jdks-seeded-generators.md)
 - [A job for a newer Java makes servers refuse sound batches](a-job-for-a-newer-java-makes-servers-refuse-sound-batches.md)
 - [A job gets no content type for files that Java knows](a-job-gets-no-content-type-for-files-that-java-knows.md)
@@ -349,6 +350,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A repeated replay keeps a source that was removed](a-repeated-replay-keeps-a-source-that-was-removed.md)
 - [A repeated restore dropped the cluster's first batch, or closed its store](a-repeated-restore-drops-the-clusters-first-batch.md)
 - [A repeated restore misses new sources sinks and pins](a-repeated-restore-misses-new-sources-sinks-and-pins.md)
+- [A repeated restore replaced the logs of an opened store](a-repeated-restore-replaced-the-logs-of-an-opened-store.md)
 - [A repeated restore that filled the disk could not be cleaned](a-repeated-restore-that-fills-the-disk-cannot-be-cleaned.md)
 - [A repeated snapshot left deleted rows](a-repeated-debezium-snapshot-leaves-deleted-rows.md)
 - [A replay dropped the first content of a reused name](a-replay-drops-the-first-content-of-a-reused-name.md)
@@ -359,6 +361,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A replay of two sources undid newer files](a-replay-of-two-sources-undoes-newer-files.md)
 - [A replay publishes a held batch](a-replay-publishes-a-held-batch.md)
 - [A replay quarantines a record that the old store published](a-replay-quarantines-a-record-that-the-old-store-published.md)
+- [A replay runs the newest job on the version that a rollback returns to](a-replay-runs-the-newest-job-on-a-rollbacks-old-version.md)
 - [A replay takes nothing after a source moved to another input](a-replay-takes-nothing-after-a-source-moved-to-another-input.md)
 - [A replay with skip approves a failed check](a-replay-with-skip-approves-a-failed-check.md)
 - [A replayed archive loses a revisit's date](a-replayed-archive-loses-a-revisits-date.md)
@@ -441,6 +444,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A sink's password went to whichever host was named](a-sinks-password-goes-to-whichever-host-is-named.md)
 - [A skipped batch over several inputs stops the restored store](a-skipped-batch-over-several-inputs-stops-the-restored-store.md)
 - [A sliced `verify` failed a sound version](a-sliced-verify-fails-a-sound-version.md)
+- [A sliced `verify` filled the store's disk](a-sliced-verify-fills-the-stores-disk.md)
 - [A sliced build joined rows that the final input excludes](a-sliced-build-joins-rows-that-the-final-input-excludes.md)
 - [A sliced build that filled the disk kept its files](a-sliced-build-that-fills-the-disk-keeps-its-files.md)
 - [A sliced full run did not get past a changing map](a-sliced-full-run-does-not-get-past-a-changing-map.md)
@@ -514,6 +518,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A wildcard made any batch a duplicate](a-wildcard-makes-any-batch-a-duplicate.md)
 - [A woken server replaced a newer export](a-woken-server-replaces-a-newer-export.md)
 - [A worker that was paused for long never rejoined](a-worker-that-was-paused-for-long-never-rejoins.md)
+- [A worker whose scratch disk had failed stayed healthy](a-worker-whose-scratch-disk-has-failed-stays-healthy.md)
 - [A worker's fifth executor crashed for ever](a-workers-fifth-executor-crashes-for-ever.md)
 - [A zone, or a plug-in's setting, mixed rows](a-zone-or-a-plug-ins-setting-mixes-rows.md)
 - [Abandoned connections held up a server without tokens](abandoned-connections-hold-up-a-server-without-tokens.md)
@@ -725,6 +730,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Rows that shared many arrays had a sound record quarantined](rows-that-share-many-arrays-quarantine-a-sound-record.md)
 - [Rows whose keys were shifted were lost](debezium-loses-rows-whose-keys-are-shifted-or-swapped.md)
 - [Runs on the store starved a deployment](runs-on-the-store-starve-a-deployment.md)
+- [Savepoints and unmet constraints stopped a PostgreSQL rewrite](savepoints-and-unmet-constraints-stop-a-postgres-rewrite.md)
 - [Semicolons in a path exhausted the heap](semicolons-in-a-path-exhaust-the-heap.md)
 - [Sending a record again did not replace its damaged body](resending-does-not-replace-a-damaged-body.md)
 - [Servers with an underscore in their name never reached each other](servers-with-an-underscore-in-their-name-never-reach-each-other.md)
@@ -766,6 +772,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [The inbox took a file that another user was writing](inbox-takes-a-file-that-another-user-is-writing.md)
 - [The inbox was not known under a short URL](hdfs-inbox-under-a-short-url-takes-an-open-file.md)
 - [The launcher replaced a missing store with an empty one](the-launcher-replaces-a-missing-store-with-an-empty-one.md)
+- [The launcher served a half-restored store](the-launcher-served-a-half-restored-store.md)
 - [The leader obeyed an old copy of a call between servers](the-leader-obeys-an-old-copy-of-a-call-between-servers.md)
 - [The live job deleted the answers that a build had paid for](the-live-job-deletes-the-answers-that-a-build-has-paid-for.md)
 - [The loss of the batch log's newest entry dropped its batch unnoticed](a-lost-newest-log-entry-drops-a-batch-unnoticed.md)
@@ -837,6 +844,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [`tryFlatMap` gives every row the last contents of a refilled list (open)](try-flat-map-gives-every-row-the-last-contents-of-a-refilled-buffer.md)
 - [`tryFlatMap` gives every row the last contents of a reused map (open)](try-flat-map-gives-every-row-the-last-contents-of-a-reused-map.md)
 - [`tryFlatMap` lost rows of a parallel stream](try-flat-map-loses-rows-of-a-parallel-stream.md)
+- [`tryFlatMap` replaces a constant by its copy (partly open)](try-flat-map-replaces-a-constant-by-its-copy.md)
 - [`tryMap` behind a reducer leaves a buffer in the next row (open)](trymap-after-a-reducer-leaves-a-buffer-in-the-next-row.md)
 - [`tryMap` copied a large array, and a sound record was quarantined](trymap-copies-a-large-array-and-quarantines-a-sound-record.md)
 - [`tryMap` left a buffer in the next record's row](trymap-leaves-a-buffer-in-the-next-record.md)
