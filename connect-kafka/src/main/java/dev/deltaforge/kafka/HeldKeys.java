@@ -3,6 +3,7 @@ package dev.deltaforge.kafka;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -15,18 +16,21 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
  * The keys of messages that lie beyond a read's end, as behind an open transaction. A newer message
- * of such a key in another partition must wait, or the older one would be taken last.
+ * of such a key in another partition must wait, or the older one would be taken last. A
+ * message without a key may be of any record.
  */
 final class HeldKeys implements AutoCloseable {
   private static final long MOST_MESSAGES = Runtime.getRuntime().maxMemory() / 32 / 200;
   private static final int FETCH_BYTES = 64 << 10;
+  private static final int POLL_BYTES = 1 << 20;
+  private static final int NO_KEY = Arrays.hashCode((byte[]) null);
   private static final Duration POLL = Duration.ofMillis(20);
 
   private final ClientSettings settings;
+  private final PollLimit pollLimit = new PollLimit();
 
   /** By the hash of the key. A collision only makes a message wait. */
   private final Map<Integer, Deque<Held>> byKey = new HashMap<>();
@@ -36,8 +40,10 @@ final class HeldKeys implements AutoCloseable {
   private KafkaConsumer<byte[], byte[]> consumer;
   private List<Object> generation = List.of();
 
-  /** If there are too many to remember, any key may be held from this time on. */
+  /** If there are too many to remember, or one has no key, any key may be held from this time on. */
   private long unknownFromMillis;
+
+  private long oldestMillis;
 
   private record Held(int partition, long offset, long millis) {}
 
@@ -66,6 +72,14 @@ final class HeldKeys implements AutoCloseable {
     if (!open.isEmpty() && ends.next().size() > 1) {
       read(open);
     }
+    oldestMillis = oldestOf(byKey.values());
+    if (byKey.containsKey(NO_KEY)) {
+      unknownFromMillis = Math.min(unknownFromMillis, oldestOf(List.of(byKey.get(NO_KEY))));
+    }
+  }
+
+  private static long oldestOf(Collection<Deque<Held>> all) {
+    return all.stream().flatMap(Deque::stream).mapToLong(Held::millis).min().orElse(0);
   }
 
   boolean holdsUp(ConsumerRecord<byte[], byte[]> message) {
@@ -73,7 +87,7 @@ final class HeldKeys implements AutoCloseable {
       return false;
     }
     int key = Arrays.hashCode(message.key());
-    return message.timestamp() > unknownFromMillis
+    return message.timestamp() > (message.key() == null ? oldestMillis : unknownFromMillis)
         || (byKey.containsKey(key)
             && oldestByKey.computeIfAbsent(key, this::oldestByPartition).entrySet().stream()
                 .anyMatch(
@@ -100,8 +114,7 @@ final class HeldKeys implements AutoCloseable {
     if (consumer == null) {
       Map<String, Object> config = new HashMap<>(settings.ofConsumer(FETCH_BYTES));
       config.putAll(Map.of("isolation.level", "read_uncommitted", "fetch.max.bytes", 1 << 20));
-      consumer =
-          new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+      consumer = new KafkaConsumer<>(config, pollLimit, pollLimit);
     }
     consumer.assign(open.keySet());
     consumer.resume(open.keySet());
@@ -109,8 +122,7 @@ final class HeldKeys implements AutoCloseable {
     long count = byKey.values().stream().mapToLong(Deque::size).sum();
     for (long lastNanos = System.nanoTime(); !open.isEmpty(); ) {
       if (count >= MOST_MESSAGES) {
-        unknownFromMillis =
-            byKey.values().stream().flatMap(Deque::stream).mapToLong(Held::millis).min().orElse(0);
+        unknownFromMillis = oldestOf(byKey.values());
         return;
       }
       count += poll();
@@ -134,13 +146,11 @@ final class HeldKeys implements AutoCloseable {
   private int poll() {
     int added = 0;
     try {
-      for (var message : consumer.poll(POLL)) {
-        if (message.key() != null) {
+      for (var message : pollLimit.poll(consumer, POLL, POLL_BYTES)) {
           byKey
               .computeIfAbsent(Arrays.hashCode(message.key()), any -> new ArrayDeque<>(1))
               .add(new Held(message.partition(), message.offset(), message.timestamp()));
           added++;
-        }
       }
     } catch (OffsetOutOfRangeException e) {
       // These offsets are not the source's position, so that is not shown to be lost.

@@ -71,6 +71,9 @@ final class MessageConverter {
     } catch (IOException | IllegalArgumentException | DateTimeException notAKey) {
       return List.of();
     }
+    if (change.lineIfJson != null && !keys.mayHaveQuotes()) {
+      return List.of(inOneLine(change.lineIfJson));
+    }
     return Stream.of(change.line, change.lineIfJson)
         .filter(Objects::nonNull)
         .map(MessageConverter::inOneLine)
