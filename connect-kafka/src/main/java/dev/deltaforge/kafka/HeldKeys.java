@@ -19,8 +19,8 @@ import org.apache.kafka.common.errors.TimeoutException;
 
 /**
  * The keys of messages that lie beyond a read's end, as behind an open transaction. A newer message
- * of such a key in another partition must wait, or the older one would be taken last. A
- * message without a key may be of any record.
+ * of such a key in another partition must wait, or the older one would be taken last. A message
+ * without a key may be of any record.
  */
 final class HeldKeys implements AutoCloseable {
   private static final long MOST_MESSAGES = Runtime.getRuntime().maxMemory() / 32 / 200;
@@ -40,7 +40,9 @@ final class HeldKeys implements AutoCloseable {
   private KafkaConsumer<byte[], byte[]> consumer;
   private List<Object> generation = List.of();
 
-  /** If there are too many to remember, or one has no key, any key may be held from this time on. */
+  /**
+   * If there are too many to remember, or one has no key, any key may be held from this time on.
+   */
   private long unknownFromMillis;
 
   private long oldestMillis;
@@ -147,10 +149,10 @@ final class HeldKeys implements AutoCloseable {
     int added = 0;
     try {
       for (var message : pollLimit.poll(consumer, POLL, POLL_BYTES)) {
-          byKey
-              .computeIfAbsent(Arrays.hashCode(message.key()), any -> new ArrayDeque<>(1))
-              .add(new Held(message.partition(), message.offset(), message.timestamp()));
-          added++;
+        byKey
+            .computeIfAbsent(Arrays.hashCode(message.key()), any -> new ArrayDeque<>(1))
+            .add(new Held(message.partition(), message.offset(), message.timestamp()));
+        added++;
       }
     } catch (OffsetOutOfRangeException e) {
       // These offsets are not the source's position, so that is not shown to be lost.
