@@ -649,6 +649,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [In a container, the inbox missed a writer on the host](inbox-in-a-container-loses-the-hosts-writer.md)
 - [Input checks keep retired jobs in the heap](input-checks-keep-retired-jobs-in-the-heap.md)
 - [Kafka's headers exhausted the heap](kafka-headers-exhaust-the-heap.md)
+- [Keyless messages behind an open transaction undid newer ones](keyless-messages-behind-an-open-transaction-undid-newer-ones.md)
+- [Large messages behind an open transaction exhausted the heap](large-messages-behind-an-open-transaction-exhausted-the-heap.md)
 - [Links into the inbox reversed a batch](links-into-the-inbox-reverse-a-batch.md)
 - [Long receipts exhausted a server's heap](receipts-exhaust-the-servers-heap.md)
 - [Long zstd windows took more memory than the server had](long-zstd-windows-take-more-memory-than-the-server-has.md)
@@ -719,6 +721,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Python's `run` gives up on a long run](pythons-run-gives-up-on-a-long-run.md)
 - [Python's `submit` takes a table's dead files](pythons-submit-takes-a-tables-dead-files.md)
 - [Python's named follower loses its first step](pythons-named-follower-loses-its-first-step.md)
+- [Quoted keys that are no strings stopped a compacted topic](quoted-keys-that-are-no-strings-stopped-a-compacted-topic.md)
 - [Regular keys in a map made a table unreadable](map-keys-make-a-table-unreadable.md)
 - [Replacing workers by the runbook lost the store](replacing-workers-by-the-runbook-loses-the-store.md)
 - [Requests and file names were taken for something else](requests-and-names-are-taken-for-something-else.md)
