@@ -3,9 +3,9 @@
 pins that version for an hour. The server answers 200, but writes nothing, and clean-up deletes the version seconds
 later. The control's clock is never wrong."""
 import time
+from clocks_lib import Clock
 from common import broken, df, verdict
 from documented_limits_lib import copier, http, serve
-from record3_lib import Clock
 
 JOB = copier()
 

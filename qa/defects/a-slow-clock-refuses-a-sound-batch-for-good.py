@@ -2,9 +2,9 @@
 """One of two servers has a clock that is two days behind. It calls a line with the true time bad, and that refusal is
 final: the other server, whose clock is right, then refuses the batch too. The control's clock is ten seconds behind."""
 from datetime import datetime, timezone
+from clocks_lib import Clock
 from common import broken, df, verdict
 from documented_limits_lib import copier, http, serve
-from record3_lib import Clock
 
 df("init", "store", *copier(more='.orderedBy("seen")'))
 clock = Clock("slow")
