@@ -1,5 +1,6 @@
 package dev.deltaforge.guard;
 
+import java.util.HashSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -31,23 +32,59 @@ final class ExpectedFiles {
   private final NavigableMap<String, Long> files = new ConcurrentSkipListMap<>();
 
   private volatile boolean hasUnseenCode;
+  private boolean hasNativeCode;
   private final Set<Process> programs = ConcurrentHashMap.newKeySet();
 
   /** While the job has no task and no program, the new files that it had as that began. */
   private final Map<String, Long> unattended = new ConcurrentHashMap<>();
 
-  /** Hears that the job runs native code or a program, which may remove files without a word. */
-  void noteUnseenCode() {
+  /** The threads that are starting a program, which is not among {@link #programs} yet. */
+  private final Set<Thread> starters = new HashSet<>();
+
+  /** The files that the job has changed since its programs were last all seen to have ended. */
+  private final Set<String> changed = ConcurrentHashMap.newKeySet();
+
+  /** The files that were there at that time, unless a program has started since. */
+  private final Set<String> survivors = ConcurrentHashMap.newKeySet();
+
+  /** Hears that the job runs native code, which may remove files at any time without a word. */
+  synchronized void noteNativeCode() {
     hasUnseenCode = true;
+    hasNativeCode = true;
+    survivors.clear();
   }
 
-  void noteProgram(Process program) {
+  /** Hears that the job is about to start a program, which may do so for as long as it runs. */
+  synchronized void noteStart() {
+    hasUnseenCode = true;
+    starters.add(Thread.currentThread());
+    survivors.clear();
+  }
+
+  /** Hears that the job has waited for a program. */
+  synchronized void noteWait() {
+    if (!hasNativeCode && starters.isEmpty() && programs.stream().noneMatch(Process::isAlive)) {
+      for (String name : changed) {
+        if (changed.remove(name) && exists(Path.of(name))) {
+          survivors.add(name);
+        }
+      }
+    }
+  }
+
+  boolean hasUnseenCode() {
+    return hasUnseenCode;
+  }
+
+  synchronized void noteProgram(Process program) {
+    starters.remove(Thread.currentThread());
     programs.removeIf(earlier -> !earlier.isAlive());
     programs.add(program);
   }
 
   /** Hears that the job's last task has ended. */
-  void noteIdle() {
+  synchronized void noteIdle() {
+    starters.clear();
     if (hasUnseenCode && programs.stream().noneMatch(Process::isAlive)) {
       files.forEach(
           (name, oldFrom) -> {
@@ -56,6 +93,7 @@ final class ExpectedFiles {
                 unattended.put(name, oldFrom);
               } else {
                 files.remove(name, oldFrom);
+                changed.remove(name);
               }
             }
           });
@@ -75,6 +113,7 @@ final class ExpectedFiles {
 
   /** Expects at a path what a call of the job has just left there. */
   void noteChange(Path path) {
+    changed.add(path.toString());
     update(path, System.nanoTime() + OLD_NANOS);
   }
 
@@ -91,11 +130,12 @@ final class ExpectedFiles {
 
   void forget(Path path) {
     files.remove(path.toString());
+    changed.remove(path.toString());
   }
 
   void forgetAll(Path top) {
     forget(top);
-    below(top).clear();
+    below(top).keySet().forEach(name -> forget(Path.of(name)));
   }
 
   boolean contains(Path path) {
@@ -124,7 +164,7 @@ final class ExpectedFiles {
   private boolean isLost(Path path) {
     Long oldFrom = files.get(path.toString());
     return oldFrom != null
-        && (!hasUnseenCode || System.nanoTime() - oldFrom >= 0)
+        && (!hasUnseenCode || survivors.contains(path.toString()) || System.nanoTime() - oldFrom >= 0)
         && !exists(path)
         // Another thread of the job may have removed the file meanwhile.
         && oldFrom.equals(files.get(path.toString()));

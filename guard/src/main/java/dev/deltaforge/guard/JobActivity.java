@@ -1,6 +1,6 @@
 package dev.deltaforge.guard;
 
-import java.util.ArrayList;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -9,11 +9,16 @@ import java.util.function.Supplier;
  * pause was not removed by the job's native code or programs. Thread-safe.
  */
 public final class JobActivity {
-  private final List<ExpectedFiles> files = new ArrayList<>();
+  private final List<Guard> guards = new CopyOnWriteArrayList<>();
   private int tasks;
 
   public synchronized void add(Guard guard) {
-    files.add(guard.expectedFiles());
+    guards.add(guard);
+  }
+
+  /** Has the guards note a loss that no call of the job's has shown. Call it before using a result. */
+  public void lookForCleaner() {
+    guards.forEach(guard -> guard.scratchFiles.lookForCleaner());
   }
 
   /** Runs one of the job's tasks. */
@@ -28,14 +33,14 @@ public final class JobActivity {
 
   private synchronized void begin() {
     if (tasks == 0) {
-      files.forEach(ExpectedFiles::noteBusy);
+      guards.forEach(guard -> guard.expectedFiles().noteBusy());
     }
     tasks++;
   }
 
   private synchronized void end() {
     if (--tasks == 0) {
-      files.forEach(ExpectedFiles::noteIdle);
+      guards.forEach(guard -> guard.expectedFiles().noteIdle());
     }
   }
 }

@@ -16,23 +16,55 @@ import java.util.stream.Stream;
 /** A temporary folder that is made on first use, and deleted once unreachable or at exit. */
 public final class Scratch {
   private static final String PREFIX = "deltaforge-scratch-";
+  private static final int MOST_CANARIES = 64;
 
   final ExpectedFiles expected = new ExpectedFiles();
+
+  /**
+   * A file beside the folder, of which the job knows nothing. It is older than all in the folder,
+   * so a cleaner takes it first.
+   */
+  private volatile Path canary;
 
   private volatile Path folder;
 
   public synchronized Path folder() {
     if (folder == null) {
       try {
-        folder = Files.createTempDirectory(PREFIX).toRealPath();
+        Path top = Files.createTempDirectory(PREFIX).toRealPath();
+        Removal.register(this, top);
+        Path files = top.resolve("files");
+        canary = createBehindCanary(files);
+        folder = files;
       } catch (IOException e) {
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE, "Cannot make the job's scratch folder: " + e, e);
       }
       expected.expectToStay(folder);
-      Removal.register(this, folder);
     }
     return folder;
+  }
+
+  /** Returns a file that is listed before the folder, whether lists go by age or by a hash. */
+  private static Path createBehindCanary(Path folder) throws IOException {
+    Path top = folder.getParent();
+    Path oldest = Files.createFile(top.resolve("canary"));
+    Files.createDirectory(folder);
+    for (int n = 1; n < MOST_CANARIES; n++) {
+      try (Stream<Path> entries = Files.list(top)) {
+        Path first = entries.findFirst().orElse(oldest);
+        if (!first.equals(folder)) {
+          return first;
+        }
+      }
+      Files.createFile(top.resolve("canary" + n));
+    }
+    return oldest;
+  }
+
+  /** Returns whether a cleaner has been at the folder. */
+  boolean wasCleaned() {
+    return folder != null && !Files.exists(canary);
   }
 
   boolean contains(Path path) {

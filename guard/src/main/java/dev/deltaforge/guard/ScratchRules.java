@@ -36,8 +36,24 @@ final class ScratchRules {
     scratch.expectContents();
   }
 
-  void noteUnseenCode() {
-    expected.noteUnseenCode();
+  void noteNativeCode() {
+    expected.noteNativeCode();
+  }
+
+  void beforeStart() {
+    expected.noteStart();
+  }
+
+  Object afterWait() {
+    expected.noteWait();
+    return Hook.PROCEED;
+  }
+
+  /** No hook sees native code or a program miss a file, so for them any cleaning is a fault. */
+  void lookForCleaner() {
+    if (expected.hasUnseenCode() && scratch.wasCleaned()) {
+      guard.noteFault("Something else has deleted files in " + scratch.folder().getParent());
+    }
   }
 
   Object afterStart(Process program) {

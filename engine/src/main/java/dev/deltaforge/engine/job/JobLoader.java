@@ -306,6 +306,9 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
 
   @Override
   public Optional<DeltaForgeException> machineFault() {
+    if (running().fault.get() == null) {
+      activity().lookForCleaner();
+    }
     return Optional.ofNullable(running().fault.get())
         .map(message -> new DeltaForgeException(ErrorCode.UNAVAILABLE, message));
   }

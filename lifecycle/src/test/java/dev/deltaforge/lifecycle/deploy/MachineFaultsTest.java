@@ -1,5 +1,6 @@
 package dev.deltaforge.lifecycle.deploy;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,7 +39,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine's trouble is no verdict on a record, a request or a job. */
 @EnabledOnOs(OS.LINUX)
@@ -243,9 +243,6 @@ class MachineFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a loss during a task is taken for the program's doing",
-      withExceptions = AssertionError.class)
   void aJobThatStartsProgramsNoticesALossDuringItsTask() throws Exception {
     try (var cleaner = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       var cleaning =
@@ -273,6 +270,64 @@ class MachineFaultsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Files.exists(file)", "program.exitValue() == 0"})
+  void andACleanerThatComesWhileItsProgramRuns(String isRead) throws Exception {
+    assertCleanerIsNoticed("*", isRead);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing shows that the program has not deleted it",
+      withExceptions = AssertionError.class)
+  void andTheLossOfOneChosenFileWhileItsProgramRuns() throws Exception {
+    assertCleanerIsNoticed("*.tmp", "Files.exists(file)");
+  }
+
+  private void assertCleanerIsNoticed(String names, String isRead) throws Exception {
+    try (var cleaner = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var cleaning =
+          new FutureTask<>(
+              () -> {
+                try (Socket job = cleaner.accept()) {
+                  String file = new DataInputStream(job.getInputStream()).readUTF();
+                  String top = file.replaceFirst("(deltaforge-scratch-\\d+).*", "$1");
+                  return new ProcessBuilder("find", top, "-type", "f", "-name", names, "-delete").start().waitFor();
+                }
+              });
+      new Thread(cleaning).start();
+      String function =
+          """
+          Path file = Files.createTempFile(null, null);
+          Process program = new ProcessBuilder("cat", "-", file.toString()).start();
+          try (var cleaner = new java.net.Socket(java.net.InetAddress.getLoopbackAddress(), %d)) {
+            cleaner.setSoTimeout(60_000);
+            new java.io.DataOutputStream(cleaner.getOutputStream()).writeUTF(file.toString());
+            cleaner.getInputStream().read();
+          }
+          program.getOutputStream().close();
+          program.waitFor();
+          return new Note(note.id(), %s ? "known" : "guess");"""
+              .formatted(cleaner.getLocalPort(), isRead);
+
+      assertUnavailable(() -> askWithAProgram(function), "Something else has deleted");
+    }
+  }
+
+  @Test
+  void aSecondProgramMayEmptyTheScratchFolder() throws IOException {
+    askWithAProgram(
+        """
+        Path file = Files.createTempFile(null, null);
+        new ProcessBuilder("rm", "-f").start().waitFor();
+        for (File each : file.toFile().getParentFile().listFiles()) {
+          new ProcessBuilder("rm", "-r", each.toString()).start().waitFor();
+        }
+        return new Note(note.id(), "left " + Files.exists(file));""");
+
+    assertThat(words.words()).contains("left false");
+  }
+
   private void askWithAProgram(String function) throws IOException {
     String code =
         """
@@ -280,7 +335,7 @@ class MachineFaultsTest {
             .version("1"), note -> note, Note.class, (note, answer) -> answer)"""
             .formatted(function);
     Path jar = JobJars.build(folder, folder.resolve("mine.jar"), SOURCE.formatted(broken, code));
-    var declared = new Declarations(Map.of(), Map.of(), Set.of(), Set.of(), Set.of("rm"));
+    var declared = new Declarations(Map.of(), Map.of(), Set.of(), Set.of(), Set.of("rm", "cat"));
     var spec =
         new JobSpec(List.of(jar), Map.of(), Map.of(), declared, Optional.empty(), Optional.empty());
     new Deployer("Mine", spec).deployTo(words.store);
