@@ -1,12 +1,12 @@
 package dev.deltaforge.guard;
 
-import java.util.HashSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -164,7 +164,9 @@ final class ExpectedFiles {
   private boolean isLost(Path path) {
     Long oldFrom = files.get(path.toString());
     return oldFrom != null
-        && (!hasUnseenCode || survivors.contains(path.toString()) || System.nanoTime() - oldFrom >= 0)
+        && (!hasUnseenCode
+            || survivors.contains(path.toString())
+            || System.nanoTime() - oldFrom >= 0)
         && !exists(path)
         // Another thread of the job may have removed the file meanwhile.
         && oldFrom.equals(files.get(path.toString()));

@@ -1,7 +1,7 @@
 package dev.deltaforge.guard;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 
 /**
@@ -16,7 +16,9 @@ public final class JobActivity {
     guards.add(guard);
   }
 
-  /** Has the guards note a loss that no call of the job's has shown. Call it before using a result. */
+  /**
+   * Has the guards note a loss that no call of the job's has shown. Call it before using a result.
+   */
   public void lookForCleaner() {
     guards.forEach(guard -> guard.scratchFiles.lookForCleaner());
   }

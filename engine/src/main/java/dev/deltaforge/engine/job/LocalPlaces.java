@@ -19,7 +19,8 @@ public final class LocalPlaces {
     }
     Path temporary =
         LocalPaths.real(Path.of(System.getProperty("java.io.tmpdir")).toAbsolutePath());
-    String scratch = Pattern.quote(temporary.resolve("deltaforge-scratch-").toString()) + "[\\w-]+(/files)?";
+    String scratch =
+        Pattern.quote(temporary.resolve("deltaforge-scratch-").toString()) + "[\\w-]+(/files)?";
     Path files = CopyFolder.place();
     String inUrls = files.toUri().getRawPath().replaceFirst("/$", "");
     return text.replace(files.toString(), "(files)")

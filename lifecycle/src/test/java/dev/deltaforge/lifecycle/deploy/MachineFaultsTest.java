@@ -1,6 +1,5 @@
 package dev.deltaforge.lifecycle.deploy;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine's trouble is no verdict on a record, a request or a job. */
 @EnabledOnOs(OS.LINUX)
@@ -292,7 +292,9 @@ class MachineFaultsTest {
                 try (Socket job = cleaner.accept()) {
                   String file = new DataInputStream(job.getInputStream()).readUTF();
                   String top = file.replaceFirst("(deltaforge-scratch-\\d+).*", "$1");
-                  return new ProcessBuilder("find", top, "-type", "f", "-name", names, "-delete").start().waitFor();
+                  return new ProcessBuilder("find", top, "-type", "f", "-name", names, "-delete")
+                      .start()
+                      .waitFor();
                 }
               });
       new Thread(cleaning).start();
