@@ -3,13 +3,19 @@ package dev.deltaforge.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.client.Client;
+import dev.deltaforge.connect.ConnectorRegistry;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
+import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.server.http.AccessRole;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What the read and write tokens learn of the kept input. */
 class KeptInputAccessTest extends ServerCase {
@@ -38,6 +44,19 @@ class KeptInputAccessTest extends ServerCase {
 
     assertThat(ask("GET /v1/quarantined", AccessRole.READ)).contains("culprit");
     assertOnlyAnAdminSeesItIn("GET /v1/quarantined");
+  }
+
+  @Test
+  void aSourcesWarningsNeedAnAdminSinceTheyQuoteUrls(@TempDir Path watched) throws IOException {
+    start();
+    var spec = ConnectorSpec.source("crawler", watched.toString());
+    admin.addConnector(spec, null);
+    try (Store store = Store.open(new LocalStorage(rig.folder))) {
+      new ConnectorRegistry(store)
+          .notice(spec, it -> it.plus(List.of("A fetch gave no page: http://a.com/" + SECRET)));
+    }
+
+    assertOnlyAnAdminSeesItIn("GET /v1/sources");
   }
 
   private void assertOnlyAnAdminSeesItIn(String request) throws IOException {

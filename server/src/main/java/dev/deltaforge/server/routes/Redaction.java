@@ -47,6 +47,12 @@ final class Redaction {
     copy.path("holds")
         .findParents("examples")
         .forEach(it -> ((ObjectNode) it).put("digest", WITHHELD).putArray("examples"));
+    // A source's warning may quote the URL of a failed fetch.
+    for (JsonNode notices : copy.findValues("notices")) {
+      if (!notices.path("warnings").isEmpty()) {
+        ((ObjectNode) notices).putArray("warnings").add(WITHHELD);
+      }
+    }
     zeroSizes(copy);
     copy.path("hot_keys").forEach(hot -> withhold(hot, "key"));
     return copy;
