@@ -159,6 +159,19 @@ class RecrawlTest {
     assertThat(tablesOf(store)).isEqualTo(rerunOfDay5).isNotEqualTo(rerunOfDay4);
   }
 
+  @Test
+  void aSourceNamesTheRefusedArchiveAndItsOwnOption() throws IOException {
+    Path store = newStore();
+    "1234".chars().forEach(day -> json("submit", store, archiveOf((char) day)));
+    Path watched = Files.createTempDirectory(folder, "watched");
+    Files.copy(archiveOf('5'), watched.resolve("friday.warc.gz"));
+    json("source", "add", store, "crawler", "--from", watched, "--option", "renamed=true");
+
+    assertThat(run("source", "sync", store, "crawler").err())
+        .contains(url("edited"), "friday.warc.gz", "--option skip_revisits=true")
+        .doesNotContain("--skip-revisits", "new id");
+  }
+
   private static void putPage(String name, String word) {
     put(
         name,

@@ -32,6 +32,9 @@ import java.util.stream.Collectors;
  * of each index, and a table with {@linkplain Identities another identity} is loaded again.
  */
 final class OpenSearchSink implements Sink {
+  private static final Pattern ANY_SINKS_INDEX =
+      Pattern.compile(".+\\.([a-z][a-z0-9_-]*)\\.\\d{1,18}");
+
   private static final String WRITERS = ".writers";
 
   /** Format 6 wrote through this alias, with external versions as its only condition. */
@@ -251,10 +254,17 @@ final class OpenSearchSink implements Sink {
             .ask("GET", "/" + alias + "/_alias?ignore_unavailable=true&expand_wildcards=all", null)
             .properties()) {
       if (ifOwn(index).isEmpty()) {
+        Matcher other = ANY_SINKS_INDEX.matcher(index.getKey());
         throw new DeltaForgeException(
             ErrorCode.BAD_USAGE,
-            "In OpenSearch, '%s' names the index '%s', which this sink did not make. It was left as it is. Delete it, or add the sink with --option prefix=TEXT."
-                .formatted(alias, index.getKey()));
+            "In OpenSearch, '%s' names the index '%s', which this sink did not make. It was left as it is. Delete it, or add the sink with --option prefix=TEXT.%s"
+                .formatted(
+                    alias,
+                    index.getKey(),
+                    other.matches() && !other.group(1).equals(owner)
+                        ? " If its sink is gone, --option owner=%s takes it over."
+                            .formatted(other.group(1))
+                        : ""));
       }
     }
   }

@@ -309,7 +309,8 @@ final class Database implements AutoCloseable {
     boolean lasts = state.matches("(0A|22|23|28|2B|3D|54)...|42501|42601|42703|42804|42883|08004");
     String advice =
         state.matches("28...|08004")
-            ? " The password comes from %s.".formatted(spec.passwordVariable())
+            ? "%s The password comes from %s."
+                .formatted(e.getMessage().endsWith(".") ? "" : ".", spec.passwordVariable())
             : "";
     return new DeltaForgeException(
         lasts ? ErrorCode.BAD_USAGE : ErrorCode.UNAVAILABLE,

@@ -16,6 +16,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -28,6 +30,9 @@ import java.util.stream.Collectors;
  * also names its table's file, which changes when the table is truncated to restore only its rows.
  */
 final class PostgresSink implements Sink {
+  private static final Pattern ANY_MARK =
+      Pattern.compile("DeltaForge keeps .+ for the owner ([a-z0-9_-]+): ");
+
   private static final String CHECKPOINT = "checkpoint";
   private static final String STAGING = "staging ";
   private static final String EMPTIED = "the job lacks this table";
@@ -354,12 +359,18 @@ final class PostgresSink implements Sink {
       String comment =
           database
               .value("SELECT obj_description(to_regclass(?), 'pg_class')", database.table(name))
-              .map(" (%.100s)"::formatted)
               .orElse("");
+      Matcher other = ANY_MARK.matcher(comment);
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
-          "PostgreSQL has a table %s that this sink did not make%s. It was left as it is. Drop it, or add the sink with --option prefix=TEXT."
-              .formatted(database.table(name), comment));
+          "PostgreSQL has a table %s that this sink did not make%s. It was left as it is. Drop it, or add the sink with --option prefix=TEXT.%s"
+              .formatted(
+                  database.table(name),
+                  comment.isEmpty() ? "" : " (%.100s)".formatted(comment),
+                  other.lookingAt() && !other.group(1).equals(owner)
+                      ? " If its sink is gone, --option owner=%s takes it over."
+                          .formatted(other.group(1))
+                      : ""));
     }
   }
 

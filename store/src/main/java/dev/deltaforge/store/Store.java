@@ -421,10 +421,14 @@ public final class Store implements AutoCloseable {
     return receiptsOf(input, after).map(Receipt::content);
   }
 
+  /** Returns the receipts of all batches after an input version. */
+  public Stream<Receipt> receiptsAfter(long inputVersion) {
+    return new BatchHistory(this, logs).receiptsAfter(inputVersion);
+  }
+
   /** Returns the receipts of an input's batches after an input version. */
   public Stream<Receipt> receiptsOf(String input, long after) {
-    return new BatchHistory(this, logs)
-        .receiptsAfter(after)
+    return receiptsAfter(after)
         .flatMap(receipt -> receipt.byInput().stream())
         .filter(receipt -> receipt.input().equals(input));
   }

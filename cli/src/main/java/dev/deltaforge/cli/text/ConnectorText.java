@@ -71,6 +71,8 @@ public final class ConnectorText {
             has,
             Words.count(consumer.lagVersions(), "version"),
             consumer.lagS() == null ? "" : " and " + Words.seconds(consumer.lagS()),
-            consumer.expired() ? ". That is past its limit, so it must load all rows again" : "");
+            consumer.expired()
+                ? ". The store no longer has that version, so it must load all rows again"
+                : "");
   }
 }

@@ -7,12 +7,14 @@ import dev.deltaforge.connect.SyncOrder;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.SourceBatch;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.formats.ingest.KeyCensus;
+import dev.deltaforge.formats.ingest.RevisitAdvice;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.StoredFile;
@@ -392,8 +394,12 @@ final class StoreIntake implements Intake, AutoCloseable {
                   fence));
           return read.moving(move.get());
         };
-    Submitted done =
-        sources.ingest().get().submitOnce(submission, files, workersFor(files), whenRead);
+    Submitted done;
+    try {
+      done = sources.ingest().get().submitOnce(submission, files, workersFor(files), whenRead);
+    } catch (BatchRefusedException e) {
+      throw RevisitAdvice.forASource(e, files.stream().map(FileSource::name).toList());
+    }
     reach(move.get().to());
     warn(id, done);
   }

@@ -64,9 +64,9 @@ public interface Sink extends AutoCloseable {
   Writer writer(Step step, SinkTable table) throws Exception;
 
   /**
-   * Shows the step's rows, swaps in the loaded tables, and drops this sink's tables that the step
-   * lacks. Replaces the checkpoint {@link Step#begun} with {@link Step#after}, or throws {@link
-   * Step#overtaken}.
+   * Shows the step's rows, swaps in the loaded tables, and drops or empties this sink's tables that
+   * the step lacks. Replaces the checkpoint {@link Step#begun} with {@link Step#after}, or throws
+   * {@link Step#overtaken}.
    *
    * @param receipts those of the writers that count: one for each key
    */

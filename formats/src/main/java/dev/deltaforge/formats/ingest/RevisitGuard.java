@@ -193,15 +193,14 @@ final class RevisitGuard implements Precondition {
           304s repeat a fetch whose page the store does not have. None of it was accepted. \
           It has %,d such, among them:
           %s
-          If an earlier archive has those pages, send that first, and then this batch under a new \
-          id. Otherwise submit it again with --skip-revisits, which accepts the rest and lists the \
-          URLs, and fetch those again in full."""
+          %s"""
               .formatted(
                   stale(),
                   found.orElseThrow().stale.first.stream()
                       .limit(MOST_URLS_IN_A_MESSAGE)
                       .map(url -> "  " + SkippedRecords.printable(url))
-                      .collect(joining("\n"))));
+                      .collect(joining("\n")),
+                  RevisitAdvice.FOR_A_PRODUCER));
     }
   }
 

@@ -794,7 +794,8 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     add();
     for (String password : Arrays.asList("wrong-one", null)) {
       assertThatThrownBy(() -> library.sync(name, false, password))
-          .hasMessageContainingAll("cannot write to PostgreSQL: ", "DELTAFORGE_SINK_")
+          .hasMessageContainingAll(
+              "cannot write to PostgreSQL: ", ". The password comes from DELTAFORGE_SINK_")
           .hasMessageNotContaining("wrong-one");
     }
   }

@@ -345,7 +345,7 @@ abstract class SinkContract<S extends TargetServer> {
     library.publish("b", "blue");
     add();
 
-    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("did not make", owner);
+    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("did not make", "owner=" + owner);
 
     library.service.removeConnector(ConnectorSpec.Kind.SINK, name);
     add(Map.of(), Map.of("owner", owner));

@@ -19,7 +19,7 @@ export function drawConsumers({ status: { consumers = [], connectors = [] } }) {
 function stateOf({ expired, lag_versions }, sink) {
   if (sink?.paused) return "Paused until it is synced, since this store is a copy or has moved";
   if (sink?.failure) return `Failing: ${sink.failure.message}`;
-  if (expired) return "Past its limit, so it must load all rows again";
+  if (expired) return "Its version is gone, so it must load all rows again";
   return lag_versions ? "Behind" : "Up to date";
 }
 

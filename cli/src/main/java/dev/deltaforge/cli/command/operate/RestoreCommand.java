@@ -11,6 +11,7 @@ import dev.deltaforge.lifecycle.restore.Restore;
 import dev.deltaforge.lifecycle.restore.Takeover;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.Version;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -134,9 +135,23 @@ public final class RestoreCommand extends Subcommand {
               accepted,
               later),
           () ->
-              "Restored %s at version %d. Batches since the backup: %,d. Pending: %,d."
-                  .formatted(location, head.number(), later, accepted - head.inputVersion()));
+              "Restored %s at version %d. Batches since the backup: %,d%s. Pending: %,d."
+                  .formatted(
+                      location,
+                      head.number(),
+                      later,
+                      positionsAmong(store, backup),
+                      accepted - head.inputVersion()));
     }
+  }
+
+  private static String positionsAmong(Store store, Store backup) {
+    long moves =
+        store
+            .receiptsAfter(backup.accepted())
+            .filter(it -> it.content().equals(SourceMove.ALONE))
+            .count();
+    return moves == 0 ? "" : " (%,d with only a source's position)".formatted(moves);
   }
 
   private Store openOld() {

@@ -1,0 +1,62 @@
+package dev.deltaforge.cli;
+
+import static dev.deltaforge.cli.Cli.json;
+import static dev.deltaforge.cli.Cli.onTerminal;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an operator's commands print gives the true cause of a surprising number. */
+class OperatorsMessagesTest {
+  @TempDir Path folder;
+  private Shop shop;
+
+  @BeforeEach
+  void openAShop() throws IOException {
+    shop = new Shop(folder);
+  }
+
+  @Test
+  void cleanNamesTheConsumerThatKeepsOldVersions() throws IOException {
+    json("consumers", shop.old, "--save", "slow=1");
+    shop.publish("second", "d");
+    json("consumers", shop.old, "--save", "quick=2");
+
+    assertThat(cleanAll()).contains("Expired 0", "'slow' lags").doesNotContain("quick");
+
+    json("consumers", shop.old, "--remove", "slow");
+    assertThat(cleanAll()).contains("oldest kept version is 2").doesNotContain("lags");
+  }
+
+  @Test
+  void aConsumerWhoseVersionACopyLacksIsNotSaidToBePastItsLimit() throws IOException {
+    json("consumers", shop.old, "--save", "slow=1");
+    shop.publish("second", "d");
+    json("backup", shop.old, shop.backup, "--partitions", "3");
+
+    assertThat(onTerminal("status", shop.backup).out())
+        .contains("no longer has that version")
+        .doesNotContain("limit");
+  }
+
+  @Test
+  void restoreSaysThatItCountsTheBatchesOfASourcesPosition() throws IOException {
+    Path feed = Files.createDirectory(folder.resolve("feed"));
+    json("source", "add", shop.old, "feed", "--from", feed, "--option", "renamed=true");
+    json("backup", shop.old, shop.backup, "--partitions", "3");
+    Files.writeString(feed.resolve("a.jsonl"), "{\"id\": \"fed\", \"size\": 9}\n");
+    json("source", "sync", shop.old, "feed");
+
+    assertThat(onTerminal("restore", shop.backup, shop.restored, "--catch-up-from", shop.old).out())
+        .contains("since the backup: 3 (2 with only a source's position)");
+  }
+
+  private String cleanAll() {
+    return onTerminal("clean", shop.old, "--keep", "1", "--keep-for", "0").out();
+  }
+}
