@@ -76,7 +76,7 @@ final class Rig implements AutoCloseable {
   String step = "count words";
   Consumer<Pipeline> moreSteps = pipeline -> {};
 
-  private final Path folder;
+  final Path folder;
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
   Rig(Path folder) {
