@@ -11,7 +11,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Seen: since the first holds on uploads end after 5 s, a producer four times as fast as the maps, with poison in each batch, delayed the next version by 73 to 184 s, against 16 to 19 s. No test has a run place the renewed hold.
 - Seen: the runbook's way to an older version's quarantined records fails if the backup's newer job cannot process that version. No test shows that an explicit `--keep` overrides the hold on a restored store, though it does.
 - Read: an upgrade on a disk without free inodes can use up clean-up's reserve.
-- Read: only a later list deletes the lists in `refetch/`, and no backup copies them. A day's lists share a folder, which HDFS limits to a million names.
+- Read: only a later list deletes the lists in `refetch/`. A day's lists share a folder, which HDFS limits to a million names.
 - Read: an unconfirmed snapshot that races constant refetches gets 503 after 20 checks. That check is quadratic for a dump that changes most order values.
 - If a row's last reader changes an object that the row's producer emits again, later rows have the change. That breaks the rule against changing an argument.
 - Read: a CSV file whose every row has a stray separator, with no space after it, passes for one with trailing separators. `deploy --file` and `--jar` do not ask for a file's writers.
