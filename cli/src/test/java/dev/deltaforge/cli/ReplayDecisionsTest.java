@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -265,8 +266,8 @@ class ReplayDecisionsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1:", "2:"})
-  void aQuarantineWhoseRunDiedIsNotRepeatedOnceItsVersionHasExpired(String prefix)
+  @CsvSource({"1:, input", "2:, input", "1:, logs/versions", "2:, logs/versions"})
+  void aQuarantineWhoseRunDiedIsNotRepeatedOnceItsVersionHasExpired(String prefix, String lost)
       throws IOException {
     json("backup", old, backup);
     submit("flaky", "c d", "x");
@@ -274,7 +275,7 @@ class ReplayDecisionsTest {
     goLive(prefix);
     json("quarantine", old, "d", "--input=notes");
     json("run", old, "--keep=1", "--keep-for=0");
-    replayWithout("input");
+    replayWithout(lost);
     json("run", restored);
 
     assertThat(labels()).isEqualTo("a=%1$sx b=%1$sx c=%1$sx".formatted(prefix));

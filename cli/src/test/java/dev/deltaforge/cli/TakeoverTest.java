@@ -4,6 +4,7 @@ import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.lifecycle.restore.Restore;
@@ -11,11 +12,13 @@ import dev.deltaforge.lifecycle.restore.Takeover;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.model.SourcePosition;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -203,6 +206,51 @@ class TakeoverTest {
     shop.catchUp().succeeded();
 
     assertThat(run("source", "list", shop.restored).out()).contains("files");
+  }
+
+  @Test
+  void aPausedReplayPutsNoOlderBatchAfterOneThatAServerHasTaken() throws IOException {
+    shop.rehearse();
+    shop.submit(shop.old, "older", "a");
+    try (Store served = Store.open(new LocalStorage(shop.restored))) {
+      served.succession().follow(served);
+      served.succession().stopFollowing(); // It has passed the gate.
+      Runnable takeABatch =
+          () -> {
+            if (restoredHas("follows")) {
+              served.history().acceptPlaceholder("newer", "items", "newer");
+            }
+          };
+
+      assertThatThrownBy(() -> catchUpWith(takeABatch)).hasMessageContaining("during the replay");
+      assertThat(served.receiptOf("newer")).isPresent();
+      assertThat(served.receiptOf("older")).isEmpty();
+    }
+  }
+
+  @Test
+  void aPausedReplayResetsNoPositionThatASyncHasMoved() throws IOException {
+    Path feed = Files.createDirectory(folder.resolve("feed"));
+    json("source", "add", shop.old, "feed", "--from", feed);
+    Files.write(feed.resolve("1.jsonl"), SourceCase.lines("early=1"));
+    json("source", "sync", shop.old, "feed");
+    shop.catchUp().succeeded();
+    shop.rehearse();
+    Files.write(feed.resolve("2.jsonl"), SourceCase.lines("late=1"));
+    List<Optional<SourcePosition>> moved = new ArrayList<>();
+    try (Store served = Store.open(new LocalStorage(shop.restored))) {
+      Runnable sync =
+          () -> {
+            if (moved.isEmpty() && restoredHas("catching-up-")) {
+              json("source", "sync", shop.restored, "feed");
+              moved.add(served.sources().of("feed"));
+            }
+          };
+
+      Throwable refusal = catchThrowable(() -> catchUpWith(sync));
+      assertThat(moved).containsExactly(served.sources().of("feed"));
+      assertThat(refusal).isInstanceOf(DeltaForgeException.class);
+    }
   }
 
   private boolean restoredHas(String prefix) {

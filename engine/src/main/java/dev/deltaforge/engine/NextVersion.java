@@ -212,6 +212,13 @@ public final class NextVersion implements AutoCloseable {
                 ? LapsedOrder.Waiting.NONE
                 : waitingAfter(inputVersion, run.store()));
     draft.commit(version, published, result.written());
+    try {
+      run.store().history().keepNotesOf(version, published);
+    } catch (DeltaForgeException e) {
+      // The version is published, and clean-up makes up for this.
+      LoggerFactory.getLogger(NextVersion.class)
+          .debug("The notes for a replay are not kept yet.", e);
+    }
     return report.withVersionId(version.id());
   }
 

@@ -20,6 +20,7 @@ import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.RetentionState.Progress;
 import dev.deltaforge.store.metadata.SourceMarks;
 import dev.deltaforge.store.metadata.StoreLogs;
+import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.time.Clock;
 import java.time.Duration;
@@ -115,6 +116,9 @@ final class Cleaner {
     LeaseReleaser releaser = new LeaseReleaser(storage);
     List<String> released = before.pins().isEmpty() ? List.of() : releaser.pending();
     List<String> overtaken = Branch.overtaken(before, logs.versions(), head, now);
+    // Its publisher may have died before it kept the notes. If it is gone, a rival has later ones.
+    Optional<State> ofHead =
+        Damage.unlessDamaged(() -> logs.versions().state(head.number()).orElse(null));
     Set<String> branchesBefore = new HashSet<>();
     RetentionState fenced =
         logs.retentionState()
@@ -130,7 +134,9 @@ final class Cleaner {
                   // By an earlier time, a lease that was taken since would seem a fast clock's.
                   Instant own = clock.instant();
                   Instant latest = own.isAfter(written) ? own : written;
-                  return retentionState
+                  return ofHead
+                      .map(it -> retentionState.withNotesOf(head, it))
+                      .orElse(retentionState)
                       .lapsing(released)
                       .lapsing(overtaken)
                       .expiringBefore(

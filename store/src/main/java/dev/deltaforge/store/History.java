@@ -9,11 +9,14 @@ import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.metadata.Refusal;
+import dev.deltaforge.store.metadata.ReplayNotes;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.SegmentFile;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -125,6 +128,17 @@ public final class History {
   /** Returns an input version that is known to be published, even without the version log. */
   public long surelyPublished() {
     return logs.retentionState().get().done().inputVersion();
+  }
+
+  public ReplayNotes replayNotes() {
+    return logs.retentionState().get().notesOrNone();
+  }
+
+  /** Sees to it that a published version's {@link ReplayNotes} outlast it. */
+  public void keepNotesOf(Version version, State state) {
+    if (ReplayNotes.areIn(state)) {
+      logs.retentionState().update(it -> it.withNotesOf(version, state));
+    }
   }
 
   /**

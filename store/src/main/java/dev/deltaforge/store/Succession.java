@@ -28,6 +28,11 @@ public final class Succession {
     }
   }
 
+  /** See {@link BatchGate#replayAfter}. */
+  public void replayAfter(long accepted) {
+    batches.gate().replayAfter(accepted);
+  }
+
   /**
    * Opens this store for good, once the one that it follows is fenced, and so can take no seal.
    * Returns false, and leaves it closed, if a restore to it has not ended.

@@ -6,6 +6,7 @@ import dev.deltaforge.engine.batch.OrderEvent;
 import dev.deltaforge.engine.batch.OrderMark;
 import dev.deltaforge.engine.state.Note;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.metadata.ReplayNotes;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.State;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -28,7 +30,7 @@ import java.util.stream.Stream;
  * @param earlier the ids of the batches that were pending as it left, which keep the values
  */
 public record LapsedOrder(String field, boolean isDue, List<String> earlier) {
-  private static final String NOTES = "lapses/";
+  private static final String NOTES = ReplayNotes.PREFIX + "lapses/";
 
   /** Those of one input that no later batch has followed yet. */
   record Lapses(List<LapsedOrder> all) {}
@@ -85,12 +87,15 @@ public record LapsedOrder(String field, boolean isDue, List<String> earlier) {
 
   /** Returns the head's state, or what the batches after a pending rollback apply to. */
   public static State baseOf(Store store, Version head, List<Batch> pending) {
-    State newest = store.state(head.number());
+    return baseOf(store.state(head.number()), store::state, pending);
+  }
+
+  static State baseOf(State newest, LongFunction<State> stateOf, List<Batch> pending) {
     OptionalLong version = PendingRollback.of(pending).toVersion();
     if (version.isEmpty()) {
       return newest;
     }
-    State target = store.state(version.getAsLong());
+    State target = stateOf.apply(version.getAsLong());
     return rolledBack(target, newest, target, pending);
   }
 

@@ -3,11 +3,10 @@ package dev.deltaforge.engine.input;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.engine.batch.OrderMark;
 import dev.deltaforge.engine.state.Note;
-import dev.deltaforge.store.Store;
+import dev.deltaforge.store.metadata.ReplayNotes;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.State;
-import dev.deltaforge.store.model.Version;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 
 /**
  * Where among a store's batches each {@link LapsedOrder} drops values. A replay makes no cutover
@@ -26,16 +26,20 @@ import java.util.TreeSet;
 public record OrderRestarts(Map<String, Set<String>> inputsByBatch, Set<String> afterAll) {
   public static final OrderRestarts NONE = new OrderRestarts(Map.of(), Set.of());
 
-  private static final String NOTES = "restarts/";
+  private static final String NOTES = ReplayNotes.PREFIX + "restarts/";
 
   /** The ids of one input's applied batches before which its values were dropped. */
   record Applied(List<String> ids) {}
 
-  /** Reads those of a version and of the batches after it. */
-  public static OrderRestarts of(Store store, Version head, List<Batch> pending) {
-    State base = LapsedOrder.baseOf(store, head, pending);
+  /**
+   * Reads those of a state and of the batches after it.
+   *
+   * @param stateOf returns the state of a version that a rollback names
+   */
+  public static OrderRestarts of(State head, LongFunction<State> stateOf, List<Batch> pending) {
+    State base = LapsedOrder.baseOf(head, stateOf, pending);
     OrderRestarts all = new OrderRestarts(new HashMap<>(), new TreeSet<>());
-    for (State state : List.of(store.state(head.number()), base)) {
+    for (State state : List.of(head, base)) {
       for (String input : Note.lastingUnder(NOTES, state)) {
         appliedTo(state, input).forEach(id -> all.add(id, input));
       }

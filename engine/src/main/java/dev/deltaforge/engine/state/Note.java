@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.state;
 
+import static dev.deltaforge.store.model.State.LASTING;
+
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
@@ -13,8 +15,6 @@ import java.util.stream.Stream;
 
 /** A small value that is committed with the state that it describes. */
 public record Note<T>(String name, Codec<T> codec) {
-  private static final String LASTING = "lasting/";
-
   /** Returns a note that describes no derived set, and so outlives a full run. */
   public static <T> Note<T> lasting(String name, Codec<T> codec) {
     return new Note<>(LASTING + name, codec);

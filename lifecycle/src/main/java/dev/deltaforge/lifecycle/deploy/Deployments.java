@@ -8,6 +8,7 @@ import dev.deltaforge.engine.job.LoadedJobs;
 import dev.deltaforge.engine.job.Region;
 import dev.deltaforge.engine.schema.SchemaRetirement;
 import dev.deltaforge.engine.schema.Schemas;
+import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.check.Holds;
@@ -510,6 +511,14 @@ public record Deployments(Store store) {
             ? schemasFor(after, seen)
             : seen;
     boolean isSame = after.equals(before) && Arrays.equals(seen.orElse(null), schemas.orElse(null));
+    if (!liveNumber(before).equals(liveNumber(after))) {
+      // A replay that finds a cutover on record must also find what that did to order values.
+      var unused =
+          store.atHead(
+              head ->
+                  Damage.foundBy(
+                      () -> store.history().keepNotesOf(head, store.state(head.number()))));
+    }
     if (!isSame && !before.replaceWith(store, seen, after, schemas)) {
       return false;
     }
@@ -568,6 +577,10 @@ public record Deployments(Store store) {
 
   private static Optional<Deployment> live(Deployment newest) {
     return newest.andEarlier().stream().filter(it -> phaseOf(it) == Phase.LIVE).findFirst();
+  }
+
+  private static Optional<Long> liveNumber(Deployment newest) {
+    return live(newest).map(it -> it.rollout().number());
   }
 
   private static Phase phaseOf(Deployment deployment) {

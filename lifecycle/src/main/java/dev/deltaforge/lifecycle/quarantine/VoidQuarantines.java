@@ -9,6 +9,7 @@ import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.metadata.ReplayNotes;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
@@ -29,7 +30,7 @@ import java.util.function.Predicate;
  */
 public record VoidQuarantines(List<Long> batches) {
   private static final Note<VoidQuarantines> NOTE =
-      Note.lasting("void-quarantines", Codec.of(VoidQuarantines.class));
+      Note.lasting(ReplayNotes.PREFIX + "void-quarantines", Codec.of(VoidQuarantines.class));
 
   /**
    * Returns a result with the list of its base, and with what its own batches add.
@@ -54,7 +55,7 @@ public record VoidQuarantines(List<Long> batches) {
    * versions. Formats before 7 kept no list, so the quarantined records are asked too.
    */
   public static Predicate<Receipt> withoutEffectOn(List<Version> versions, Store store) {
-    Set<Long> listed = new HashSet<>();
+    Set<Long> listed = new HashSet<>(listedIn(store.history().replayNotes().last().state()));
     Set<String> inEffect = new HashSet<>();
     boolean isWhole = !versions.isEmpty();
     for (Version version : versions) {

@@ -9,12 +9,14 @@ import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
 import dev.deltaforge.lifecycle.quarantine.VoidQuarantines;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
-import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.metadata.ReplayNotes;
+import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -64,16 +66,35 @@ record Published(
     return versions.stream().filter(it -> it.inputVersion() == input).findFirst();
   }
 
-  /** Only the newest version's state knows them. */
+  /** The newest version's state knows them. Its notes have a copy, which lags after a crash. */
   OrderRestarts orderRestarts() {
-    return restartsAmong(head -> old.batches(head.inputVersion(), old.accepted()))
-        .or(() -> restartsAmong(head -> List.of()))
-        .orElse(OrderRestarts.NONE);
+    ReplayNotes notes = old.history().replayNotes();
+    ReplayNotes.Change last = notes.last();
+    LongFunction<State> copyOf = version -> notes.at(version).state();
+    long applied = Math.max(last.inputVersion(), old.history().surelyPublished());
+    return unlessLost(old::head)
+        .filter(head -> head.number() >= last.version())
+        .flatMap(any -> unlessLost(() -> orderRestartsIn(old)))
+        .orElseGet(
+            () ->
+                OrderRestarts.of(
+                    last.state(),
+                    copyOf,
+                    unlessLost(() -> old.batches(applied, old.accepted())).orElse(List.of())));
   }
 
-  private Optional<OrderRestarts> restartsAmong(Function<Version, List<Batch>> pending) {
+  static OrderRestarts orderRestartsIn(Store store) {
+    return store.atHead(
+        head ->
+            OrderRestarts.of(
+                store.state(head.number()),
+                store::state,
+                store.batches(head.inputVersion(), store.accepted())));
+  }
+
+  private static <T> Optional<T> unlessLost(Supplier<T> read) {
     try {
-      return Optional.of(old.atHead(head -> OrderRestarts.of(old, head, pending.apply(head))));
+      return Optional.of(read.get());
     } catch (DeltaForgeException e) {
       // A log that has lost entries names what clean-up has taken.
       if (e.code() != ErrorCode.EXPIRED) {

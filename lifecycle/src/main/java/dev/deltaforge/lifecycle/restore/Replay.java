@@ -14,12 +14,15 @@ import dev.deltaforge.lifecycle.check.Precedent;
 import dev.deltaforge.lifecycle.deploy.DeploymentCatchUp;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
+import dev.deltaforge.lifecycle.deploy.RepeatedVersion;
 import dev.deltaforge.store.RollbackTarget;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.JointContent;
 import dev.deltaforge.store.model.SourceMove;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.BlockCache;
 import java.util.Collections;
 import java.util.HashMap;
@@ -87,6 +90,21 @@ record Replay(
     if (end > 0 || restored.head().number() > 0) {
       deployments.jobToMakeLive().ifPresent(job -> makeLive(job, end, lapses));
     }
+    if (!restarts.afterAll().isEmpty()
+        && !Published.orderRestartsIn(restored).afterAll().containsAll(restarts.afterAll())) {
+      publishLapses(restarts);
+    }
+  }
+
+  /** No run has brought them, as the backup's job is live again, or a check holds the result. */
+  private void publishLapses(OrderRestarts restarts) {
+    Version head = restored.head();
+    List<String> pending =
+        restored.batches(head.inputVersion(), restored.accepted()).stream().map(Batch::id).toList();
+    State state = restarts.notedIn(restored.state(head.number()), pending);
+    RepeatedVersion.publish(
+        restored, head, state, "the old store's deployments dropped order values");
+    savePrecedent(published.inputVersion());
   }
 
   /** Returns the phase that gives each version the lapses which no replayed batch follows. */
@@ -179,7 +197,7 @@ record Replay(
 
   private long versionFor(Receipt rollback) {
     RollbackTarget named = RollbackTarget.of(rollback).orElseThrow();
-    if (ReplayPlan.isEarlierVersionOf(backup, named)) {
+    if (ReplayPlan.isEarlierVersionOf(backup, restored, named)) {
       return named.version();
     }
     long target = placeOf(named.inputVersion());

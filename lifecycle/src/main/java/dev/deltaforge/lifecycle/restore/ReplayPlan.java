@@ -156,14 +156,14 @@ final class ReplayPlan {
     List<Step> steps = new ArrayList<>();
     long lastWithEffect = backup.accepted();
     for (Receipt receipt : later) {
+      Receipt own = done.get(receipt.id());
       boolean counts = needed.contains(receipt.number()) && !changesNoInput(receipt);
       Optional<RollbackTarget> rollback = RollbackTarget.of(receipt);
       if (rollback.isPresent() && published.has(receipt) && !skipped.contains(receipt.id())) {
         counts &=
             rollback.get().inputVersion() < lastWithEffect
-                || isEarlierVersionOf(backup, rollback.get());
+                || isEarlierVersionOf(backup, own == null ? copy : backup, rollback.get());
       }
-      Receipt own = done.get(receipt.id());
       boolean hasEffect;
       if (own != null) {
         checkStillRight(own, counts, copy);
@@ -205,13 +205,16 @@ final class ReplayPlan {
     return needed;
   }
 
-  /** Versions with the same batches may differ in whether their order values have lapsed. */
-  static boolean isEarlierVersionOf(Store backup, RollbackTarget target) {
-    return target.version() < backup.head().number()
+  /**
+   * Returns whether the target is a version of the backup that its copy keeps, and has gone past.
+   * Versions with the same batches may differ in whether their order values have lapsed.
+   */
+  static boolean isEarlierVersionOf(Store backup, Store copy, RollbackTarget target) {
+    return target.version() < copy.head().number()
         && backup.kept().history(Integer.MAX_VALUE).stream()
             .anyMatch(
                 it -> it.number() == target.version() && it.inputVersion() == target.inputVersion())
-        && target.version() >= backup.kept().oldest();
+        && target.version() >= copy.kept().oldest();
   }
 
   /** The old store may itself have been replayed. A placeholder's numbers are another store's. */

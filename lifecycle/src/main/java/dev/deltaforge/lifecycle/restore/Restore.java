@@ -168,6 +168,9 @@ public record Restore(Store backup, String location) {
       if (succession.succeedsFenced(old)) {
         throw refusal("A cluster has begun to serve %s.".formatted(location));
       }
+      succession.replayAfter(restored.accepted());
+      // It may have taken a batch since it was checked.
+      var unused = isUnused(restored, old);
       // A store that was opened is closed only while it is given older batches.
       if (!steps.isEmpty() || succession.followed().isPresent()) {
         succession.follow(old);

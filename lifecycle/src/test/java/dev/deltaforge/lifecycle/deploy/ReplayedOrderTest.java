@@ -10,6 +10,8 @@ import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -18,8 +20,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore's replay drops order values where the old store's deployments did. */
 class ReplayedOrderTest {
@@ -28,6 +30,7 @@ class ReplayedOrderTest {
   @TempDir Path folder;
   private ChangingStore site;
   private Path place;
+  private Set<String> skipped = Set.of();
 
   @BeforeEach
   void publishAValue() throws IOException {
@@ -90,17 +93,116 @@ class ReplayedOrderTest {
     assertPublishes("second");
   }
 
-  @Test
-  @ExpectedToFail(value = "only versions know of lapses", withExceptions = AssertionError.class)
-  void theValuesAreDroppedEvenIfTheOldStoreHasLostItsVersions() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"published", "cleaned up", "pending", "sent later"})
+  void theValuesAreDroppedEvenIfTheOldStoreHasLostItsVersions(String fate) throws IOException {
+    backUp();
+    changeTheOrderTwice();
+    if (!fate.equals("sent later")) {
+      send("lower", 10);
+    }
+    if (fate.equals("published") || fate.equals("cleaned up")) {
+      site.run();
+    }
+    if (fate.equals("cleaned up")) {
+      site.store.clean(1);
+    }
+
+    replayWithout("logs/versions");
+    if (fate.equals("sent later")) {
+      send("lower", 10);
+    }
+    send("later", 7);
+
+    site.run();
+    assertPublishes("lower");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, second", "3, late", "4, late"})
+  void withoutVersionsAPendingRollbackHasTheLapsesOfItsTarget(long target, String winner)
+      throws IOException {
     backUp();
     changeTheOrderTwice();
     send("lower", 10);
     site.run();
+    site.store.rollBack("undo", target, true);
+    send("late", 5);
 
     replayWithout("logs/versions");
 
+    site.run();
+    assertPublishes(winner);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aReplayKeepsALapseThoughTheBackupsJobHasReturned(int replays) throws IOException {
+    backUp();
+    send("second", 30);
+    site.run();
+    leaveTheJobAndReturn();
+
+    replay();
+    if (replays == 2) {
+      replayWithout("logs/versions");
+    }
+    send("lower", 10);
+    send("later", 7);
+
+    site.run();
     assertPublishes("lower");
+  }
+
+  @Test
+  void aLapseReachesTheBackupOfAnEmptyStore(@TempDir Path other) throws IOException {
+    site.close();
+    folder = other;
+    place = folder.resolve("store");
+    site = new ChangingStore(folder).cuttingOverAtOnce(true);
+    site.deployOrdered(ROW, "at");
+    backUp();
+    changeTheOrderTwice();
+
+    replayWithout("logs/versions");
+    send("lower", 10);
+
+    assertPublishes("lower");
+  }
+
+  @Test
+  void aRepeatedReplayRollsBackALapseThatTheFirstOneBrought() throws IOException {
+    backUp();
+    send("skipped", "{'id':2,'deleted':true,'at':1}");
+    site.run();
+    leaveTheJobAndReturn();
+    skipped = Set.of("skipped");
+    try (Store backup = Store.open(new LocalStorage(folder.resolve("backup")))) {
+      new Restore(backup, place + "-restored").catchUpFrom(site.store, options());
+    }
+    site.store.rollBack("undo", 1, true);
+    site.run();
+
+    replay();
+    send("lower", 10);
+
+    site.run();
+    assertPublishes("first");
+  }
+
+  private void leaveTheJobAndReturn() throws IOException {
+    String first = site.store.head().job();
+    Path jar = folder.resolve("mine.jar");
+    byte[] code = Files.readAllBytes(jar);
+    site.deploy(ROW);
+    Jobs.deploy(site.store, "Mine", List.of(Files.write(jar, code)), Map.of("deployment", "1"));
+    site.build(() -> {});
+    assertThat(site.store.head().job()).isEqualTo(first);
+  }
+
+  private Restore.Options options() {
+    return new Restore.Options(
+        id -> Optional.of(folder.resolve(id + ".jsonl").toString()), skipped);
   }
 
   private void changeTheOrderTwice() throws IOException {
@@ -136,11 +238,9 @@ class ReplayedOrderTest {
     site.close();
     Path damaged = place;
     place = Path.of(place + "-restored");
-    var options =
-        new Restore.Options(id -> Optional.of(folder.resolve(id + ".jsonl").toString()), Set.of());
     try (Store backup = Store.open(new LocalStorage(folder.resolve("backup")));
         Store old = Store.open(new LocalStorage(damaged))) {
-      assertThat(new Takeover(new Restore(backup, place.toString()), old, options).run())
+      assertThat(new Takeover(new Restore(backup, place.toString()), old, options()).run())
           .isEqualTo(Restore.Method.REPLAY);
     }
     site = new ChangingStore(folder, Store.open(new LocalStorage(place)));

@@ -238,6 +238,7 @@ final class GroupCommitter {
       return Optional.of(receipts);
     }
     gate.requireUnsealed(before);
+    gate.requireReplayUndisturbed(before);
     // Each store's runs make their own quarantines.
     if (!refused.isEmpty()
         || !batches.stream().allMatch(it -> it.content().startsWith(Batch.AUTOMATIC_QUARANTINE))) {
@@ -247,6 +248,7 @@ final class GroupCommitter {
       entriesInARow = 0;
       return Optional.empty();
     }
+    gate.appended(entry);
     entriesInARow = lastWon < 0 || lastWon == last.getKey() ? entriesInARow + 1 : 0;
     lastWon = last.getKey() + 1;
     return Optional.of(receipts);

@@ -27,6 +27,9 @@ public record State(
     List<String> manifests) {
   public static final State EMPTY = new State(Map.of(), Map.of(), Map.of());
 
+  /** Starts the names of the notes that outlive a full run. */
+  public static final String LASTING = "lasting/";
+
   public State(
       Map<String, List<Segment>> sets,
       Map<String, List<BlobFile>> blobs,
