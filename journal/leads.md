@@ -21,7 +21,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Seen: once a batch is accepted for a job that is then cancelled, its field types can refuse batches until the live job is deployed again.
 - Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.
 - Read: a takeover places no pin in a store that 0.3.0 still serves.
-- Read: if all versions are lost, a replay assumes that a published automatic quarantine counted.
 - Read: a target that is restored to before a takeover pauses its sink, and a sealed store could load an emptied target. Read: a `--data-only` restore after a `DELETE`, not a `TRUNCATE`, is an edit of rows, and needs `--reload`.
 - Read: a writer that sleeps while its store is replaced can leave a witness in the new store, which then reports damage.
 - Read: a MinIO of several nodes may list only one node's unfinished uploads, and so miss a frozen Iceberg writer's.
@@ -32,8 +31,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: Iceberg's `grace` trusts one clock, and under a slow clock `FutureTimes` may backdate its log of snapshots. `Register.commit` applies a change again after `FORGOTTEN`.
 - Read: OpenSearch's default pipeline may drop a tombstone's flag. A PostgreSQL rewrite may break subscribers whose publication omits `truncate`.
 - Read: `ObjectLog.fill` checks no identity. If a process's first commit refills a lost entry of an older epoch, perhaps only `verify` notices.
-- Read: while a replay into an opened store is paused, a server that has passed the gate may take a batch, which older ones then follow. The replay may also reset a position that a sync moved meanwhile.
-- Read: a replay that publishes nothing does not carry over the lapse of an order that no batch follows.
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap, and the probes of a scratch disk have no deadline.
 - Seen: a sealed job's `probeContentType` differs from plain Java's in letter case, as for `a.a2l`.
 

@@ -26,5 +26,4 @@ A wrong guess: after a held run, the copied job showed as still being built, and
 ## What it costs, and what is left
 
 A replayed store's first `run` may make two versions. A repeated restore always copies and checks again.
-Only the versions record that an automatic quarantine's run died. If they are all lost, the replay repeats it.
 Clean-up still has rules of its own, and does not read the inventory.

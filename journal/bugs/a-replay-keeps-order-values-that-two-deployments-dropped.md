@@ -8,7 +8,7 @@
 
 **Fix.** A version lists the batches before which it dropped values (`OrderRestarts`). A replay marks their content, so a later replay finds the mark in the receipts. A lapse that no batch follows goes into the replay's versions. A rollback to an earlier version of the backup returns to that very version.
 
-An empty batch for each lapse would not do, since a run sweeps only inputs that have lines. A generation in every receipt would also survive the loss of the versions, but rollbacks and guards would need it too, and it was not built. So the values stay if the old store has lost its newest version, which is a known issue.
+An empty batch for each lapse would not do, since a run sweeps only inputs that have lines. A generation in every receipt would also survive the loss of the versions, but rollbacks and guards would need it too, and it was not built. [A copy of the notes](../replay-notes.md) survives it.
 
 **Test.** `ReplayedOrderTest`.
 
