@@ -102,8 +102,8 @@ record Replay(
     List<String> pending =
         restored.batches(head.inputVersion(), restored.accepted()).stream().map(Batch::id).toList();
     State state = restarts.notedIn(restored.state(head.number()), pending);
-    RepeatedVersion.publish(
-        restored, head, state, "the old store's deployments dropped order values");
+    String reason = "the old store's deployments dropped order values";
+    restored.history().keepNotesOf(RepeatedVersion.publish(restored, head, state, reason), state);
     savePrecedent(published.inputVersion());
   }
 
