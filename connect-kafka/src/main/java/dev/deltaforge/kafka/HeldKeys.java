@@ -2,7 +2,6 @@ package dev.deltaforge.kafka;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -18,15 +17,13 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**
- * The keys of messages that lie beyond a read's end, as behind an open transaction. A newer message
- * of such a key in another partition must wait, or the older one would be taken last. A message
- * without a key may be of any record.
+ * The keys of the records that lie beyond a read's end, as behind an open transaction. A newer
+ * message of such a record in another partition must wait, or the older one would be taken last.
  */
 final class HeldKeys implements AutoCloseable {
   private static final long MOST_MESSAGES = Runtime.getRuntime().maxMemory() / 32 / 200;
   private static final int FETCH_BYTES = 64 << 10;
   private static final int POLL_BYTES = 1 << 20;
-  private static final int NO_KEY = Arrays.hashCode((byte[]) null);
   private static final Duration POLL = Duration.ofMillis(20);
 
   private final ClientSettings settings;
@@ -38,10 +35,11 @@ final class HeldKeys implements AutoCloseable {
   private final Map<Integer, Map<Integer, Long>> oldestByKey = new HashMap<>();
   private final Map<Integer, Long> readTo = new HashMap<>();
   private KafkaConsumer<byte[], byte[]> consumer;
+  private RecordHashes hashes;
   private List<Object> generation = List.of();
 
   /**
-   * If there are too many to remember, or one has no key, any key may be held from this time on.
+   * If there are too many to remember, or one cannot be read, any key may be held from this time on.
    */
   private long unknownFromMillis;
 
@@ -54,9 +52,10 @@ final class HeldKeys implements AutoCloseable {
   }
 
   /** Learns the messages between a read's ends and the partitions' high watermarks. */
-  void update(Offsets ends, Offsets watermarks) {
+  void update(Offsets ends, Offsets watermarks, RecordHashes hashes) {
+    this.hashes = hashes;
     // Another topic or leader may have other messages at the same offsets.
-    List<Object> current = List.of(ends.topicId(), watermarks.epochs());
+    List<Object> current = List.of(ends.topicId(), watermarks.epochs(), hashes.key());
     if (!current.equals(generation)) {
       close();
       generation = current;
@@ -75,8 +74,8 @@ final class HeldKeys implements AutoCloseable {
       read(open);
     }
     oldestMillis = oldestOf(byKey.values());
-    if (byKey.containsKey(NO_KEY)) {
-      unknownFromMillis = Math.min(unknownFromMillis, oldestOf(List.of(byKey.get(NO_KEY))));
+    if (byKey.containsKey(RecordHashes.UNKNOWN)) {
+      unknownFromMillis = Math.min(unknownFromMillis, oldestOf(List.of(byKey.get(RecordHashes.UNKNOWN))));
     }
   }
 
@@ -85,11 +84,14 @@ final class HeldKeys implements AutoCloseable {
   }
 
   boolean holdsUp(ConsumerRecord<byte[], byte[]> message) {
-    if (byKey.isEmpty()) {
-      return false;
-    }
-    int key = Arrays.hashCode(message.key());
-    return message.timestamp() > (message.key() == null ? oldestMillis : unknownFromMillis)
+    return !byKey.isEmpty()
+        && message.timestamp() > oldestMillis
+        && hashes.of(message).stream().anyMatch(key -> holdsUp(message, key));
+  }
+
+  private boolean holdsUp(ConsumerRecord<byte[], byte[]> message, int key) {
+    return key == RecordHashes.UNKNOWN
+        || message.timestamp() > unknownFromMillis
         || (byKey.containsKey(key)
             && oldestByKey.computeIfAbsent(key, this::oldestByPartition).entrySet().stream()
                 .anyMatch(
@@ -149,10 +151,12 @@ final class HeldKeys implements AutoCloseable {
     int added = 0;
     try {
       for (var message : pollLimit.poll(consumer, POLL, POLL_BYTES)) {
-        byKey
-            .computeIfAbsent(Arrays.hashCode(message.key()), any -> new ArrayDeque<>(1))
-            .add(new Held(message.partition(), message.offset(), message.timestamp()));
-        added++;
+        for (int key : hashes.of(message)) {
+          byKey
+              .computeIfAbsent(key, any -> new ArrayDeque<>(1))
+              .add(new Held(message.partition(), message.offset(), message.timestamp()));
+          added++;
+        }
       }
     } catch (OffsetOutOfRangeException e) {
       // These offsets are not the source's position, so that is not shown to be lost.

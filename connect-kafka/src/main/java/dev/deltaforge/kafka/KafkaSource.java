@@ -129,7 +129,10 @@ final class KafkaSource implements Source {
     // A new leader epoch is a reason to read too, since the offsets may have been used again.
     if (intake.position().isEmpty() || !reader.isAt(from) || !ends.equals(lastEnds)) {
       lastEnds = List.of();
-      held.update(to, topic.highWatermarks());
+      var converter =
+          new MessageConverter(intake.input(), intake.fields(), format, intake.choice());
+      held.update(
+          to, topic.highWatermarks(), new RecordHashes(intake.input().keyShape(), converter));
       take(intake, from, ends, tombstones, notes);
       lastEnds = ends;
     }

@@ -74,13 +74,10 @@ final class MessageLines implements FileSource {
         });
   }
 
-  /** Returns files that mention the messages' keys. */
-  static List<FileSource> keysOf(
-      Intake intake, MessageFormat format, List<ConsumerRecord<byte[], byte[]>> messages) {
-    var converter = new MessageConverter(intake.input(), intake.fields(), format, intake.choice());
+  static FileSource of(List<byte[]> lines) {
     var file = new MessageLines(0);
-    messages.forEach(message -> file.lines.addAll(converter.linesOfKey(message)));
-    return file.lines.isEmpty() ? List.of() : List.of(file);
+    file.lines.addAll(lines);
+    return file;
   }
 
   private interface Parser {

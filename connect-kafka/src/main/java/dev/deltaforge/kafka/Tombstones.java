@@ -1,8 +1,6 @@
 package dev.deltaforge.kafka;
 
 import dev.deltaforge.connect.source.Intake;
-import dev.deltaforge.errors.BatchRefusedException;
-import dev.deltaforge.formats.ingest.KeyCensus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +12,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * Makes sure that one read misses no tombstone. Once compaction has removed unread messages, the
  * source goes on only if the topic still mentions every key of the input, since a key vanishes only
  * with its tombstone. An input that may have keys from elsewhere cannot show that, so for it a lag
- * of less than the topic's {@link Retention} is proof too.
+ * of less than the topic's {@link Retention} is proof too. Compaction works by partition, so a topic
+ * whose keys may have moved between partitions always needs that short a lag.
  */
 final class Tombstones {
   private final Intake intake;
@@ -140,15 +139,18 @@ final class Tombstones {
       return Optional.empty();
     }
     String finding;
-    try {
-      long unmentioned = countUnmentioned(inHand);
+    try (var census = new TopicCensus(intake, tools.format, topic.partitions())) {
+      census.add(inHand);
+      addWholeTopic(census);
+      long unmentioned = census.countUnmentioned();
       // Messages may have expired meanwhile.
-      if (unmentioned == 0 || (isRecent && !mustMentionAllKeys(wasMirror))) {
+      if (unmentioned > 0 && (!isRecent || mustMentionAllKeys(wasMirror))) {
+        finding = "the topic does not mention %d of the input's keys".formatted(unmentioned);
+      } else if (!isRecent && census.mayHaveMovedKeys()) {
+        finding = "a deleted key's old value may remain in another partition";
+      } else {
         return Optional.empty();
       }
-      finding = "the topic does not mention %d of the input's keys".formatted(unmentioned);
-    } catch (BatchRefusedException e) {
-      finding = "the topic has keys that the input cannot have";
     }
     return Optional.of(
         "may have removed tombstones that the input lacks, after the topic's delete.retention.ms: unread messages are gone, and "
@@ -180,11 +182,8 @@ final class Tombstones {
     }
   }
 
-  private long countUnmentioned(List<ConsumerRecord<byte[], byte[]>> inHand)
-      throws IOException, InterruptedException, ExecutionException {
-    try (KeyCensus census = intake.census();
-        var reader = new TopicReader(tools.settings)) {
-      census.mention(MessageLines.keysOf(intake, tools.format, inHand));
+  private void addWholeTopic(TopicCensus census) throws InterruptedException, ExecutionException {
+    try (var reader = new TopicReader(tools.settings)) {
       Offsets at = topic.earliest();
       // A message may have made way for one that was written after the end was looked up.
       for (boolean goesOn = true; goesOn; ) {
@@ -192,13 +191,12 @@ final class Tombstones {
         reader.begin(at, topic.ends().notBefore(at).next());
         for (boolean isLast = false; !isLast; ) {
           TopicReader.Fetched batch = reader.next();
-          census.mention(MessageLines.keysOf(intake, tools.format, batch.messages()));
+          census.add(batch.messages());
           goesOn = goesOn || tools.gaps.showRemoval(topic.description(), at, batch);
           at = batch.to();
           isLast = batch.isLast();
         }
       }
-      return census.countUnmentioned();
     }
   }
 }

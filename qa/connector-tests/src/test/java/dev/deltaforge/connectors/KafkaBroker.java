@@ -123,7 +123,11 @@ final class KafkaBroker extends ServerProcess {
   }
 
   long firstOffset(String topic, long from) {
-    List<TopicPartition> first = List.of(new TopicPartition(topic, 0));
+    return firstOffset(topic, 0, from);
+  }
+
+  long firstOffset(String topic, int partition, long from) {
+    List<TopicPartition> first = List.of(new TopicPartition(topic, partition));
     try (var consumer = consumer()) {
       consumer.assign(first);
       consumer.seek(first.get(0), from);

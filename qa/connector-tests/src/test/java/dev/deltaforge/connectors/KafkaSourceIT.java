@@ -11,6 +11,7 @@ import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.SourcePosition;
+import dev.deltaforge.faults.product.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -52,8 +54,16 @@ class KafkaSourceIT {
   private static KafkaBroker kafka;
 
   private String topic = "books-" + UUID.randomUUID();
+  private Path libraryFolder;
   private Library library;
   private String url;
+
+  /** Syncs the source of the library in a folder. */
+  public static void main(String[] arguments) {
+    try (var library = new Library(Path.of(arguments[0]))) {
+      library.syncSource("in", null);
+    }
+  }
 
   @BeforeAll
   static void start(@TempDir Path home) throws Exception {
@@ -67,6 +77,7 @@ class KafkaSourceIT {
 
   @BeforeEach
   void addSource(@TempDir Path folder) throws Exception {
+    libraryFolder = folder;
     library = new Library(folder);
     url = kafka.create(topic, 2);
     add(Map.of());
@@ -499,6 +510,100 @@ class KafkaSourceIT {
     assertThat(synced(Resume.NONE)).isEqualTo("a=new b=2 t=1");
   }
 
+  @ParameterizedTest
+  @CsvSource({",", "a,", ",a", "first,second", "a,second", "first,a", "a,{\"id\": \"a\"}"})
+  void aRecordWaitsForItsOlderOneWhateverTheirMessagesKeysAre(String oldKey, String newKey)
+      throws Exception {
+    try (var producer = openTransaction(0)) {
+      send(0, oldKey, book("a", "old"));
+      send(1, newKey, book("b", "1"));
+      send(1, newKey, book("a", "new"));
+      assertThat(synced(Resume.NONE)).isEqualTo("b=1");
+      producer.commitTransaction();
+    }
+    kafka.awaitEnd(topic, 0, 3);
+    assertThat(synced(Resume.NONE)).isEqualTo("a=new b=1 t=1");
+  }
+
+  @Test
+  void largeMessagesBehindAnOpenTransactionFitASmallHeap() throws Exception {
+    topic += "-wide";
+    url = kafka.create(topic, 4);
+    add(Map.of());
+    String large = book("a", "x".repeat(800_000));
+    try (var open = openTransaction(0, 1, 2, 3)) {
+      try (var producer = kafka.producer(Map.of("compression.type", "zstd"))) {
+        for (int i = 0; i < 600; i++) {
+          producer.send(new ProducerRecord<>(topic, i % 4, "a", large)).get();
+        }
+      }
+      String classes = System.getProperty("java.class.path");
+      Shell.run("java", "-Xmx256m", "-cp", classes, getClass().getName(), libraryFolder);
+      open.abortTransaction();
+    }
+    assertThat(library.store.sources().of("in")).isPresent();
+  }
+
+  @Test
+  void aKeysOldValueInAnotherPartitionHidesNoTombstone() throws Exception {
+    followCompacted(100);
+    put(0, "gone", "1");
+    assertThat(synced(Resume.NONE)).isEqualTo("gone=1");
+    kafka.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(7))).all().get();
+    kafka.awaitEnd(topic, 6, 0);
+    int moved = send(null, "gone", null).partition();
+    assertThat(moved).isNotZero();
+    do {
+      put(moved, "a", "1");
+    } while (kafka.firstOffset(topic, moved, 0) < 1);
+    stops("lost its position", "another partition");
+    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("removed tombstones");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,", "604800000,0", "604800000,1"})
+  void compactionOfManyPartitionsStopsNothingIfKeysAreHashedOrTheLagIsShort(
+      long retentionMillis, Integer chosen) throws Exception {
+    followCompacted(retentionMillis, 3);
+    int partition = send(chosen, "a", book("a", "1")).partition();
+    send(chosen, "b", book("b", "1"));
+    send(chosen, "c", book("c", "1"));
+    synced(Resume.NONE);
+    overwriteUntilCompacted(partition, "a", book("a", "2"));
+    assertThat(synced(Resume.NONE)).isEqualTo("a=2 b=1 c=1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "java.util.UUID,00000000-0000-0000-0000-000000000001",
+    "java.time.LocalDate,2020-01-02"
+  })
+  void quotedKeysThatAreNoStringsStopNoCompactedTopic(String type, String id) throws Exception {
+    library.deployBooksOf(type + " id, String text");
+    followCompacted(604800000);
+    String key = '"' + id + '"';
+    send(0, key, book(id, "1"));
+    synced(Resume.NONE);
+    overwriteUntilCompacted(0, key, book(id, "2"));
+    assertThat(synced(Resume.NONE)).isEqualTo(id + "=2");
+  }
+
+  @Test
+  void aBadKeyAfterACompactionIsNamedAndCanBeSkipped() throws Exception {
+    library.deployBooksOf("long id, String text");
+    followCompacted(1);
+    String line = "{\"id\": %s, \"text\": \"%s\"}";
+    send(0, "1", line.formatted(1, "old"));
+    send(0, "2", line.formatted(2, "old"));
+    synced(Resume.NONE);
+    send(0, "\"x\"", book("x", "bad"));
+    send(0, "\"y\"", book("y", "bad"));
+    overwriteUntilCompacted(0, "2", line.formatted(2, "new"));
+    stops("offset 2 of partition 0");
+    add(Map.of("skip", "0:2-3"));
+    assertThat(synced(Resume.NONE)).isEqualTo("1=old 2=new");
+  }
+
   @Test
   void aTablesTopicWithoutItsStartStopsAlsoIfItWasFirstReadAsPlain() throws Exception {
     String event = "{\"before\":null, \"op\": \"c\", \"after\": %s}";
@@ -751,7 +856,22 @@ class KafkaSourceIT {
         null);
   }
 
+  private KafkaProducer<String, String> openTransaction(int... partitions) throws Exception {
+    var producer =
+        kafka.producer(Map.of("transactional.id", topic, "transaction.timeout.ms", 600_000));
+    producer.initTransactions();
+    producer.beginTransaction();
+    for (int partition : partitions) {
+      producer.send(new ProducerRecord<>(topic, partition, "t", book("t", "1"))).get();
+    }
+    return producer;
+  }
+
   private void followCompacted(long retentionMillis) throws Exception {
+    followCompacted(retentionMillis, 1);
+  }
+
+  private void followCompacted(long retentionMillis, int partitions) throws Exception {
     topic += "-compacted";
     Map<String, String> settings =
         Map.of(
@@ -763,7 +883,7 @@ class KafkaSourceIT {
             "100",
             "min.cleanable.dirty.ratio",
             "0");
-    url = kafka.create(topic, 1, settings);
+    url = kafka.create(topic, partitions, settings);
     add(Map.of());
   }
 
@@ -775,6 +895,13 @@ class KafkaSourceIT {
     } while (kafka.firstOffset(topic) < 2);
   }
 
+  private void overwriteUntilCompacted(int partition, String key, String value) throws Exception {
+    long offset = send(partition, key, value).offset();
+    do {
+      send(partition, key, value);
+    } while (kafka.firstOffset(topic, partition, offset) <= offset);
+  }
+
   private static String book(String id, String text) {
     return "{\"id\": \"%s\", \"text\": \"%s\"}".formatted(id, text);
   }
@@ -783,9 +910,10 @@ class KafkaSourceIT {
     send(partition, id, book(id, text));
   }
 
-  private void send(int partition, String key, String value) throws Exception {
+  /** Without a partition, the producer chooses one by the key. */
+  private RecordMetadata send(Integer partition, String key, String value) throws Exception {
     try (var producer = kafka.producer(Map.of())) {
-      producer.send(new ProducerRecord<>(topic, partition, key, value)).get();
+      return producer.send(new ProducerRecord<>(topic, partition, key, value)).get();
     }
   }
 
