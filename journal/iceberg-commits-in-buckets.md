@@ -16,3 +16,23 @@ These options were reasoned about, and not built.
 | --- | --- |
 | A placeholder, replaced with `If-Match` | Readers would open it during each commit. |
 | Skip numbers after a restore | The bucket no longer knows its highest number. |
+
+## A bucket that hides its uploads
+
+We tried a conditional copy in place of the upload. The writer would stage an ordinary object, and copy it into place with `If-None-Match`. A restore or the next writer deletes the staged object, and the copy then fails.
+
+| server | the source is gone | the target is taken |
+| --- | --- | --- |
+| S3Proxy | 404 | 412 |
+| MinIO | 404 | succeeds, and overwrites the target |
+
+So on MinIO, the one server that we suspect of hiding uploads, it would lose commits. We went no further. Where only the right to list uploads is missing, granting it closes the gap.
+
+With plain puts alone there is no fix that Iceberg's Hadoop catalog can read:
+
+1. Readers take the highest `vN.metadata.json`, so some put must create that key, and a put's condition can name only its own key.
+2. A restore makes the key absent again, which is just what the frozen put expects. It also removes any note of the writer's, such as its upload's id.
+3. The next writer therefore sees a bucket in which the frozen one never existed. It cannot fill or pass the number N, since the backup may be any number of commits old.
+4. So the put succeeds, and readers get its content: an older snapshot, or a placeholder that fails them during every ordinary commit as well.
+
+The woken writer deletes its file at once. `FolderWarehouseTest.norDoReadersOfABucketThatHidesUnfinishedUploads` shows the moment in between.

@@ -21,15 +21,15 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Seen: once a batch is accepted for a job that is then cancelled, its field types can refuse batches until the live job is deployed again.
 - Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.
 - Read: a takeover places no pin in a store that 0.3.0 still serves.
-- Read: a target that is restored to before a takeover pauses its sink, and a sealed store could load an emptied target. Read: a `--data-only` restore after a `DELETE`, not a `TRUNCATE`, is an edit of rows, and needs `--reload`.
+- Read: a target that is restored to before a takeover pauses its sink, and a sealed store could load an emptied target.
 - Read: a writer that sleeps while its store is replaced can leave a witness in the new store, which then reports damage.
 - Read: a MinIO of several nodes may list only one node's unfinished uploads, and so miss a frozen Iceberg writer's.
 - Read: a reload can stop half-way, with old values published, if a file is damaged after its check.
 - Read: `rowsAtLeast` ignores the versions in the answers of `activity`, `deployments` and connectors. A captured `HttpClient`'s TLS settings and timeout are not hashed.
 - Seen: an Iceberg tag from before a widening under 0.3.0 gives no rows when it is filtered on that column.
-- Seen: a loss of power emptied the `core-site.xml` of `cluster env`, and `cluster up` did not mend it. A user's `NOT VALID` foreign key stopped the move of a PostgreSQL column.
-- Read: Iceberg's `grace` trusts one clock, and under a slow clock `FutureTimes` may backdate its log of snapshots. `Register.commit` applies a change again after `FORGOTTEN`.
-- Read: OpenSearch's default pipeline may drop a tombstone's flag. A PostgreSQL rewrite may break subscribers whose publication omits `truncate`.
+- Seen: a loss of power emptied the `core-site.xml` of `cluster env`, and `cluster up` did not mend it.
+- Read: Iceberg's `grace` trusts one clock, and under a slow clock `FutureTimes` may backdate its log of snapshots.
+- Read: a PostgreSQL rewrite may break subscribers whose publication omits `truncate`.
 - Read: `ObjectLog.fill` checks no identity. If a process's first commit refills a lost entry of an older epoch, perhaps only `verify` notices.
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap, and the probes of a scratch disk have no deadline.
 - Seen: a sealed job's `probeContentType` differs from plain Java's in letter case, as for `a.a2l`.

@@ -6,8 +6,8 @@
 
 **Cause.** `HeldKeys` ignored messages without a key.
 
-**Fix.** Such a message may be of any record: it holds up all newer messages, and waits for all older ones. Kafka keys that are not the record's still have the hole, since only the values tell which record is meant.
+**Fix.** At first such a message held up all newer ones. Now [the record's own key decides](messages-with-other-keys-behind-an-open-transaction-undid-newer-ones.md).
 
-**Test.** `qa/defects/keyless-messages-behind-an-open-transaction-undo-newer-ones.py`.
+**Test.** `KafkaSourceIT.aRecordWaitsForItsOlderOneWhateverTheirMessagesKeysAre`.
 
-**Cost.** An open transaction holds up all of a keyless topic. While its transactions overlap without a pause, a timestamp in the future stalls it until that time, and the status names the message.
+**Cost.** See that page.

@@ -8,6 +8,6 @@
 
 **Fix.** It polls through `PollLimit`, about a megabyte at a time.
 
-**Test.** `qa/defects/large-messages-behind-an-open-transaction-exhaust-the-heap.py`.
+**Test.** `KafkaSourceIT.largeMessagesBehindAnOpenTransactionFitASmallHeap`.
 
 **Cost.** More polls.

@@ -8,6 +8,6 @@
 
 **Fix.** Only a string has that reading. A key that parses in no reading is still a doubt, which is a known issue: the parser cannot skip lines.
 
-**Test.** `qa/defects/quoted-keys-that-are-no-strings-stop-a-compacted-topics-source.py`.
+**Test.** `KafkaSourceIT.quotedKeysThatAreNoStringsStopNoCompactedTopic`.
 
 **Cost.** None.

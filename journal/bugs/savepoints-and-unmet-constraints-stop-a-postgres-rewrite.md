@@ -8,6 +8,6 @@
 
 **Fix.** The sink turns the driver's savepoints off. Under such a constraint no column moves, so a new one comes last.
 
-**Test.** `PostgresSinkIT.aRewriteWorksThoughTheUrlAsksForSavepoints` and `aNewFieldIsNotStoppedByAConstraintFromWhichOldRowsAreExempt`.
+**Test.** `PostgresSinkIT.aRewriteWorksThoughTheUrlAsksForSavepoints` and `aNewFieldIsNotStoppedByAConstraintFromWhichOldRowsAreExempt`, with a check and with a foreign key.
 
 **Cost.** A change of type still stops at a constraint that old rows break. The error names it.

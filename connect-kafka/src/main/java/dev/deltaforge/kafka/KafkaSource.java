@@ -279,7 +279,7 @@ final class KafkaSource implements Source {
       if (!intake.position().entrySet().containsAll(batch.to().position().entrySet())) {
         Map<String, String> position =
             notes.get().addedTo(Witnesses.positionAfter(intake.position(), batch));
-        MessageLines.accept(intake, format, batch.messages(), position);
+        MessageLines.accept(intake, format, batch.messages(), position, tombstones.marksOf(batch));
       }
       at = batch.to();
       isLast = batch.isLast();

@@ -38,7 +38,8 @@ final class MessageLines implements FileSource {
       Intake intake,
       MessageFormat format,
       List<ConsumerRecord<byte[], byte[]>> messages,
-      Map<String, String> position)
+      Map<String, String> position,
+      Map<String, String> moreMarks)
       throws IOException {
     var marks = new Marks(intake::mark);
     var history = new TopicHistory(format, marks, Offsets.hasBegun(intake.position()));
@@ -54,7 +55,7 @@ final class MessageLines implements FileSource {
                     checksums -> {
                       whenRead.run();
                       return marks.added();
-                    })));
+                    }).marking(moreMarks)));
   }
 
   /** Throws as {@link #accept} would, but accepts nothing. */

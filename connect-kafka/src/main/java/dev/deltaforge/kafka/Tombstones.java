@@ -12,7 +12,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * Makes sure that one read misses no tombstone. Once compaction has removed unread messages, the
  * source goes on only if the topic still mentions every key of the input, since a key vanishes only
  * with its tombstone. An input that may have keys from elsewhere cannot show that, so for it a lag
- * of less than the topic's {@link Retention} is proof too. Compaction works by partition, so a topic
+ * of less than the topic's {@link Retention} is proof too, if none of the {@link TakenKeys} has vanished. Compaction works by partition, so a topic
  * whose keys may have moved between partitions always needs that short a lag.
  */
 final class Tombstones {
@@ -25,6 +25,7 @@ final class Tombstones {
   private long leastRetentionMillis;
   private boolean isMirror;
   private boolean owesProof;
+  private long era;
 
   /** A proof may read the whole topic, so there is one at the first removal and one at the end. */
   private boolean hasProved;
@@ -46,6 +47,7 @@ final class Tombstones {
     Notes saved = Notes.in(intake.position());
     leastRetentionMillis = Math.min(saved.retentionMillis(), startRetentionMillis);
     owesProof = saved.owesProof();
+    era = saved.era();
     isMirror =
         (intake.position().isEmpty() ? !intake.mayHaveRecords() : saved.isMirror())
             && tools.format.skipped().isEmpty()
@@ -56,7 +58,7 @@ final class Tombstones {
   }
 
   Notes notes(boolean lacksStart) {
-    return new Notes(caughtUpMillis, leastRetentionMillis, isMirror, owesProof, lacksStart);
+    return new Notes(caughtUpMillis, leastRetentionMillis, isMirror, owesProof, lacksStart, era);
   }
 
   /** Asks the operator before a replay or reload that cannot bring the deletes that are lacking. */
@@ -74,13 +76,14 @@ final class Tombstones {
     if (reflected.owesProof() || hasRemoval(from, ends)) {
       long retention =
           Math.min(reflected.retentionMillis(), Notes.in(rewind.left()).retentionMillis());
-      Optional<String> doubt =
-          doubt(reflected.caughtUpMillis(), retention, reflected.isMirror(), List.of());
+      long step = isReflected ? rewind.reflectedStep() : 0;
+      Optional<String> doubt = doubt(reflected.withRetention(retention), step, List.of());
       if (doubt.isPresent()) {
         intake.missing(
             "Compaction %s. To be rid of their keys, first empty the input with a snapshot, and then use --reload-remaining"
                 .formatted(doubt.get()));
         isMirror = false;
+        era = intake.nextStep();
         beginHere();
         return;
       }
@@ -95,8 +98,8 @@ final class Tombstones {
     owesProof =
         areWanted() && (owesProof || tools.gaps.showRemoval(topic.description(), from, batch));
     if (owesProof && (!hasProved || (batch.isLast() && !isFirst))) {
-      Optional<String> doubt =
-          doubt(caughtUpMillis, leastRetentionMillis, isMirror, batch.messages());
+      long step = intake.rewind().map(Intake.Rewind::step).orElse(TakenKeys.NEWEST);
+      Optional<String> doubt = doubt(notes(/* lacksStart= */ false), step, batch.messages());
       if (doubt.isPresent()) {
         throw intake.lost("compaction " + doubt.get());
       }
@@ -106,6 +109,12 @@ final class Tombstones {
     if (batch.isLast() && batch.heldUp() == null) {
       caughtUp();
     }
+  }
+
+  /** Returns the marks that must be saved with a batch. */
+  Map<String, String> marksOf(TopicReader.Fetched batch) {
+    return new TakenKeys(intake, era, TakenKeys.NEWEST)
+        .changesBy(batch.messages(), areWanted() && leastRetentionMillis != Retention.FOREVER);
   }
 
   /** Says that the source has all that the topic had when this read began. */
@@ -126,28 +135,26 @@ final class Tombstones {
 
   /** Returns the end of a sentence about compaction, unless no tombstone can be lacking. */
   private Optional<String> doubt(
-      long sinceMillis,
-      long retentionMillis,
-      boolean wasMirror,
-      List<ConsumerRecord<byte[], byte[]>> inHand)
+      Notes known, long step, List<ConsumerRecord<byte[], byte[]>> inHand)
       throws IOException, InterruptedException, ExecutionException {
     if (!intake.mayHaveRecords()) {
       return Optional.empty();
     }
-    boolean isRecent = tools.retention.keepsAllSince(sinceMillis, retentionMillis);
-    if (isRecent && !mustMentionAllKeys(wasMirror)) {
-      return Optional.empty();
-    }
+    boolean isRecent =
+        tools.retention.keepsAllSince(known.caughtUpMillis(), known.retentionMillis());
+    var taken = new TakenKeys(intake, known.era(), step);
     String finding;
     try (var census = new TopicCensus(intake, tools.format, topic.partitions())) {
       census.add(inHand);
       addWholeTopic(census);
       long unmentioned = census.countUnmentioned();
       // Messages may have expired meanwhile.
-      if (unmentioned > 0 && (!isRecent || mustMentionAllKeys(wasMirror))) {
+      if (unmentioned > 0 && (!isRecent || mustMentionAllKeys(known.isMirror()))) {
         finding = "the topic does not mention %d of the input's keys".formatted(unmentioned);
       } else if (!isRecent && census.mayHaveMovedKeys()) {
         finding = "a deleted key's old value may remain in another partition";
+      } else if (census.countVanished(taken, topic.earliest()) > 0) {
+        finding = "so are keys that the source has taken";
       } else {
         return Optional.empty();
       }

@@ -2,6 +2,7 @@ package dev.deltaforge.kafka;
 
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.errors.BatchRefusedException;
+import dev.deltaforge.formats.ingest.HashFile;
 import dev.deltaforge.formats.ingest.KeyCensus;
 import java.io.Closeable;
 import java.io.IOException;
@@ -19,6 +20,7 @@ final class TopicCensus implements Closeable {
   private static final int LINES_IN_A_RETRY = 1000;
 
   private final KeyCensus census;
+  private final HashFile inPartitions = new HashFile();
   private final MessageConverter converter;
   private final int partitions;
   private int badKeys;
@@ -31,12 +33,22 @@ final class TopicCensus implements Closeable {
   }
 
   void add(List<ConsumerRecord<byte[], byte[]>> messages) {
-    mayHaveMovedKeys = mayHaveMovedKeys || messages.stream().anyMatch(this::isAwayFromItsHash);
+    for (var message : messages) {
+      if (message.key() != null) {
+        inPartitions.add(TakenKeys.hashOf(message));
+        mayHaveMovedKeys |=
+            BuiltInPartitioner.partitionForKey(message.key(), partitions) != message.partition();
+      }
+    }
     mention(messages.stream().flatMap(it -> converter.linesOfKey(it).stream()).toList());
   }
 
   long countUnmentioned() {
     return census.countUnmentioned();
+  }
+
+  long countVanished(TakenKeys taken, Offsets earliest) {
+    return taken.countVanished(inPartitions, earliest);
   }
 
   /**
@@ -49,12 +61,9 @@ final class TopicCensus implements Closeable {
 
   @Override
   public void close() throws IOException {
-    census.close();
-  }
-
-  private boolean isAwayFromItsHash(ConsumerRecord<byte[], byte[]> message) {
-    return message.key() != null
-        && BuiltInPartitioner.partitionForKey(message.key(), partitions) != message.partition();
+    try (inPartitions) {
+      census.close();
+    }
   }
 
   /** A key that the input cannot have mentions none of its records, so it is left out. */

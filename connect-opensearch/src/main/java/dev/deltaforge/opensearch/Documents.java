@@ -7,10 +7,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /**
  * The documents of one index. A row is only ever written over a {@link Revision} that its writer
@@ -43,10 +43,9 @@ record Documents(SearchCluster cluster, String alias) {
     for (String id : sources.keySet()) {
       add(lines, Map.of("create", Map.of("_id", id, "pipeline", "_none")), TOMBSTONE);
     }
-    Map<Boolean, List<JsonNode>> byFailure =
-        send(lines).stream().collect(Collectors.partitioningBy(Documents::hasFailed));
-    List<JsonNode> items = new ArrayList<>(byFailure.get(false));
-    items.addAll(reserveWithFields(byFailure.get(true), sources));
+    List<JsonNode> items = reserveWithFields(send(lines), sources, Map.of("pipeline", "_none"));
+    // The default pipeline may drop the flag, so it runs only if the final one needs its work.
+    items = checked(reserveWithFields(items, sources, Map.of()));
     List<Revision> revisions = new ArrayList<>();
     List<String> taken = new ArrayList<>();
     for (JsonNode item : items) {
@@ -100,18 +99,23 @@ record Documents(SearchCluster cluster, String alias) {
    * No request can skip a final pipeline, which may refuse a bare tombstone. Then the tombstone
    * gets its row's fields. A deleted key has no row, so an empty update asks for its revision.
    */
-  private List<JsonNode> reserveWithFields(List<JsonNode> refused, Map<String, byte[]> sources)
+  private List<JsonNode> reserveWithFields(
+      List<JsonNode> answers, Map<String, byte[]> sources, Map<String, String> options)
       throws IOException {
     var lines = new ByteArrayOutputStream();
-    for (JsonNode item : refused) {
-      String id = item.required("_id").asText();
-      byte[] source = sources.get(id);
-      add(
-          lines,
-          Map.of(source == null ? "update" : "create", Map.of("_id", id)),
-          source == null ? NO_CHANGE : tombstoneWith(source));
-    }
     List<JsonNode> items = new ArrayList<>();
+    for (JsonNode item : answers) {
+      String id = item.required("_id").asText();
+      if (!hasFailed(item)) {
+        items.add(item);
+      } else if (sources.get(id) == null) {
+        add(lines, Map.of("update", Map.of("_id", id)), NO_CHANGE);
+      } else {
+        Map<String, String> target = new HashMap<>(options);
+        target.put("_id", id);
+        add(lines, Map.of("create", target), tombstoneWith(sources.get(id)));
+      }
+    }
     for (JsonNode item : send(lines)) {
       if (item.at("/error/type").asText().equals("document_missing_exception")) {
         sources.remove(item.required("_id").asText());
@@ -119,7 +123,7 @@ record Documents(SearchCluster cluster, String alias) {
         items.add(item);
       }
     }
-    return checked(items);
+    return items;
   }
 
   /** Joins the two JSON objects. */

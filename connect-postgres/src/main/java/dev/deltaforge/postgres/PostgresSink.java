@@ -28,6 +28,7 @@ import java.util.stream.Collectors;
  * Each commit also gives the checkpoint's table and the job's tables one <em>stamp</em>. So a table
  * with another stamp was restored by itself, or belongs to a checkpoint of another prefix. A stamp
  * also names its table's file, which changes when the table is truncated to restore only its rows.
+ * If they are deleted for that, none is left that is as old as the stamp.
  */
 final class PostgresSink implements Sink {
   private static final Pattern ANY_MARK =
@@ -37,6 +38,7 @@ final class PostgresSink implements Sink {
   private static final String STAGING = "staging ";
   private static final String EMPTIED = "the job lacks this table";
   private static final String IN_FILE = ", in file ";
+  private static final String WITH_ROWS = ", with rows";
 
   /**
    * The constraint whose comment is the stamp. A dump has it, and unlike the table's own comment it
@@ -53,7 +55,7 @@ final class PostgresSink implements Sink {
   private record Marked(String role, boolean takesStamp, String stamp, String file) {
     /** Returns the stamp without its file, unless the table now has another. */
     String proof() {
-      return stamp == null ? null : stamp.replaceFirst(IN_FILE + file + "$", "");
+      return stamp == null ? null : stamp.replaceFirst(IN_FILE + file + "(" + WITH_ROWS + ")?$", "");
     }
 
     boolean isStaging() {
@@ -94,7 +96,30 @@ final class PostgresSink implements Sink {
     Map<String, Marked> tables = ownTables();
     return fits(table, tables)
         && tables.containsKey(checkpointTable)
-        && Objects.equals(tables.get(nameOf(table)).proof(), tables.get(checkpointTable).stamp());
+        && Objects.equals(tables.get(nameOf(table)).proof(), tables.get(checkpointTable).stamp())
+        && !hasLostAllRows(nameOf(table), tables.get(nameOf(table)));
+  }
+
+  /**
+   * A lock may be a frozen step's, which only the next step ends. That step asks again before it
+   * commits.
+   */
+  private boolean hasLostAllRows(String name, Marked table) {
+    String lock =
+        """
+        SELECT 1 FROM pg_locks JOIN pg_database d ON d.oid = database AND datname = current_database()
+        WHERE relation = to_regclass(?) AND mode = 'AccessExclusiveLock' AND granted""";
+    String oldRow =
+        """
+        SELECT 1 FROM %s WHERE age(xmin) NOT BETWEEN 0 AND (
+          SELECT age(d.xmin) - 1::bigint FROM pg_constraint k
+          JOIN pg_description d ON objoid = k.oid AND classoid = k.tableoid
+          WHERE conrelid = to_regclass(?) AND conname = ?) LIMIT 1""";
+    String live = database.table(name);
+    return table.stamp() != null
+        && table.stamp().endsWith(WITH_ROWS)
+        && database.value(lock, live).isEmpty()
+        && database.value(oldRow.formatted(live), live, STAMP).isEmpty();
   }
 
   @Override
@@ -286,6 +311,7 @@ final class PostgresSink implements Sink {
         "%s, step %d: version %d, %s"
             .formatted(checkpointTable, step.number(), step.version(), step.versionId());
     Map<String, Marked> tables = ownTables();
+    // Rows are merged under savepoints, so only a later savepoint is newer than all of them.
     database.run(
         namesOf(step).stream()
             .map(
@@ -294,8 +320,13 @@ final class PostgresSink implements Sink {
                         "CONSTRAINT " + STAMP + " ON " + database.table(it),
                         it.equals(checkpointTable)
                             ? stamp
-                            : stamp + IN_FILE + tables.get(it).file()))
-            .collect(Collectors.joining("; ")));
+                            : stamp + IN_FILE + tables.get(it).file() + rowsIn(it)))
+            .collect(Collectors.joining("; ", "SAVEPOINT stamp; ", "; RELEASE stamp")));
+  }
+
+  private String rowsIn(String name) {
+    String query = "SELECT 1 FROM %s LIMIT 1".formatted(database.table(name));
+    return database.value(query).isPresent() ? WITH_ROWS : "";
   }
 
   /** Returns the tables that the sink has after a step. */

@@ -259,7 +259,7 @@ final class StoreIntake implements Intake, AutoCloseable {
   @Override
   public Optional<Rewind> rewind() {
     if (!rewinds || at == null || !at.prefix().equals(subject.prefix())) {
-      return Optional.of(new Rewind(start.step(), Map.of(), Map.of(), false, List.of()))
+      return Optional.of(new Rewind(start.step(), Map.of(), Map.of(), 0, false, List.of()))
           .filter(it -> rewinds);
     }
     return Optional.of(
@@ -267,6 +267,7 @@ final class StoreIntake implements Intake, AutoCloseable {
             start.step(),
             point().position(),
             isOwn(reflected()) ? reflected().position() : Map.of(),
+            reflected().step(),
             at.lost() != null,
             reloads() ? readingMarks(() -> Skip.upTo(point().step(), marks)) : List.of()));
   }

@@ -108,6 +108,7 @@ public interface Intake {
    * @param step the batch after which it goes on, which for a reload is 0
    * @param left how far it had read
    * @param reflected how much of that the input has
+   * @param reflectedStep the batch that ended at {@code reflected}
    * @param wasLost whether the position had been {@linkplain #lost lost}
    * @param skipped for a reload, the steps whose records an operator left out after a rollback
    */
@@ -115,6 +116,7 @@ public interface Intake {
       long step,
       Map<String, String> left,
       Map<String, String> reflected,
+      long reflectedStep,
       boolean wasLost,
       List<Steps> skipped) {}
 

@@ -121,7 +121,7 @@ public final class Ingest implements AutoCloseable {
   /** Returns a census in which no key is mentioned yet. */
   public KeyCensus censusOf(Input<?> input) throws IOException {
     return new KeyCensus(
-        this, new InputKeys(store, input.name(), input.keyShape()), KeyCensus.KEYS_IN_A_SLICE);
+        this, new InputKeys(store, input.name(), input.keyShape()), HashFile.KEYS_IN_A_SLICE);
   }
 
   /** Returns what finds the records that need not be written. */

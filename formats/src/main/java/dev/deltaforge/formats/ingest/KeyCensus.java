@@ -1,25 +1,14 @@
 package dev.deltaforge.formats.ingest;
 
 import static dev.deltaforge.engine.batch.PartLayout.HEADER;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.PendingReader;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.Closeable;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -29,22 +18,16 @@ import java.util.Set;
  * in a temporary file, and the input's are compared with them in slices that fit the heap.
  */
 public final class KeyCensus implements Closeable {
-  static final long KEYS_IN_A_SLICE = Runtime.getRuntime().maxMemory() / 8 / 200;
-
   private final Ingest ingest;
   private final InputKeys keys;
   private final long keysInASlice;
-  private final FileChannel file;
-  private final DataOutputStream hashes;
+  private final HashFile hashes;
 
   KeyCensus(Ingest ingest, InputKeys keys, long keysInASlice) throws IOException {
     this.ingest = ingest;
     this.keys = keys;
     this.keysInASlice = keysInASlice;
-    file =
-        FileChannel.open(
-            Files.createTempFile("deltaforge-keys-", null), READ, WRITE, DELETE_ON_CLOSE);
-    hashes = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file)));
+    hashes = new HashFile();
   }
 
   /** Notes the key of each upsert and delete in these files, and accepts none of them. */
@@ -58,7 +41,7 @@ public final class KeyCensus implements Closeable {
               for (ParsedFile one : parsed) {
                 keys.forEachLine(
                     one.parts(),
-                    (line, end) -> add(InputKeys.hashOf(InputKeys.keyOf(line, HEADER, end))));
+                    (line, end) -> hashes.add(InputKeys.hashOf(InputKeys.keyOf(line, HEADER, end))));
               }
               return parsed;
             });
@@ -75,34 +58,17 @@ public final class KeyCensus implements Closeable {
     var guard = new DeletionGuard(keys.store(), keys.input(), keys.shape());
     long slices = guard.mostKeysIn(contents) / keysInASlice + 1;
     long count = 0;
-    try {
-      hashes.flush();
-      for (long slice = 0; slice < slices; slice++) {
-        long own = slice;
-        Set<Long> left = guard.keyHashesIn(contents, it -> Math.floorMod(it, slices) == own);
-        var in =
-            new DataInputStream(new BufferedInputStream(Channels.newInputStream(file.position(0))));
-        for (long more = file.size() / Long.BYTES; more > 0 && !left.isEmpty(); more--) {
-          left.remove(in.readLong());
-        }
-        count += left.size();
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    for (long slice = 0; slice < slices; slice++) {
+      long own = slice;
+      Set<Long> left = guard.keyHashesIn(contents, it -> Math.floorMod(it, slices) == own);
+      hashes.removeFrom(left);
+      count += left.size();
     }
     return count;
   }
 
   @Override
   public void close() throws IOException {
-    file.close();
-  }
-
-  private void add(long hash) {
-    try {
-      hashes.writeLong(hash);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    hashes.close();
   }
 }

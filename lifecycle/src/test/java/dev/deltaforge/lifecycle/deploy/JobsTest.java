@@ -12,12 +12,17 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.job.JobLoader;
 import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -28,6 +33,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 class JobsTest {
   private static final String SOURCE =
@@ -54,6 +60,38 @@ class JobsTest {
   void close() {
     store.close();
     System.clearProperty("deltaforge.home");
+  }
+
+  @Test
+  void aDeploymentWhoseAnswerIsLostCountsOnceThoughTheLogHasDroppedIt() throws IOException {
+    Jobs.deploy(store, "Mine", List.of(build(jar, "String id", "first")));
+    Path slowJar = build(folder.resolve("slow.jar"), "String id", "second");
+    Path laterJar = build(folder.resolve("later.jar"), "String id", "third");
+    var files = new LocalStorage(folder.resolve("store"));
+    InvocationHandler losesAnswer =
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("folders")) {
+            return Optional.of(proxy);
+          }
+          Object result = ReflectionSupport.invokeMethod(method, files, arguments);
+          if (method.getName().equals("putIfAbsent")
+              && Jobs.deployed(store).rollout().number() == 2) {
+            Jobs.deploy(store, "Mine", List.of(laterJar));
+            for (int entry = 0; entry < 100; entry++) {
+              store.history().savePrecedent("" + entry);
+            }
+            throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "The answer is lost.");
+          }
+          return result;
+        };
+    Class<?>[] kind = {FolderStorage.class};
+    var storage = (FolderStorage) Proxy.newProxyInstance(getClass().getClassLoader(), kind, losesAnswer);
+
+    try (Store slow = Store.open(storage)) {
+      Deployer.following(slow, "Mine", JobSpec.of(List.of(slowJar), Map.of())).deployTo(slow);
+    }
+
+    assertThat(Jobs.deployed(store).rollout().number()).isEqualTo(3);
   }
 
   @Test

@@ -385,13 +385,63 @@ class KafkaSourceIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the keys of a shared input prove nothing, so the settings are trusted",
-      withExceptions = AssertionError.class)
   void aRetentionThatWasLoweredUnseenHidesNoTombstoneOfASharedInput() throws Exception {
     library.publish("loaded", "1");
     followCompacted(604800000);
     put(0, "gone", "1");
+    library.syncSource("in", null);
+    kafka.configure(topic, "delete.retention.ms", "100");
+    deleteAndCompact("gone");
+    kafka.configure(topic, "delete.retention.ms", "604800000");
+    stops("lost its position");
+    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("removed tombstones");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REPLAY,REPLAY_REMAINING", "RELOAD,RELOAD_REMAINING"})
+  void aSharedInputsLostTombstoneNeedsTheOperatorsWordOnce(Resume refused, Resume accepted)
+      throws Exception {
+    library.publish("loaded", "1");
+    followCompacted(604800000);
+    put(0, "gone", "1");
+    synced(Resume.NONE);
+    long version = library.store.head().number();
+    send(0, "gone", null);
+    assertThat(synced(Resume.NONE)).isEqualTo("loaded=1");
+    kafka.configure(topic, "delete.retention.ms", "100");
+    do {
+      put(0, "a", "1");
+    } while (kafka.firstOffset(topic) < 2);
+    kafka.configure(topic, "delete.retention.ms", "604800000");
+    assertThat(synced(Resume.NONE)).isEqualTo("a=1 loaded=1");
+
+    library.store.rollBack("undo", version, true);
+
+    assertThatThrownBy(() -> synced(refused)).hasMessageContaining("the source has taken");
+    assertThat(synced(accepted)).isEqualTo("a=1 gone=1 loaded=1");
+    overwriteUntilCompacted(0, "a", book("a", "2"));
+    assertThat(synced(Resume.NONE)).isEqualTo("a=2 gone=1 loaded=1");
+  }
+
+  @Test
+  void aKeyThatHasExpiredIsNotTakenForADeletedOne() throws Exception {
+    followCompacted(604800000);
+    kafka.configure(topic, "cleanup.policy", "compact,delete");
+    put(0, "old", "1");
+    synced(Resume.NONE);
+    expire(0, 1);
+    overwriteUntilCompacted(0, "a", book("a", "1"));
+    assertThat(synced(Resume.NONE)).isEqualTo("a=1 old=1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the topic equals one in which only values were overwritten",
+      withExceptions = AssertionError.class)
+  void aRetentionThatWasLoweredUnseenHidesNoTombstoneOfAKeyFromElsewhere() throws Exception {
+    library.publish("gone", "1");
+    followCompacted(604800000);
+    put(0, "a", "1");
     library.syncSource("in", null);
     kafka.configure(topic, "delete.retention.ms", "100");
     deleteAndCompact("gone");

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.opensearch.common.settings.Settings;
 import org.opensearch.env.Environment;
 import org.opensearch.ingest.AbstractProcessor;
@@ -34,22 +35,29 @@ final class OpenSearchServer extends TargetServer {
     start();
   }
 
-  /** Has the processor {@code needs_text}, since Maven Central lacks OpenSearch's own. */
+  /** Has two processors, since Maven Central lacks OpenSearch's own. */
   public static final class Ingest extends Plugin implements IngestPlugin {
     @Override
     public Map<String, Processor.Factory> getProcessors(Processor.Parameters parameters) {
-      return Map.of(
-          "needs_text",
+      return Map.ofEntries(
+          processor("needs_text", it -> it.getFieldValue("text", String.class)),
+          processor("drops_flag", it -> it.getSourceAndMetadata().remove("deltaforge_deleted")));
+    }
+
+    private static Map.Entry<String, Processor.Factory> processor(
+        String type, Consumer<IngestDocument> work) {
+      return Map.entry(
+          type,
           (all, tag, description, config) ->
               new AbstractProcessor(tag, description) {
                 @Override
                 public String getType() {
-                  return "needs_text";
+                  return type;
                 }
 
                 @Override
                 public IngestDocument execute(IngestDocument document) {
-                  document.getFieldValue("text", String.class);
+                  work.accept(document);
                   return document;
                 }
               });

@@ -80,6 +80,26 @@ class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
   }
 
   @Test
+  void aLateTombstoneStaysHiddenThoughTheDefaultPipelineDropsUnknownFields() throws Exception {
+    server.ask("PUT", "/_ingest/pipeline/first", "{\"processors\": [{\"drops_flag\": {}}]}");
+    server.ask("PUT", "/_ingest/pipeline/last", "{\"processors\": [{\"needs_text\": {}}]}");
+    add();
+    library.publish("a", "usual", "b", "stays");
+    sync(false);
+    server.ask(
+        "PUT",
+        "/" + name + "books/_settings",
+        "{\"default_pipeline\": \"first\", \"final_pipeline\": \"last\"}");
+
+    int message = 0;
+    while (overtakeAt(message, /* reloads= */ false, /* wakes= */ true)) {
+      message++;
+    }
+
+    assertThat(message).isGreaterThan(8);
+  }
+
+  @Test
   void takesMoreTablesThanOneUrlCanName() throws Exception {
     library.deploy(
         "many",

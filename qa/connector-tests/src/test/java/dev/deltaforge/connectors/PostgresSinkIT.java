@@ -31,7 +31,7 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   /** By then the rows are staged, and the step's transaction has locked the checkpoint. */
   @Override
   int messagesUntilRowsAreSent() {
-    return 39;
+    return 43;
   }
 
   /** Each book has one word, so both tables are of one version only if they have the same words. */
@@ -316,12 +316,15 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     syncAndCompare();
   }
 
-  @Test
-  void aNewFieldIsNotStoppedByAConstraintFromWhichOldRowsAreExempt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"CHECK (id <> 'old')", "FOREIGN KEY (id) REFERENCES shelved"})
+  void aNewFieldIsNotStoppedByAConstraintFromWhichOldRowsAreExempt(String rule) throws Exception {
     add();
     library.publish("old", "red");
     sync(false);
-    server.sql("ALTER TABLE %sbooks ADD CHECK (id <> 'old') NOT VALID".formatted(name));
+    server.sql("DROP TABLE IF EXISTS shelved; CREATE TABLE shelved (id text PRIMARY KEY)");
+    server.sql("INSERT INTO shelved VALUES ('new')");
+    server.sql("ALTER TABLE %sbooks ADD %s NOT VALID".formatted(name, rule));
     library.publish("old", null);
 
     deploySized("id");
@@ -495,7 +498,25 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @Test
-  void aTableWhoseRowsAloneAreRestoredIsLoadedAgain() throws Exception {
+  void aStepThatReplacesEveryRowIsNotTakenForARestore() throws Exception {
+    String stamp =
+        "SELECT obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conname = 'deltaforge_version' AND conrelid = '%sbooks'::regclass"
+            .formatted(name);
+    add();
+    for (String text : new String[] {"red", "grey", null, "red"}) {
+      library.publish("a", text);
+      sync(false);
+      List<String> before = server.sql(stamp);
+
+      syncAndCompare();
+
+      assertThat(server.sql(stamp)).isEqualTo(before).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE ", "DELETE FROM "})
+  void aTableWhoseRowsAloneAreRestoredIsLoadedAgain(String emptying) throws Exception {
     add();
     library.publish("a", "red");
     sync(false);
@@ -503,7 +524,7 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     library.publish("a", "grey");
     sync(false);
 
-    server.sql("TRUNCATE " + name + "books");
+    server.sql(emptying + name + "books");
     server.client("psql", "-f", folder.resolve("dump"));
 
     syncAndCompare();

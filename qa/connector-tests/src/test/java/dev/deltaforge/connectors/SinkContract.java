@@ -419,7 +419,7 @@ abstract class SinkContract<S extends TargetServer> {
    * Holds a process that writes a version which the next version changes back, and lets another
    * take over. Returns false if the process had fewer messages to send.
    */
-  private boolean overtakeAt(int message, boolean reloads, boolean wakes) throws Exception {
+  boolean overtakeAt(int message, boolean reloads, boolean wakes) throws Exception {
     library.publish("a", "passing", "b", null, "c", "passing", "n", "first" + message);
     Gate.Hold hold = gate.holdAfter(message);
     CompletableFuture<?> old =
