@@ -24,7 +24,6 @@ Only the first was built.
 | Stop at every removal | An ordinary restart of a source can span a compaction. |
 | The keys alone | It would stop a loaded input after such a restart. |
 | Compare keys at every gap | Each transaction would cost a read of the whole topic. |
-| Mark each key that the source takes, so that shared inputs have a proof too | It needs a lookup for each message, and marks keep their history, so they grow without bound. |
 | A sample of keys, as the guard of snapshots takes | It misses a single delete. |
 
 ## What it costs
@@ -35,6 +34,34 @@ Speed was not measured.
 - Messages between a transaction's markers may be fetched twice. So may those of a replay.
 - `Gaps` uses classes that Kafka does not promise to keep. An upgrade of the client can break its compilation.
 
+## Keys that move
+
+Compaction works by partition. If a key's tombstone goes to another partition than its old value, that value stays, and mentions the key for ever.
+
+| option | verdict |
+| --- | --- |
+| Compare pairs of partition and key | It misses a key whose only message in the new partition was the tombstone. |
+| Note that the topic has grown | It misses growth before the source was added, and producers that choose partitions. |
+| Ask every topic of several partitions for a short lag too | It stops the usual topic, whose keys do prove it. |
+| Ask for that unless each key lies where Java's partitioner sends it now | Chosen. It needs no state, and a tombstone then goes where its value is. |
+
+A producer that sends only its tombstones elsewhere leaves no trace once they expire. Kafka itself then keeps the value for every later reader.
+
+## The source's own keys
+
+For a shared input, the short lag trusted the setting and the clock. We had rejected a mark for each key because marks keep their history. But a mark need change only when its key is inserted or deleted, so `TakenKeys` now keeps them, for compacted topics. A marked key that is gone from its partition, though its offset has not expired, shows a lost tombstone for certain. So this check stops no sound source.
+
+One `source sync` of a million tiny messages in four partitions, run once on an overloaded machine, took this much CPU:
+
+| topic | new keys | the same keys again |
+| --- | --- | --- |
+| not compacted, so without marks | 12.8 s | 14.1 s |
+| compacted | 18.6 s | 16.4 s |
+
+The new keys wrote 125 MB of marks, with the merged files that clean-up then deletes. The updates wrote none. A deleted key's marks stay, and a reload adds up to two for each key. A shared input now also reads the whole topic when compaction has overtaken it.
+
 ## What stays open
 
-For a shared input, a retention that is lowered and raised again unseen still hides a tombstone. So does a clock that was ahead by more than the lag exceeds the retention. The store does not record who wrote a key, so that state equals a sound one. `KafkaSourceIT.aRetentionThatWasLoweredUnseenHidesNoTombstoneOfASharedInput` shows it. A set of the source's own keys that forgets its history would close it, and has not been tried.
+No rule can cover a key whose value the source has not marked. Say that `submit` brought `k`, and the source has read `a=1`. While it is away, the retention is lowered and raised again. In one history the next messages are a tombstone of `k` and `a=2`, and in the other `a=2` twice. Compaction leaves `a=2` at the same offset in both, and Kafka keeps no history of settings. The source must be wrong for one, or stop both, which would stop a loaded input at any restart that spans a compaction. A clock that is wrong by more than the retention hides the lag in the same way.
+
+`KafkaSourceIT.aRetentionThatWasLoweredUnseenHidesNoTombstoneOfAKeyFromElsewhere` shows it.

@@ -3,7 +3,6 @@ package dev.deltaforge.kafka;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.formats.ingest.HashFile;
-import dev.deltaforge.store.metadata.SourceMarks;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
@@ -73,7 +72,7 @@ record TakenKeys(Intake intake, long era, long step) {
   }
 
   private boolean mustRemain(long hash, Offsets earliest) {
-    return SourceMarks.valueIn(intake.markHistory(nameOf(hash)), step)
+    return intake.markAfter(step, nameOf(hash))
         .map(place -> place.split(":", -1))
         .filter(it -> Long.parseLong(it[1]) >= earliest.offsetOf(Integer.parseInt(it[0])))
         .isPresent();

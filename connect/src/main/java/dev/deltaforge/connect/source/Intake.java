@@ -5,6 +5,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.formats.ingest.KeyCensus;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.store.metadata.SourceMarks;
 import dev.deltaforge.store.metadata.SourceMarks.Mark;
 import java.io.IOException;
 import java.util.List;
@@ -45,6 +46,11 @@ public interface Intake {
    * Returns all marks that a key has had, oldest first, also those that a replay or reload undoes.
    */
   List<Mark> markHistory(String key);
+
+  /** Returns the mark that a key had after a step, by its {@link #markHistory}. */
+  default Optional<String> markAfter(long step, String key) {
+    return SourceMarks.valueIn(markHistory(key), step);
+  }
 
   /**
    * Visits, in order, each key with a prefix that was ever marked. The visitor must not call this.
