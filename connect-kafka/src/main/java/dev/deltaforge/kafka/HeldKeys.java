@@ -39,7 +39,8 @@ final class HeldKeys implements AutoCloseable {
   private List<Object> generation = List.of();
 
   /**
-   * If there are too many to remember, or one cannot be read, any key may be held from this time on.
+   * If there are too many to remember, or one cannot be read, any key may be held from this time
+   * on.
    */
   private long unknownFromMillis;
 
@@ -75,7 +76,8 @@ final class HeldKeys implements AutoCloseable {
     }
     oldestMillis = oldestOf(byKey.values());
     if (byKey.containsKey(RecordHashes.UNKNOWN)) {
-      unknownFromMillis = Math.min(unknownFromMillis, oldestOf(List.of(byKey.get(RecordHashes.UNKNOWN))));
+      unknownFromMillis =
+          Math.min(unknownFromMillis, oldestOf(List.of(byKey.get(RecordHashes.UNKNOWN))));
     }
   }
 

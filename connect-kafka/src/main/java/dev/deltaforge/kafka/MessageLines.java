@@ -50,12 +50,13 @@ final class MessageLines implements FileSource {
         (files, whenRead) ->
             intake.accept(
                 SourceBatch.ofFiles(
-                    position,
-                    files,
-                    checksums -> {
-                      whenRead.run();
-                      return marks.added();
-                    }).marking(moreMarks)));
+                        position,
+                        files,
+                        checksums -> {
+                          whenRead.run();
+                          return marks.added();
+                        })
+                    .marking(moreMarks)));
   }
 
   /** Throws as {@link #accept} would, but accepts nothing. */

@@ -72,7 +72,8 @@ record TakenKeys(Intake intake, long era, long step) {
   }
 
   private boolean mustRemain(long hash, Offsets earliest) {
-    return intake.markAfter(step, nameOf(hash))
+    return intake
+        .markAfter(step, nameOf(hash))
         .map(place -> place.split(":", -1))
         .filter(it -> Long.parseLong(it[1]) >= earliest.offsetOf(Integer.parseInt(it[0])))
         .isPresent();

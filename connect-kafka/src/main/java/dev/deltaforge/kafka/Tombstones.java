@@ -12,8 +12,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * Makes sure that one read misses no tombstone. Once compaction has removed unread messages, the
  * source goes on only if the topic still mentions every key of the input, since a key vanishes only
  * with its tombstone. An input that may have keys from elsewhere cannot show that, so for it a lag
- * of less than the topic's {@link Retention} is proof too, if none of the {@link TakenKeys} has vanished. Compaction works by partition, so a topic
- * whose keys may have moved between partitions always needs that short a lag.
+ * of less than the topic's {@link Retention} is proof too, if none of the {@link TakenKeys} has
+ * vanished. Compaction works by partition, so a topic whose keys may have moved between partitions
+ * always needs that short a lag.
  */
 final class Tombstones {
   private final Intake intake;

@@ -55,7 +55,9 @@ final class PostgresSink implements Sink {
   private record Marked(String role, boolean takesStamp, String stamp, String file) {
     /** Returns the stamp without its file, unless the table now has another. */
     String proof() {
-      return stamp == null ? null : stamp.replaceFirst(IN_FILE + file + "(" + WITH_ROWS + ")?$", "");
+      return stamp == null
+          ? null
+          : stamp.replaceFirst(IN_FILE + file + "(" + WITH_ROWS + ")?$", "");
     }
 
     boolean isStaging() {

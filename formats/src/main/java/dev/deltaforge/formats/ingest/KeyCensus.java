@@ -41,7 +41,8 @@ public final class KeyCensus implements Closeable {
               for (ParsedFile one : parsed) {
                 keys.forEachLine(
                     one.parts(),
-                    (line, end) -> hashes.add(InputKeys.hashOf(InputKeys.keyOf(line, HEADER, end))));
+                    (line, end) ->
+                        hashes.add(InputKeys.hashOf(InputKeys.keyOf(line, HEADER, end))));
               }
               return parsed;
             });

@@ -94,13 +94,15 @@ record DeploymentWriter(Store store, CandidateJob job) {
       // Once a rival has the number, clean-up may delete a file that is being written for it.
       return Optional.empty();
     }
-    return Optional.of(next).filter(it -> recorded.replaceWith(store, seen, it, schemas) || wasMade(it));
+    return Optional.of(next)
+        .filter(it -> recorded.replaceWith(store, seen, it, schemas) || wasMade(it));
   }
 
   /** A commit whose answer is lost seems to have failed once the log has dropped its entry. */
   private boolean wasMade(Deployment own) {
     return Jobs.deployed(store).andEarlier().stream()
-        .anyMatch(it -> it.rollout().number() == own.rollout().number() && it.key().equals(own.key()));
+        .anyMatch(
+            it -> it.rollout().number() == own.rollout().number() && it.key().equals(own.key()));
   }
 
   /** Throws if {@code job} could not take the place of {@code last}. It writes nothing. */

@@ -85,7 +85,8 @@ class JobsTest {
           return result;
         };
     Class<?>[] kind = {FolderStorage.class};
-    var storage = (FolderStorage) Proxy.newProxyInstance(getClass().getClassLoader(), kind, losesAnswer);
+    var storage =
+        (FolderStorage) Proxy.newProxyInstance(getClass().getClassLoader(), kind, losesAnswer);
 
     try (Store slow = Store.open(storage)) {
       Deployer.following(slow, "Mine", JobSpec.of(List.of(slowJar), Map.of())).deployTo(slow);

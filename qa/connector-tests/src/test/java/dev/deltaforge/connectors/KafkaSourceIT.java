@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.faults.product.Shell;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Resume;
@@ -11,7 +12,6 @@ import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.SourcePosition;
-import dev.deltaforge.faults.product.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
