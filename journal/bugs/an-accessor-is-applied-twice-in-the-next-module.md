@@ -6,7 +6,7 @@
 
 **Cause.** `ModuleCopier` filled the copy's fields from the accessors.
 
-**Fix.** `RowCopier` serves modules too, and reads fields. Codecs still write by accessor, which is a known issue.
+**Fix.** `RowCopier` serves modules too, and reads fields. Codecs write by accessor, and [are checked](a-saved-record-comes-back-changed.md).
 
 **Test.** `ModulesTest.aRowBehavesInTheNextModuleAsInItsOwn`.
 

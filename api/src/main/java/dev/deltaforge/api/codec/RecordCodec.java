@@ -62,6 +62,7 @@ record RecordCodec<T>(Class<T> type, Shape.Struct shape, MethodHandle writer, Me
 
   @Override
   public void write(RowWriter out, T value) {
+    int start = out.length();
     try {
       writer.invokeExact(out, (Object) value);
     } catch (NullPointerException e) {
@@ -70,6 +71,9 @@ record RecordCodec<T>(Class<T> type, Shape.Struct shape, MethodHandle writer, Me
       throw e;
     } catch (Throwable e) {
       throw new UndeclaredThrowableException(e);
+    }
+    if (out.listener != null) {
+      out.listener.wrote(type, out, start);
     }
   }
 

@@ -26,6 +26,21 @@ public final class RowWriter {
   private byte[] bytes = new byte[256];
   private int length;
 
+  /** Null if nobody listens. */
+  RecordListener listener;
+
+  /** Hears of each record that is written, also of one inside another. */
+  public interface RecordListener {
+    /** Is called when the bytes of {@code out} from {@code start} on are one record of the type. */
+    void wrote(Class<?> type, RowWriter out, int start);
+  }
+
+  /** Tells a listener of the records that are written from now on. Null stands for none. */
+  public RowWriter telling(RecordListener newListener) {
+    listener = newListener;
+    return this;
+  }
+
   /** Returns the array whose first {@link #length} bytes are written. A write may replace it. */
   public byte[] bytes() {
     return bytes;

@@ -113,7 +113,7 @@ final class ChannelSinks {
   static <K, S> Sink.Factory<S> keyed(
       String step, Node.Grouped<K, S> groups, Value<S> value, int channel) {
     return context -> {
-      RowWriter out = new RowWriter();
+      RowWriter out = new RowWriter().telling(SavedRecords::check);
       return (row, weight) -> {
         groups.keys().write(OperatorContext.begin(out), keyOf(step, groups, row));
         context.route(out, out.length());
@@ -127,7 +127,7 @@ final class ChannelSinks {
   static <K, S> Sink.Factory<S> withSkewPath(
       String step, Node.Grouped<K, S> groups, Value<S> value, int owner, SkewPath skewPath) {
     return context -> {
-      RowWriter out = new RowWriter();
+      RowWriter out = new RowWriter().telling(SavedRecords::check);
       SkewedKeys.Router router =
           new SkewedKeys.Router(context, skewPath.channel(), skewPath.mostPartials());
       return (row, weight) -> {
@@ -151,7 +151,7 @@ final class ChannelSinks {
       int owner,
       int partial) {
     return context -> {
-      RowWriter out = new RowWriter();
+      RowWriter out = new RowWriter().telling(SavedRecords::check);
       HotKeyDetector hot = new HotKeyDetector(context, 0);
       return (row, weight) -> {
         groups.keys().write(OperatorContext.begin(out), keyOf(step, groups, row));
@@ -177,10 +177,11 @@ final class ChannelSinks {
       RowWriter out = new RowWriter();
       JoinRouter router = new JoinRouter(context, side, owner, bucketRouter);
       return (row, weight) -> {
-        groups.keys().write(OperatorContext.begin(out), keyOf(step, groups, row));
+        // A join's key is only compared, and never read back.
+        groups.keys().write(OperatorContext.begin(out.telling(null)), keyOf(step, groups, row));
         int keyEnd = out.length();
         out.writeLong(side);
-        rows.write(out, row);
+        rows.write(out.telling(SavedRecords::check), row);
         router.send(out, keyEnd, weight);
       };
     };

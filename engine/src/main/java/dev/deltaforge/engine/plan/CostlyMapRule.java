@@ -52,7 +52,7 @@ final class CostlyMapRule {
    */
   private static <S, V> Sink.Factory<S> feed(Node.Costly<S, V, ?> costly, int call, int lookup) {
     return context -> {
-      RowWriter out = new RowWriter();
+      RowWriter out = new RowWriter().telling(SavedRecords::check);
       return (row, weight) -> {
         V value = costly.value().apply(row);
         AnswerSets.KEYS.write(

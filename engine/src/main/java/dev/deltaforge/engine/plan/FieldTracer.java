@@ -74,15 +74,20 @@ final class FieldTracer implements Opcodes {
     if (type instanceof ParameterizedType generic) {
       return Stream.of(generic.getActualTypeArguments()).allMatch(FieldTracer::keepsFields);
     } else if (type instanceof Class<?> record && record.isRecord()) {
-      try {
-        new FieldTracer().asRecord(new Instance(), record);
-      } catch (Opaque | LinkageError e) {
-        return false;
-      }
-      return Stream.of(record.getRecordComponents())
+      return keepsOwnFields(record) && Stream.of(record.getRecordComponents())
           .allMatch(it -> keepsFields(it.getGenericType()));
     }
     return true;
+  }
+
+  /** The same for one record, whatever the records in it do. */
+  static boolean keepsOwnFields(Class<?> record) {
+    try {
+      new FieldTracer().asRecord(new Instance(), record);
+      return true;
+    } catch (Opaque | LinkageError e) {
+      return false;
+    }
   }
 
   /** Returns what the accessors of a record give. */

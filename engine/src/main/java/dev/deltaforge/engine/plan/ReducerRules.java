@@ -45,7 +45,7 @@ final class ReducerRules {
       step.feed(groups, ChannelSinks.nothing(), step.add(count, results));
       step.applied("'%s' only counts rows, so it saves each key with its count.", name);
     } else {
-      Sum<K, V, R> sum = new Sum<>(name, groups.keys(), reducer, results);
+      Sum<K, V, R> sum = new Sum<>(name, groups.keys(), reducer, SavedRecords::check, results);
       step.feed(groups, ChannelSinks.summand(name, sum, reducer), step.add(sum, results));
       step.applied(
           "'%s' can subtract a value, so it saves one sum for each key, and no values.", name);
@@ -66,7 +66,7 @@ final class ReducerRules {
   /** Reducers that can merge two partial results, but not subtract one. */
   static <K, S, V, R> void mergeable(
       StepBuilder step, Node.Reduce<K, S, R> reduce, Reducer.Mergeable<S, V, R> reducer) {
-    Combiner<V, R> tree = new MergeTree<>(reducer);
+    Combiner<V, R> tree = new MergeTree<>(reducer, SavedRecords::check);
     String name =
         addFinalAggregate(step, reduce, tree, ChannelSinks.valueFor(reduce.name(), tree, reducer));
     step.applied(

@@ -1,5 +1,11 @@
 package dev.deltaforge.testkit.engine;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import java.util.function.BiFunction;
+import java.math.BigDecimal;
+import dev.deltaforge.api.costly.CostlyMap;
+import dev.deltaforge.api.codec.Descending;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -887,27 +893,116 @@ class SharedRowsTest {
                 .map(Line.class, row -> new Line(show.apply(row))));
   }
 
+  record Refund(long cents) {
+    @Override
+    public long cents() {
+      return -cents;
+    }
+  }
+
+  record Gross(long cents) {
+    Gross {
+      cents *= 2;
+    }
+  }
+
+  record Basket(@Descending List<Gross> items) {}
+
+  private static <T> Rows<Line> saved(Rows<T> rows, Class<T> type, String where) {
+    BiFunction<Object, Object, Line> show = (a, b) -> new Line(a + " " + b);
+    return switch (where) {
+      case "join" -> rows.groupAll().join("saved", rows.groupAll(), Line.class, show::apply);
+      case "semiJoin" ->
+          rows.groupAll().semiJoin("saved", rows.groupAll()).map(Line.class, it -> new Line("" + it));
+      case "key" ->
+          rows.groupBy(type, it -> it).reduce("saved", Reducers.count()).map(Line.class, show);
+      case "min" -> rows.groupAll().reduce("saved", Reducers.min(type, it -> it)).map(Line.class, show);
+      case "value" ->
+          rows.costlyMap(
+              CostlyMap.of("saved", type, String.class, it -> "" + it).version("1"),
+              it -> it, Line.class, show);
+      default -> throw new AssertionError(where);
+    };
+  }
+
+  private static <T> List<String> saved(Class<T> type, Function<Text, T> make, String where) {
+    return lines(texts -> saved(texts.map(type, make), type, where));
+  }
+
+  private static void assertNotSaved(ThrowingCallable run, String record) {
+    assertThatThrownBy(run)
+        .isNotInstanceOf(PoisonRecordException.class)
+        .hasMessageContainingAll(record, "constructor or accessors");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"join", "semiJoin", "key", "min", "value"})
+  void aRecordThatWouldComeBackChangedIsNotSaved(String where) {
+    assertNotSaved(() -> saved(Refund.class, text -> new Refund(2), where), "Refund");
+    assertNotSaved(() -> saved(Gross.class, text -> new Gross(2), where), "Gross");
+    assertNotSaved(
+        () -> saved(Basket.class, text -> new Basket(List.of(new Gross(2))), where), "Gross");
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "a record is saved by its accessors, and read by its constructor",
-      withExceptions = AssertionError.class)
-  void anAccessorIsNotAppliedTwiceToARowThatIsSaved() {
-    record Refund(long cents) {
-      @Override
-      public long cents() {
-        return -cents;
+  void norIsOneThatOnlyAMergeMakes() {
+    record Bonus(long units) {
+      Bonus {
+        units = units > 1 ? units + 10 : units;
       }
     }
 
+    assertNotSaved(
+        () -> lines(texts -> texts
+            .<String>flatMap(String.class, (text, out) -> text.words().forEach(out))
+            .groupAll()
+            .reduce("merged", Reducers.merging(Bonus.class, word -> new Bonus(1), (a, b) -> new Bonus(2)))
+            .map(Line.class, (all, bonus) -> new Line("" + bonus))),
+        "Bonus");
+  }
+
+  @Test
+  void norIsSuchAValueOrAnswerOfACostlyMap() {
+    var ask = CostlyMap.of("ask", String.class, Gross.class, it -> new Gross(2)).version("1");
+    var tell = CostlyMap.of("tell", Gross.class, String.class, it -> "" + it).version("1");
+    BiFunction<Text, Object, Line> show = (text, answer) -> new Line("" + answer);
+
+    assertNotSaved(() -> lines(all -> all.costlyMap(ask, it -> "", Line.class, show)), "Gross");
+    assertNotSaved(
+        () -> lines(all -> all.costlyMap(tell, it -> new Gross(2), Line.class, show)), "Gross");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"join", "semiJoin", "key", "min", "value"})
+  void aRecordMayCheckCopyAndNormalizeItsFields(String where) {
+    record Tidy(String name, String note, List<String> tags, BigDecimal price) {
+      Tidy {
+        name = name.strip();
+        tags = List.copyOf(tags);
+        price = price.setScale(2);
+      }
+
+      @Override
+      public String note() {
+        return note == null ? "" : note;
+      }
+    }
+
+    assertThat(saved(Tidy.class, it -> new Tidy(" x ", null, it.words(), BigDecimal.ONE), where))
+        .singleElement()
+        .asString()
+        .contains("name=x,", "price=1.00");
+  }
+
+  @Test
+  void aJoinsKeyIsNeverReadBackAndSoMayBeAnyRecord() {
     assertThat(
             lines(
-                texts ->
-                    texts
-                        .map(Refund.class, text -> new Refund(2))
-                        .groupAll()
-                        .semiJoin("saved", texts.groupAll())
-                        .map(Line.class, it -> new Line("" + it.cents()))))
-        .containsExactly("-2");
+                texts -> {
+                  var groups = texts.groupBy(Gross.class, it -> new Gross(2));
+                  return groups.join("self", groups, Line.class, (a, b) -> new Line("met"));
+                }))
+        .containsExactly("met");
   }
 
   /** Only the copier calls its constructor with an {@code ArrayList}. */

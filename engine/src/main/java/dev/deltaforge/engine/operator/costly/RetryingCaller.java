@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.operator.costly;
 
+import dev.deltaforge.engine.operator.RoundTrip;
+import dev.deltaforge.api.graph.RowRefusedException;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.costly.CostlyMap;
@@ -189,13 +191,16 @@ final class RetryingCaller<V, A> {
         throw new IllegalStateException("it gave %d answers".formatted(answers.size()));
       }
       List<byte[]> encoded = new ArrayList<>();
-      RowWriter out = new RowWriter();
+      RowWriter out = new RowWriter().telling(RoundTrip::check);
       for (A answer : answers) {
         map.answers().write(out.truncate(0), answer);
         var unused = map.answers().read(new RowReader().reset(out.bytes(), 0));
         encoded.add(out.toArray());
       }
       return encoded;
+    } catch (RowRefusedException e) {
+      fail(ErrorCode.USER_CODE, "returned what cannot be saved", values, e.getMessage());
+      return List.of();
     } catch (RuntimeException e) {
       String advice = "It must return one answer for each value, and nothing may be null.";
       fail(ErrorCode.USER_CODE, "returned what cannot be saved: " + quote(e), values, advice);

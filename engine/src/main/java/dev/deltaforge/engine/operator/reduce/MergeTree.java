@@ -32,7 +32,7 @@ import java.util.function.BinaryOperator;
  * <p>Saved or not, the merge below a prefix is that of its children, in the order of their digits.
  * So the order of merging follows from the values alone, and not from the changes that led to them.
  */
-public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Combiner<V, R> {
+public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer, RowWriter.RecordListener check) implements Combiner<V, R> {
   static final int FAN_OUT = 8;
   static final int DEPTH = 7;
 
@@ -58,7 +58,7 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
   public void writeValue(RowWriter row, V value) {
     int path = row.length();
     row.writeFixed(0, DEPTH);
-    reducer.values().write(row, value);
+    reducer.values().write(row.telling(check), value);
     long hash = HASH.hashBytesToLong(row.bytes(), path + DEPTH, row.length() - path - DEPTH);
     for (int level = 0; level < DEPTH; level++) {
       row.bytes()[path + level] = (byte) (hash >>> 8 * level & FAN_OUT - 1);
@@ -87,12 +87,12 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
 
   @Override
   public Pass<V> open(OperatorContext context, String set, GroupCursor group) {
-    return new Update<>(reducer, context, set, group, null);
+    return new Update<>(reducer, check, context, set, group, null);
   }
 
   @Override
   public Pass<V> openForPieces(OperatorContext context, String set, GroupCursor group) {
-    return new Update<>(reducer, context, set, group, new MergeLaws<>(reducer));
+    return new Update<>(reducer, check, context, set, group, new MergeLaws<>(reducer));
   }
 
   static String nodesOf(String set) {
@@ -122,7 +122,7 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
     private final LookaheadCursor delta = new LookaheadCursor();
     private final RowWriter path = new RowWriter();
     private final RowWriter oldNode = new RowWriter();
-    private final RowWriter newNode = new RowWriter();
+    private final RowWriter newNode;
     private final RowReader in = new RowReader();
     private final Summary<V> none = new Summary<>(0, null);
     private final byte[] lastPath = new byte[DEPTH];
@@ -140,12 +140,14 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
 
     Update(
         Reducer.Mergeable<?, V, ?> reducer,
+ RowWriter.RecordListener check,
         OperatorContext context,
         String set,
         GroupCursor group,
         MergeLaws<V> laws) {
       this.laws = laws;
       this.reducer = reducer;
+ newNode = new RowWriter().telling(check);
       this.group = group;
       merge = Repeat.onCopies(reducer.values(), reducer::merge);
       leafValues = context.thresholds().layout().treeLeafValues();

@@ -30,6 +30,7 @@ public record Sum<K, V, R>(
     String name,
     Codec<K> keys,
     Reducer.Invertible<?, V, R> reducer,
+    RowWriter.RecordListener check,
     Sink.Factory<Pair<K, R>> output)
     implements Operator {
 
@@ -178,7 +179,7 @@ public record Sum<K, V, R>(
     void write(RowWriter row) {
       row.truncate(0).writeBytes(group.key().bytes(), 0, group.key().length());
       row.writeLong(rows);
-      reducer.values().write(row, sum);
+      reducer.values().write(row.telling(check), sum);
     }
   }
 }

@@ -53,7 +53,7 @@ class SumTableTest {
   }
 
   private static <V, R> Sum<Long, V, R> sumOf(Reducer.Invertible<?, V, R> reducer) {
-    return new Sum<>("sum", Codec.of(Long.class), reducer, null);
+    return new Sum<>("sum", Codec.of(Long.class), reducer, null, null);
   }
 
   private static <V> byte[] rowOf(Reducer.Invertible<?, V, ?> reducer, long rows, V value) {

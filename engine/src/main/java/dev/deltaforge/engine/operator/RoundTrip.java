@@ -1,0 +1,37 @@
+package dev.deltaforge.engine.operator;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.graph.RowRefusedException;
+import java.util.Arrays;
+
+/**
+ * A record is saved through its accessors and made again by its constructor. This refuses one that
+ * would then show other values than it does now.
+ */
+public final class RoundTrip {
+  private RoundTrip() {}
+
+  /** Checks the record that {@code out} holds from {@code start} on. */
+  public static void check(Class<?> type, RowWriter out, int start) {
+    if (changes(Codec.of(type), out, start)) {
+      throw new RowRefusedException(
+          """
+          A row of %s cannot be saved, since its constructor or accessors would change its values \
+          again when it is read back. Move that code to a static method, or to one of another name."""
+              .formatted(type.getName()));
+    }
+  }
+
+  private static <T> boolean changes(Codec<T> codec, RowWriter out, int start) {
+    RowWriter again = new RowWriter();
+    try {
+      codec.write(again, codec.read(new RowReader().reset(out.bytes(), start)));
+    } catch (RuntimeException ofItsOwnCode) {
+      // It throws again if a step ever reads it back.
+      return false;
+    }
+    return !Arrays.equals(out.bytes(), start, out.length(), again.bytes(), 0, again.length());
+  }
+}
