@@ -74,8 +74,9 @@ final class FieldTracer implements Opcodes {
     if (type instanceof ParameterizedType generic) {
       return Stream.of(generic.getActualTypeArguments()).allMatch(FieldTracer::keepsFields);
     } else if (type instanceof Class<?> record && record.isRecord()) {
-      return keepsOwnFields(record) && Stream.of(record.getRecordComponents())
-          .allMatch(it -> keepsFields(it.getGenericType()));
+      return keepsOwnFields(record)
+          && Stream.of(record.getRecordComponents())
+              .allMatch(it -> keepsFields(it.getGenericType()));
     }
     return true;
   }

@@ -6,8 +6,8 @@ import dev.deltaforge.engine.operator.OperatorFailures;
 import dev.deltaforge.engine.operator.RoundTrip;
 
 /**
- * Checks the {@link RoundTrip} of the records that steps save, unless they provably keep
- * their fields.
+ * Checks the {@link RoundTrip} of the records that steps save, unless they provably keep their
+ * fields.
  */
 final class SavedRecords {
   private static final ClassValue<Boolean> KEEPS_FIELDS =

@@ -11,6 +11,7 @@ import dev.deltaforge.api.Rows;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.operator.RoundTrip;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -29,10 +30,13 @@ import org.junit.jupiter.api.io.TempDir;
 class GuardsTest {
   record Counted(long key, long count) {}
 
-  /** Is another key each time that it is read back. */
+  /** Is another key each time that a step reads it back, but passes the check as it is saved. */
   record Drifting(long number) {
     Drifting {
-      number++;
+      boolean isChecked =
+          StackWalker.getInstance()
+              .walk(all -> all.anyMatch(it -> it.getClassName().equals(RoundTrip.class.getName())));
+      number += isChecked ? 0 : 1;
     }
   }
 

@@ -1,11 +1,5 @@
 package dev.deltaforge.testkit.engine;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import java.util.function.BiFunction;
-import java.math.BigDecimal;
-import dev.deltaforge.api.costly.CostlyMap;
-import dev.deltaforge.api.codec.Descending;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +8,8 @@ import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Rows;
 import dev.deltaforge.api.Tried;
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.Descending;
+import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.api.reduce.Reducers;
@@ -24,6 +20,7 @@ import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.AbstractList;
@@ -48,16 +45,19 @@ import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every consumer sees a row as it was emitted, whatever the row is made of. */
@@ -913,14 +913,19 @@ class SharedRowsTest {
     return switch (where) {
       case "join" -> rows.groupAll().join("saved", rows.groupAll(), Line.class, show::apply);
       case "semiJoin" ->
-          rows.groupAll().semiJoin("saved", rows.groupAll()).map(Line.class, it -> new Line("" + it));
+          rows.groupAll()
+              .semiJoin("saved", rows.groupAll())
+              .map(Line.class, it -> new Line("" + it));
       case "key" ->
           rows.groupBy(type, it -> it).reduce("saved", Reducers.count()).map(Line.class, show);
-      case "min" -> rows.groupAll().reduce("saved", Reducers.min(type, it -> it)).map(Line.class, show);
+      case "min" ->
+          rows.groupAll().reduce("saved", Reducers.min(type, it -> it)).map(Line.class, show);
       case "value" ->
           rows.costlyMap(
               CostlyMap.of("saved", type, String.class, it -> "" + it).version("1"),
-              it -> it, Line.class, show);
+              it -> it,
+              Line.class,
+              show);
       default -> throw new AssertionError(where);
     };
   }
@@ -953,11 +958,17 @@ class SharedRowsTest {
     }
 
     assertNotSaved(
-        () -> lines(texts -> texts
-            .<String>flatMap(String.class, (text, out) -> text.words().forEach(out))
-            .groupAll()
-            .reduce("merged", Reducers.merging(Bonus.class, word -> new Bonus(1), (a, b) -> new Bonus(2)))
-            .map(Line.class, (all, bonus) -> new Line("" + bonus))),
+        () ->
+            lines(
+                texts ->
+                    texts
+                        .<String>flatMap(String.class, (text, out) -> text.words().forEach(out))
+                        .groupAll()
+                        .reduce(
+                            "merged",
+                            Reducers.merging(
+                                Bonus.class, word -> new Bonus(1), (a, b) -> new Bonus(2)))
+                        .map(Line.class, (all, bonus) -> new Line("" + bonus))),
         "Bonus");
   }
 

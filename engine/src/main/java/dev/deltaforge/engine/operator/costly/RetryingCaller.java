@@ -1,10 +1,10 @@
 package dev.deltaforge.engine.operator.costly;
 
-import dev.deltaforge.engine.operator.RoundTrip;
-import dev.deltaforge.api.graph.RowRefusedException;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.costly.CostlyMap;
+import dev.deltaforge.api.graph.RowRefusedException;
+import dev.deltaforge.engine.operator.RoundTrip;
 import dev.deltaforge.engine.watch.JobPools;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;

@@ -32,7 +32,8 @@ import java.util.function.BinaryOperator;
  * <p>Saved or not, the merge below a prefix is that of its children, in the order of their digits.
  * So the order of merging follows from the values alone, and not from the changes that led to them.
  */
-public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer, RowWriter.RecordListener check) implements Combiner<V, R> {
+public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer, RowWriter.RecordListener check)
+    implements Combiner<V, R> {
   static final int FAN_OUT = 8;
   static final int DEPTH = 7;
 
@@ -140,14 +141,14 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer, RowWriter.Reco
 
     Update(
         Reducer.Mergeable<?, V, ?> reducer,
- RowWriter.RecordListener check,
+        RowWriter.RecordListener check,
         OperatorContext context,
         String set,
         GroupCursor group,
         MergeLaws<V> laws) {
       this.laws = laws;
       this.reducer = reducer;
- newNode = new RowWriter().telling(check);
+      newNode = new RowWriter().telling(check);
       this.group = group;
       merge = Repeat.onCopies(reducer.values(), reducer::merge);
       leafValues = context.thresholds().layout().treeLeafValues();
