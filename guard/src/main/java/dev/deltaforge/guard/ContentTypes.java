@@ -31,11 +31,11 @@ final class ContentTypes {
           return type;
         }
       }
-      String name = Objects.toString(file.getFileName(), "").toLowerCase(Locale.ROOT);
+      String name = Objects.toString(file.getFileName(), "");
       for (int dot = name.indexOf('.'); dot >= 0; dot = name.indexOf('.', dot + 1)) {
         String type = table().get(name.substring(dot + 1));
         if (type != null) {
-          return type;
+          return type.toLowerCase(Locale.ROOT);
         }
       }
       return URLConnection.guessContentTypeFromName(name);

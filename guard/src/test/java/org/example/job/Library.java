@@ -98,7 +98,7 @@ public enum Library implements Code {
               && Files.probeContentType(Path.of("a.deb"))
                   .equals("application/vnd.debian.binary-package")
               // From the machine's own table, the JDK would give this in lower case.
-              && Files.probeContentType(Path.of("a.a2l")).equals("application/A2L")),
+              && Files.probeContentType(Path.of("a.a2l")).equals("application/a2l")),
   IMAGES(
       unused ->
           ImageIO.write(
