@@ -9,7 +9,6 @@ import dev.deltaforge.store.clean.IdSweep;
 import dev.deltaforge.store.clean.LeaseReleaser;
 import dev.deltaforge.store.clean.ReservedSpace;
 import dev.deltaforge.store.clean.UploadSweep;
-import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
@@ -27,9 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,12 +73,9 @@ final class Cleaner {
     if (written.equals(Instant.EPOCH) || written.plus(TOLERATED_LEAD).isAfter(own)) {
       return Duration.ZERO;
     }
-    String probe = Folders.LOGS + "/.clock-" + UUID.randomUUID();
     try {
-      storage.putIfAbsent(probe, new byte[0]);
-      Optional<FileStatus> made = storage.status(probe);
-      storage.delete(List.of(probe));
-      return made.map(it -> Duration.between(Instant.EPOCH.plusNanos(it.modifiedNanos()), own))
+      return StorageClock.read(storage)
+          .map(time -> Duration.between(time, own))
           .filter(lead -> lead.compareTo(TOLERATED_LEAD) > 0)
           .orElse(Duration.ZERO);
     } catch (DeltaForgeException e) {

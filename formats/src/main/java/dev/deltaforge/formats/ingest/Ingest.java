@@ -16,6 +16,7 @@ import dev.deltaforge.formats.parse.HelperThreads;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.parse.Parser;
 import dev.deltaforge.formats.parse.Parser.ParseConfig;
+import dev.deltaforge.formats.parse.TimeLimit;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.StoredFile;
 import dev.deltaforge.formats.source.UploadSource;
@@ -29,6 +30,7 @@ import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.PendingReader;
+import dev.deltaforge.store.StorageClock;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.UploadFile;
 import dev.deltaforge.store.metadata.Attempt;
@@ -351,7 +353,13 @@ public final class Ingest implements AutoCloseable {
     }
     List<ParseCall.Target> processes = ingestProcesses.get();
     return processes.isEmpty() || !files.stream().allMatch(StoredFile.class::isInstance)
-        ? ParseTask.runAll(runner.get(), ingestion.job(), ingestion.input().name(), config, files)
+        ? ParseTask.runAll(
+            runner.get(),
+            ingestion.job(),
+            ingestion.input().name(),
+            config,
+            files,
+            some -> parse(ingestion, config, some))
         : ParseCall.runAll(
             processes, this, ingestion, files.stream().map(StoredFile.class::cast).toList());
   }
@@ -407,7 +415,8 @@ public final class Ingest implements AutoCloseable {
       BatchIngestion ingestion, ParseConfig config, FileIO files, Marking marking) {
     ClassLoader loader = ingestion.job().graph().loader();
     return new Parser(ingestion.input(), loader, config, files, buffers, helperThreads)
-        .marking(marking);
+        .marking(marking)
+        .within(new TimeLimit(() -> StorageClock.read(store.storage())));
   }
 
   /**

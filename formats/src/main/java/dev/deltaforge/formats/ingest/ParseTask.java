@@ -16,6 +16,7 @@ import dev.deltaforge.formats.parse.HelperThreads;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.parse.Parser;
 import dev.deltaforge.formats.parse.Parser.ParseConfig;
+import dev.deltaforge.formats.parse.TimeLimit;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.stream.BufferPool;
 import java.io.Serializable;
@@ -24,29 +25,42 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Parses some consecutive files of a batch, on whichever machine a runner chooses. */
 record ParseTask(int shard, String input, ParseConfig config, List<FileSource> files)
     implements Task<ParseTask.Result> {
 
   /** A refusal is a result, not a failure, so that the first in file order is reported. */
-  record Result(List<ParsedFile> files, String refusal) implements Serializable {}
+  record Result(int shard, List<ParsedFile> files, String refusal) implements Serializable {}
 
-  /** Parses the files in groups of about equal size, and returns each file's parts. */
+  /**
+   * Parses the files in groups of about equal size, and returns each file's parts.
+   *
+   * @param here parses a group that a task has refused by its machine's clock alone
+   */
   static List<ParsedFile> runAll(
-      Runner runner, JobCode job, String input, ParseConfig config, List<FileSource> files) {
+      Runner runner,
+      JobCode job,
+      String input,
+      ParseConfig config,
+      List<FileSource> files,
+      Function<List<FileSource>, List<ParsedFile>> here) {
     long bytes = files.stream().mapToLong(FileSource::size).sum();
     int shards = runner.roamingShards(bytes, files.size());
     List<ParseTask> tasks = new ArrayList<>();
-    groupsOf(files, shards)
-        .forEach((shard, own) -> tasks.add(new ParseTask(shard, input, config, own)));
+    NavigableMap<Integer, List<FileSource>> groups = groupsOf(files, shards);
+    groups.forEach((shard, own) -> tasks.add(new ParseTask(shard, input, config, own)));
     ShardRunner shardRunner = new ShardRunner(runner, job, ProgressTracker.unwatched());
     List<ParsedFile> parsed = new ArrayList<>();
     for (Result result : shardRunner.run("ingest", shards, tasks).results()) {
-      if (result.refusal() != null) {
+      if (result.refusal() == null) {
+        parsed.addAll(result.files());
+      } else if (TimeLimit.mayExplain(result.refusal())) {
+        parsed.addAll(here.apply(groups.get(result.shard())));
+      } else {
         throw new BatchRefusedException(ErrorCode.BAD_INPUT, result.refusal());
       }
-      parsed.addAll(result.files());
     }
     return parsed;
   }
@@ -79,12 +93,14 @@ record ParseTask(int shard, String input, ParseConfig config, List<FileSource> f
     BufferPool buffers = new BufferPool(context.memoryBytes(), Duration.ZERO);
     try (HelperThreads alone = new HelperThreads(1)) {
       return new Result(
-          new Parser(declared, loader, config, context.files(), buffers, alone).parse(files), null);
+          shard,
+          new Parser(declared, loader, config, context.files(), buffers, alone).parse(files),
+          null);
     } catch (DeltaForgeException e) {
       if (!(e instanceof BatchRefusedException)) {
         throw e;
       }
-      return new Result(List.of(), e.getMessage());
+      return new Result(shard, List.of(), e.getMessage());
     }
   }
 }

@@ -77,6 +77,7 @@ public final class Parser {
   private final Optional<Graph> other;
   private final FileIO files;
   private Marking marking = Marking.NONE;
+  private TimeLimit times = new TimeLimit(Optional::empty);
   private final AtomicLong bytesRead = new AtomicLong();
   private final AtomicInteger firstFailed = new AtomicInteger(Integer.MAX_VALUE);
 
@@ -102,6 +103,12 @@ public final class Parser {
   /** Has it write markers in place of the bodies that the store has. */
   public Parser marking(Marking lines) {
     marking = lines;
+    return this;
+  }
+
+  /** Has it judge times by another limit than that of this machine's clock alone. */
+  public Parser within(TimeLimit limit) {
+    times = limit;
     return this;
   }
 
@@ -271,7 +278,7 @@ public final class Parser {
       onlyPart =
           keeper
               .filter(kept -> source.compression() != StreamCompression.UNSTATED)
-              .map(kept -> new PartWriter(file, config, kept, marking, threads));
+              .map(kept -> new PartWriter(file, config, kept, marking, times, threads));
       return reader.chunks(
           config.schema(), input, this::add, warnings::add, buffers, config.reading());
     }
@@ -423,7 +430,12 @@ public final class Parser {
     /** A plain file that is kept needs no markers: a run reads only its changed lines. */
     private PartWriter newPart() {
       return new PartWriter(
-          file, config, keeper.orElse(null), keeper.isPresent() ? Marking.NONE : marking, threads);
+          file,
+          config,
+          keeper.orElse(null),
+          keeper.isPresent() ? Marking.NONE : marking,
+          times,
+          threads);
     }
 
     private ParsedFile join(List<ChunkResult> chunks, String checksum) {

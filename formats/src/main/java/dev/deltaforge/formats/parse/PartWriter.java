@@ -11,7 +11,6 @@ import dev.deltaforge.engine.batch.PartLayout.Kind;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.formats.convert.SkippedRecords;
-import dev.deltaforge.formats.json.BadLineException;
 import dev.deltaforge.formats.json.LineReader;
 import dev.deltaforge.formats.json.RecordReader;
 import dev.deltaforge.formats.marker.FingerprintLookup.Probe;
@@ -24,7 +23,6 @@ import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentFile;
 import dev.deltaforge.zset.SegmentWriter;
 import dev.deltaforge.zset.SegmentWriter.Layout;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
@@ -58,8 +56,8 @@ final class PartWriter {
 
   private final SegmentFile file;
 
-  /** A later time would keep every true line of its key out until it came. */
-  private final Instant latest;
+  /** Null for a repeat, which is only compared. */
+  private final TimeLimit times;
 
   private final SegmentWriter index;
   private final Layout layout;
@@ -131,10 +129,11 @@ final class PartWriter {
       ParseConfig config,
       Supplier<Part.Original> keeper,
       Marking marking,
+      TimeLimit times,
       HelperThreads threads) {
     this.threads = threads;
     this.file = file;
-    latest = config.isRepeat() ? Instant.MAX : Instant.now().plus(Stamp.MOST_AHEAD);
+    this.times = config.isRepeat() ? null : times;
     this.keeper = keeper;
     this.marking = marking;
     schema = config.schema();
@@ -161,10 +160,8 @@ final class PartWriter {
   void add(RecordReader reader, Chunk chunk) {
     Line line = read(reader);
     line.stamp = reader.stamp();
-    if (line.stamp.isTime() && line.stamp.time().isAfter(latest)) {
-      throw new BadLineException(
-          "has the time %s, which is over a day ahead, and would keep out its key's later changes"
-              .formatted(line.stamp));
+    if (times != null) {
+      times.check(line.stamp);
     }
 
     if (reader instanceof LineReader text) {
