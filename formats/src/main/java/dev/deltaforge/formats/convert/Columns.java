@@ -3,6 +3,7 @@ package dev.deltaforge.formats.convert;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.input.TrustedCsv;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.schema.InputSchema;
 import java.io.IOException;
@@ -33,6 +34,7 @@ public final class Columns {
   private final String order;
   private final boolean declaresOrder;
   private boolean isStrict = true;
+  private boolean isTrusted;
 
   /** The required fields that the file lacks, though it cannot be one of deletes. */
   private List<String> lacking = List.of();
@@ -46,6 +48,7 @@ public final class Columns {
       Input<?> input, InputSchema schema, List<String> folderNames, Consumer<String> warnings) {
     this.warnings = warnings;
     this.schema = schema;
+    isTrusted = input.type().isAnnotationPresent(TrustedCsv.class);
     deleteMarker = input.deleteMarker();
     special =
         Stream.concat(Stream.of(deleteMarker, Stamp.ARCHIVE_DATE), input.orderField().stream())
@@ -73,6 +76,20 @@ public final class Columns {
   public Columns ofEarlierRelease(boolean isOfEarlierRelease) {
     isStrict = !isOfEarlierRelease;
     return this;
+  }
+
+  /** Says whether the file repeats an accepted batch, whose input may have been trusted then. */
+  public Columns asRepeat(boolean isRepeat) {
+    isTrusted |= isRepeat;
+    return this;
+  }
+
+  /** Refuses a CSV file for looks that a sound one can have too, unless the job vouches for it. */
+  void doubt(String problem) throws IOException {
+    if (isStrict && !isTrusted) {
+      throw new IOException(
+          problem + ". To take such files as they are, mark the input's record @TrustedCsv");
+    }
   }
 
   boolean isStrict() {

@@ -85,29 +85,34 @@ final class CsvLayout {
             .allMatch(cell -> TextCells.isNoValue(cell) || NUMBER.matcher(cell).matches());
   }
 
-  /**
-   * Refuses rows above the header that may be records, as after a sort. A blank row ends a title,
-   * since a sort leaves none below a record.
-   */
+  /** Refuses rows above the header that may be records, as after a sort. */
   void checkAbove(List<CsvRow> above) throws IOException {
-    for (int i = above.size() - 1; i >= 0 && !above.get(i).isBlank(); i--) {
+    boolean isSetApart = false;
+    for (int i = above.size() - 1; i >= 0; i--) {
       CsvRow row = above.get(i);
-      if (!(i == 0 && row.namesSeparator())
-          && mayBeRecord(row.cells())
-          && !lacksRequired(row.cells())) {
-        if (row.isComment()) {
-          hasDoubtfulComment = true;
-          continue;
-        } else if (!row.isPhrase()) {
-          throw new IOException(
-              """
-              it is the header, but row %d above it may be a record. Make the header the first \
-              row, or leave a blank row under a title"""
-                  .formatted(i + 1));
-        }
+      isSetApart |= row.isBlank();
+      if ((i == 0 && row.namesSeparator())
+          || !mayBeRecord(row.cells())
+          || lacksRequired(row.cells())
+          || (isSetApart && (row.isCaption() || !hasNumber(row.cells())))) {
+        continue;
+      }
+      if (row.isComment() && row.isCaption()) {
+        hasDoubtfulComment = true;
+      } else if (row.isPhrase()) {
         hasDoubtfulTitle = true;
+      } else {
+        columns.doubt(
+            "it is the header, but row %d above it may be a record. Make the header the first row%s"
+                .formatted(
+                    i + 1, hasNumber(row.cells()) ? "" : ", or leave a blank row under a title"));
       }
     }
+  }
+
+  private boolean hasNumber(List<String> cells) {
+    return read.stream()
+        .anyMatch(it -> it.isNumber && !TextCells.isNoValue(cells.get(it.position).strip()));
   }
 
   /** Returns whether an upsert lacks a value that it needs. A spreadsheet pads a title so. */
@@ -141,14 +146,15 @@ final class CsvLayout {
                   cells.size(),
                   beyond < surplus ? ", but earlier rows have " + (names.size() + surplus) : ""));
     } else if ((hasDoubtfulTitle && row.isPhrase()) || (hasDoubtfulComment && row.isComment())) {
-      throw new IOException(
+      columns.doubt(
           """
           it looks like the title above the header, which may thus be a record. Make the header \
           the first row, or leave a blank row under a title""");
-    } else if (hasEmptyKey(cells)) {
+    }
+    if (hasEmptyKey(cells)) {
       throw new IOException("its key %s is empty".formatted(key));
     } else if (columns.isStrict() && isHeader(row)) {
-      throw new IOException("it repeats the header. Submit files as they were, not joined");
+      columns.doubt("it repeats the header. Submit files as they were, not joined");
     }
   }
 
@@ -156,7 +162,7 @@ final class CsvLayout {
   void checkFirst(CsvRow row) throws IOException {
     if (!row.isBlank()
         && row.cells().stream().allMatch(cell -> cell.isEmpty() || RULE.matcher(cell).matches())) {
-      throw new IOException(
+      columns.doubt(
           "it is a rule of dashes under the header. Remove it, and any count of rows at the end");
     }
   }
@@ -175,7 +181,7 @@ final class CsvLayout {
   /** Refuses a surplus of cells that a separator inside a text explains in every row. */
   void checkSurplus() throws IOException {
     if (surplus > 0 && mayAllBeSplit) {
-      throw new IOException(
+      columns.doubt(
           """
           the header has %d cells, and each row has %d. Give the header as many, or put a cell \
           that holds the separator in quotes"""

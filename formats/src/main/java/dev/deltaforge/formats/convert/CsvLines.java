@@ -37,6 +37,7 @@ public final class CsvLines extends Conversion {
   private CsvNumbers numbers;
   private CsvQuoting quoting;
   private CsvLayout layout;
+  private CsvTotals totals;
   private boolean hasLineEnd;
   private boolean hasRecords;
   private long rows;
@@ -81,6 +82,9 @@ public final class CsvLines extends Conversion {
       quoting.notice(row, rows, layout);
       row.cells().forEach(numbers::notice);
       write(row, out);
+      if (totals.endsWithTotals(row.cells())) {
+        columns.doubt("it looks like a row of totals. Remove it");
+      }
     }
     return true;
   }
@@ -88,7 +92,7 @@ public final class CsvLines extends Conversion {
   private void checkEnd() throws IOException {
     numbers.checkEnd(columns::warn);
     if (columns.isStrict()) {
-      quoting.checkEnd();
+      quoting.checkEnd(columns);
       layout.checkSurplus();
       if (!hasRecords) {
         layout.checkWithoutRows(hasLineEnd);
@@ -146,6 +150,7 @@ public final class CsvLines extends Conversion {
       names.add(decoded(name));
     }
     layout = new CsvLayout(names, columns);
+    totals = new CsvTotals(names.size());
     quoting.noticeHeader(row);
     if (columns.isStrict()) {
       layout.checkAbove(above);
@@ -162,14 +167,17 @@ public final class CsvLines extends Conversion {
       Shape shape = column.shape();
       out.writeFieldName(column.name());
       if (columns.isStrict()) {
-        CsvNumbers.checkNotRounded(cell, shape, column.isKey() || columns.isOrder(column.name()));
+        CsvNumbers.checkNotRounded(
+            cell, shape, column.isKey() || columns.isOrder(column.name()), columns);
       }
       if (column.hasSeveralTypes()) {
         boolean isAbsent =
             cell.isEmpty() && quoting.isAbsent(cell, row.quoted().get(column.position()));
         out.writeString(isAbsent ? null : TextCells.forAnyType(cell, column.name()));
       } else if (column.isNumber()) {
-        TextCells.write(numbers.read(cell, column.name(), shape), shape, out);
+        String number = numbers.read(cell, column.name(), shape);
+        totals.add(column.position(), number);
+        TextCells.write(number, shape, out);
       } else if (columns.isUndeclaredOrder(column.name())) {
         out.writeString(TextCells.isNoValue(cell.strip()) ? null : cell.strip());
       } else if (columns.isStrict()

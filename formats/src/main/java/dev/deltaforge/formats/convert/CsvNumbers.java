@@ -75,7 +75,8 @@ final class CsvNumbers {
    *
    * @param isExact whether the column tells records apart, so that a text or decimal is checked too
    */
-  static void checkNotRounded(String cell, Shape declared, boolean isExact) throws IOException {
+  static void checkNotRounded(String cell, Shape declared, boolean isExact, Columns columns)
+      throws IOException {
     Shape shape = ParquetValues.plain(declared);
     boolean isFloating = shape == Shape.Scalar.FLOAT || shape == Shape.Scalar.DOUBLE;
     if (isFloating || !(isExact || isWhole(declared)) || cell.indexOf('+') < 0) {
@@ -87,7 +88,7 @@ final class CsvNumbers {
         || (number.matches()
             && Integer.parseInt(number.group(2)) > number.group(1).length()
             && (isExact || number.group(1).length() >= FEWEST_ROUNDED_DECIMALS))) {
-      throw new IOException(
+      columns.doubt(
           "its writer has rounded a whole number to %s. Format its column to show all digits"
               .formatted(text));
     }

@@ -15,6 +15,9 @@ final class CsvQuoting {
   private static final String NULL = "\\N";
   private static final Pattern ESCAPE = Pattern.compile("\\\\[\\\\bfnrtv]");
 
+  /** The others stand for a backspace and the like, and count only in a file that looks dumped. */
+  private static final Pattern USUAL_ESCAPE = Pattern.compile("\\\\[\\\\nrt]");
+
   /** An escaping writer would have doubled this backslash. */
   private static final Pattern NO_ESCAPE = Pattern.compile("\\\\[\\p{L}1-9&&[^Z]]");
 
@@ -22,6 +25,9 @@ final class CsvQuoting {
 
   private final String separator;
   private final boolean quotesAll;
+
+  /** Whether the first line ends in CR LF, as those of RFC 4180's writers do. */
+  private final boolean hasCrLf;
 
   /** Whether the header has quotes, or a cell has them because it needs them. */
   private boolean isQuoting;
@@ -40,6 +46,7 @@ final class CsvQuoting {
   CsvQuoting(CsvHeader header, String start) throws IOException {
     separator = String.valueOf(header.separator());
     quotesAll = quotesAll(header, start);
+    hasCrLf = start.startsWith("\r\n", start.indexOf('\n') - 1);
   }
 
   private static boolean quotesAll(CsvHeader header, String start) throws IOException {
@@ -71,7 +78,8 @@ final class CsvQuoting {
         hasBackslashNull |= cell.equals(NULL);
       } else if (!isQuoting) {
         boolean spansLines = cell.contains("\n") || cell.contains("\r");
-        if (spansLines && mayBeSeveral(cells, layout)) {
+        // Between rows that end in CR LF, a bare LF ends none.
+        if ((hasCrLf ? cell.contains("\r") : spansLines) && mayBeSeveral(cells, layout)) {
           joinedRow = joinedRow == 0 ? number : joinedRow;
         } else {
           isQuoting = spansLines || cell.contains(separator) || cell.contains("\"");
@@ -83,11 +91,15 @@ final class CsvQuoting {
       if (!row.quoted().get(column.position()) && cell.contains("\\") && !cell.equals(NULL)) {
         String rest = ESCAPE.matcher(cell).replaceAll(" ");
         hasPlainBackslash |= NO_ESCAPE.matcher(rest).find();
-        if (escapedRow == 0 && !rest.equals(cell) && !WINDOWS_PATH.matcher(cell).lookingAt()) {
+        if (escapedRow == 0 && mayHaveEscape(cell) && !WINDOWS_PATH.matcher(cell).lookingAt()) {
           escapedRow = number;
         }
       }
     }
+  }
+
+  private boolean mayHaveEscape(String cell) {
+    return (hasCrLf && !hasBackslashNull ? USUAL_ESCAPE : ESCAPE).matcher(cell).find();
   }
 
   private boolean mayBeSeveral(List<String> cells, CsvLayout layout) {
@@ -108,22 +120,23 @@ final class CsvQuoting {
   }
 
   /** Throws if the whole file has left open what its quotes or backslashes mean. */
-  void checkEnd() throws IOException {
+  void checkEnd(Columns columns) throws IOException {
     boolean mayEscape =
         !hasPlainBackslash && (hasBackslashNull || (separator.equals("\t") && !isQuoting));
     if (joinedRow > 0 && !isQuoting) {
-      throw new IOException(
+      columns.doubt(
           """
           the quotes in row %d join lines that each look like a row. If they are only text, put \
           their cells in quotes and double them. If it is one row, put the header's names in quotes"""
               .formatted(joinedRow));
     } else if (escapedRow > 0 && mayEscape) {
-      throw new IOException(
+      columns.doubt(
           """
           a backslash in row %d may be an escape, as in a database's text format. Export CSV, as \
           with COPY's FORMAT csv. If it is only text, put such cells in quotes"""
               .formatted(escapedRow));
-    } else if (tookQuotedForAbsent && hasBareEmptyText) {
+    }
+    if (tookQuotedForAbsent && hasBareEmptyText) {
       throw new IOException(
           """
           its first rows quote every cell, so that "" meant no value, but a later text is empty \

@@ -33,6 +33,13 @@ record CsvRow(List<String> cells, BitSet quoted) {
     return filled.size() == 1 && filled.get(0).strip().contains(" ");
   }
 
+  /** Returns whether it is one cell, a label with a colon, or a sentence that has commas. */
+  boolean isCaption() {
+    List<String> filled = cells.stream().filter(it -> !it.isBlank()).toList();
+    return filled.stream().skip(1).allMatch(it -> it.startsWith(" "))
+        || filled.get(0).strip().endsWith(":");
+  }
+
   boolean isComment() {
     return cells.get(0).startsWith("# ");
   }

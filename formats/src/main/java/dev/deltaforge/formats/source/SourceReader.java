@@ -63,7 +63,8 @@ public final class SourceReader implements Closeable {
     HeapLimits limits = buffers.limits();
     columns =
         new Columns(input, schema, source.folders(), warnings)
-            .ofEarlierRelease(reading.isOfEarlierRelease());
+            .ofEarlierRelease(reading.isOfEarlierRelease())
+            .asRepeat(reading.isRepeat());
     if (bytes.isBlank() && SourceFormat.needsHeader(source.name())) {
       if (reading == Reading.NEW_SNAPSHOT) {
         throw new IOException(

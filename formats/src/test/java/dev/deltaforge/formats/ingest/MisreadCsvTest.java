@@ -4,6 +4,7 @@ import static dev.deltaforge.errors.ErrorCode.BAD_INPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.input.TrustedCsv;
 import dev.deltaforge.protocol.Submission;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +19,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Files that parse as CSV, but may mean other rows. */
 class MisreadCsvTest extends SiteTest {
   record Item(String id, Optional<String> note, Optional<Long> n, Optional<byte[]> hash) {}
+
+  @TrustedCsv
+  record Trusted(String id, Optional<String> note, Optional<Long> n) {}
 
   @BeforeEach
   @Override
@@ -43,6 +47,15 @@ class MisreadCsvTest extends SiteTest {
           id,n~4.00638E+12,1~                      | rounded
           id,n~4.0064e+12,1~                       | rounded
           id,n~a,1.23457e+06~                      | rounded
+          id,note,n~a,x,1~b,y,2~,,~Grand total:,,3~| row of totals
+          id,n~a,1.00~b,2.00~TOTAL,3.00~           | row of totals
+          id;n~a;1.000,00~b;2,0~Summe;1.002,00~    | row of totals
+          id,n~a,1~b,2~Subtotal,3~c,4~             | row of totals
+          id,n~a,1~Total,1~                        | row of totals
+          id,note~a,"x~y,z"~                       | @TrustedCsv
+          id>note~a>CORP\\tom~                   | @TrustedCsv
+          id>note^~a>two\\nlines^~               | backslash in row 2
+          id,note^~a,"x^~y,z"^~                    | quotes in row 2 join lines
           id,note~--,----~a,x~                     | rule of dashes
           id,note~a,x~Note,ID~y,b~                 | repeats the header
           id~a~\uFEFFid~b~                         | repeats the header
@@ -81,6 +94,16 @@ class MisreadCsvTest extends SiteTest {
           id,n~a,1.5e+07~                          | /0/n    | 15000000
           sep=;~id;note~a;x~                       | /0/note | "x"
           `# by a tool, v1~id,note~a,x~`           | /0/note | "x"
+          id,note^~a,"x~y,z"^~                     | /0/note | "x\\ny,z"
+          id>note^~a>CORP\\bob^~                 | /0/note | "CORP\\\\bob"
+          id,n~a,1~b,2~c,3~                        | /2/note | null
+          id,n~a,1~b,2~total,4~                    | /2/note | null
+          id,n~a,0~b,0~total,0~                    | /2/note | null
+          id,n~a,1~b,2~Total Recall,3~             | /2/note | null
+          Stock,~,~id,note~a,~                     | /0/id   | "a"
+          Stock~~id~a~                             | /0/id   | "a"
+          Stock,~By,Ada~,~id,note~a,x~             | /0/id   | "a"
+          By:,Ada~,~id,note~a,x~                   | /0/id   | "a"
           id~id~                                   | /0/id   | "id"
           id,note~a,"x~y,z"~b,"p,q"~               | /0/note | "x\\ny,z"
           "id","note"~a,"x~y,z"~                   | /0/note | "x\\ny,z"
@@ -111,27 +134,55 @@ class MisreadCsvTest extends SiteTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a row of totals becomes a record", withExceptions = AssertionError.class)
   void aRowOfTotalsIsRefused() throws IOException {
     save("a.csv", "id,note,n~a,x,1~b,y,2~Total,,3~");
     assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "a.csv");
   }
 
   @Test
-  @ExpectedToFail(value = "it passes for a title", withExceptions = AssertionError.class)
   void aRecordAboveABlankRowAndTheHeaderIsRefused() throws IOException {
     save("a.csv", "a,1~,~id,n~z,2~");
     assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "a.csv");
   }
 
   @Test
-  @ExpectedToFail(value = "it passes for a comment", withExceptions = AssertionError.class)
   void aRecordLikeACommentAboveTheHeaderIsRefused() throws IOException {
     save("a.csv", "# 1,x~id,note~z,y~");
     assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "a.csv");
   }
 
+  @Test
+  @ExpectedToFail(value = "a title has the same bytes", withExceptions = AssertionError.class)
+  void aRecordOfTextsAboveABlankRowAndTheHeaderIsRefused() throws IOException {
+    save("a.csv", "a,x~,~id,note~z,y~");
+    assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "a.csv");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          id,note~a,"x~y,z"~                       | /0/note | "x\\ny,z"
+          id>note~a>CORP\\tom~                     | /0/note | "CORP\\\\tom"
+          id,n~used,1~free,2~total,3~              | /2/note | null
+          Year,2027~,~id,n~z,2~                    | /0/id   | "z"
+          By,Ada~id,note~z,y~                      | /0/id   | "z"
+          a b,~id,n~y z,~                          | /0/id   | "y z"
+          id,note~--,----~                         | /0/id   | "--"
+          id,note~ID,Note~                         | /0/id   | "ID"
+          id,note~a, x,~                           | /0/note | " x"
+          id,n~4.00638E+12,1~                      | /0/id   | "4.00638E+12"
+          """)
+  void theJobsWordSettlesADoubt(String text, String path, String json, @TempDir Path other)
+      throws IOException {
+    site.close();
+    site = new Site(other, Input.of("items", Trusted.class, "id"), "id");
+    aSoundFileGivesWhatItsWriterMeant(text, path, json);
+  }
+
   private void save(String name, String text) throws IOException {
-    site.file(name, text.replace('~', '\n').replace('>', '\t'));
+    site.file(name, text.replace('~', '\n').replace('>', '\t').replace('^', '\r'));
   }
 }

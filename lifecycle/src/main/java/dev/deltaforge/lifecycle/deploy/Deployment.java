@@ -53,7 +53,8 @@ import java.util.stream.Stream;
  * @param orderFields likewise the fields by which they are ordered
  * @param caseSensitive likewise those whose records are marked {@code CaseSensitive}
  * @param replacesSurrogates likewise those marked {@code ReplacesSurrogates}
- * @param hasChecks likewise whether each has a check, which older releases did not record
+ * @param hasChecks likewise whether each has a check or is marked {@code TrustedCsv}, which older
+ *     releases did not record
  * @param codes this job's code and that of the latest ones before it, newest first
  * @param rollout whether it is live yet, and the deployments before it
  * @param binding null if it is empty, so that earlier releases can read such a record

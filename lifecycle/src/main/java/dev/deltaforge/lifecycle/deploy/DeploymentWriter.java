@@ -4,6 +4,7 @@ import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.CaseSensitive;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.input.ReplacesSurrogates;
+import dev.deltaforge.api.input.TrustedCsv;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.schema.InputFormat;
 import dev.deltaforge.engine.schema.SchemaChange;
@@ -134,7 +135,10 @@ record DeploymentWriter(Store store, CandidateJob job) {
     Map<String, String> orders = new TreeMap<>(kept.map(Deployment::orderFields).orElse(Map.of()));
     Map<String, Boolean> checks = new TreeMap<>(kept.map(Deployment::hasChecks).orElse(Map.of()));
     for (Input<?> input : job.graph().inputs()) {
-      checks.put(input.name(), InputChecks.existFor(input));
+      // A stand-in would lack the mark, and refuse sound files for good.
+      checks.put(
+          input.name(),
+          InputChecks.existFor(input) || input.type().isAnnotationPresent(TrustedCsv.class));
       orders.compute(input.name(), (name, before) -> input.orderField().orElse(null));
       inputs.put(input.name(), InputFormat.of(input));
       markers.put(input.name(), input.deleteMarker());
