@@ -32,7 +32,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: a PostgreSQL rewrite may break subscribers whose publication omits `truncate`.
 - Read: `ObjectLog.fill` checks no identity. If a process's first commit refills a lost entry of an older epoch, perhaps only `verify` notices.
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap, and the probes of a scratch disk have no deadline.
-- Seen: a sealed job's `probeContentType` differs from plain Java's in letter case, as for `a.a2l`.
 
 ## Limits of the newer parts
 

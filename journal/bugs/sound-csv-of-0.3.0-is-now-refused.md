@@ -6,8 +6,8 @@
 
 **Cause.** Under a header of two texts, those first rows may be records. The other two have the same bytes as files that mean other rows.
 
-**Fix.** Partial. Excel's `sep=` line is known. A row that starts with `# ` is a title, with the usual warning, unless a record starts so too. The other two are still refused, and have an upgrade step.
+**Fix.** Excel's `sep=` line is known, and a sentence that starts with `# ` is a title. Where rows end in CR LF, a bare LF in quotes ends no row. There, `\b`, `\f` and `\v` are no sign of escapes unless the file has had `\N`. For what is still ambiguous, the job can say `@TrustedCsv`: see [doubtful CSV](../doubtful-csv.md).
 
-**Test.** `MisreadCsvTest`, and `qa/defects/sound-csv-of-0.3.0-is-now-refused.py` for what is open.
+**Test.** `MisreadCsvTest.aSoundFileGivesWhatItsWriterMeant` and `theJobsWordSettlesADoubt`.
 
-**Cost.** If all records that start with `# ` were sorted above the header, they pass for titles, with only that warning, as in 0.3.0.
+**Cost.** A database's dump with CR LF whose only escapes are those three keeps them as text, as in 0.3.0.

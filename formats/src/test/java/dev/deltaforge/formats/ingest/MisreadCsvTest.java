@@ -41,7 +41,8 @@ class MisreadCsvTest extends SiteTest {
           id,note,n,deleted~a,x,5,1,~b,x,1,~       | earlier rows have 5
           a,~id,n~z,2~                             | row 1 above it may be a record
           a b,~id,n~y z,~                          | looks like the title
-          `# 1,x~id,note~# 2,y~`                   | looks like the title
+          `# 1,x~id,note~# 2,y~`                   | row 1 above it may be a record
+          `# 1,~id,note~# 2,y~`                    | looks like the title
           id,notea,xb,y                            | Keep its line ends
           a,1~id,n~z,2~                            | row 1 above it may be a record
           id,n~4.00638E+12,1~                      | rounded
@@ -148,6 +149,13 @@ class MisreadCsvTest extends SiteTest {
   @Test
   void aRecordLikeACommentAboveTheHeaderIsRefused() throws IOException {
     save("a.csv", "# 1,x~id,note~z,y~");
+    assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "a.csv");
+  }
+
+  @Test
+  @ExpectedToFail(value = "a record has the same bytes", withExceptions = AssertionError.class)
+  void aRowOfTotalsIsRefusedUnderAnyLabel() throws IOException {
+    save("a.csv", "id,n~a,1~b,2~Q1,3~");
     assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "a.csv");
   }
 
