@@ -13,6 +13,9 @@ import java.util.stream.Stream;
  * @param live quoted
  */
 record LiveColumns(Database database, String live, List<Column> columns, List<Column> key) {
+  /** A table has 1,600 numbers for its columns, and never uses a dropped one's again. */
+  private static final int MOST_NUMBERS_FOR_MOVES = 800;
+
   /** A column that the table has now, with its quoted name. Who made it may be unknown. */
   private record Found(String name, String declaration, boolean isSinks, boolean isUsers) {}
 
@@ -167,7 +170,11 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
     // Old rows that are exempt from a constraint could not be put back.
     String exempts =
         "SELECT 1 FROM pg_constraint WHERE conrelid = to_regclass(?) AND NOT convalidated AND conname <> ?";
+    String isCrowded =
+        "SELECT 1 FROM pg_class WHERE oid = to_regclass(?) AND relnatts + %s > %s"
+            .formatted(misplaced.size(), MOST_NUMBERS_FOR_MOVES);
     return !database.hasForeignKeyTo(live)
+        && database.run(isCrowded, live).isEmpty()
         && database.run(exempts, live, PostgresSink.STAMP).isEmpty()
         && misplaced.stream()
             .allMatch(it -> database.run(isHeld, live, it.name(), PostgresSink.STAMP).isEmpty());

@@ -576,6 +576,21 @@ class KafkaSourceIT {
   }
 
   @Test
+  void aReloadDoesNotWaitAtAMessageThatItHadTaken() throws Exception {
+    try (var producer = kafka.producer(Map.of())) {
+      put(1, "a", "old");
+      long ahead = System.currentTimeMillis() + 600_000;
+      producer.send(new ProducerRecord<>(topic, 1, ahead, "a", book("a", "new"))).get();
+    }
+    assertThat(synced(Resume.NONE)).isEqualTo("a=new");
+    try (var producer = openTransaction(0)) {
+      producer.send(new ProducerRecord<>(topic, 0, null, "may be any record")).get();
+      assertThat(synced(Resume.RELOAD)).isEqualTo("a=new");
+      producer.abortTransaction();
+    }
+  }
+
+  @Test
   void largeMessagesBehindAnOpenTransactionFitASmallHeap() throws Exception {
     topic += "-wide";
     url = kafka.create(topic, 4);

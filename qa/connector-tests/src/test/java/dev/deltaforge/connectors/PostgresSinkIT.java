@@ -335,6 +335,24 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @Test
+  void aNewFieldComesLastOnceDroppedColumnsHaveUsedUpTheirNumbers() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    String used = server.sql("SELECT relnatts FROM pg_class WHERE relname = '%sbooks'".formatted(name)).get(0);
+    server.sql(
+        "ALTER TABLE %1$sbooks ADD x int; ALTER TABLE %1$sbooks DROP x;"
+            .formatted(name)
+            .repeat(1599 - Integer.parseInt(used)));
+
+    deploySized("id");
+    sync(false);
+
+    assertThat(server.sql("SELECT size FROM %sbooks WHERE id = 'a'".formatted(name)))
+        .containsExactly("3");
+  }
+
+  @Test
   void anIndexGoesWithADroppedColumnThoughItsOtherColumnMoves() throws Exception {
     deploySized("id");
     add();
