@@ -269,11 +269,16 @@ final class KafkaSource implements Source {
     // A reload that waited among these messages would leave old values in place of newer ones.
     Offsets reflected =
         from.reachedBy(
-            intake.rewind().filter(it -> intake.reloads()).map(Intake.Rewind::reflected).orElse(Map.of()));
+            intake
+                .rewind()
+                .filter(it -> intake.reloads())
+                .map(Intake.Rewind::reflected)
+                .orElse(Map.of()));
     Offsets at = from;
     reader.begin(from, ends);
     for (boolean isLast = false; !isLast; ) {
-      TopicReader.Fetched batch = reader.next(it -> it.offset() >= reflected.offsetOf(it.partition()) && held.holdsUp(it));
+      TopicReader.Fetched batch =
+          reader.next(it -> it.offset() >= reflected.offsetOf(it.partition()) && held.holdsUp(it));
       // A consumer follows a topic's name, and would go on in a new topic at the old offsets.
       if (!Topic.describe(admin, settings.topic()).id().equals(from.topicId())) {
         throw intake.mismatch("the topic was made anew while it was read");

@@ -339,7 +339,10 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     add();
     library.publish("a", "red");
     sync(false);
-    String used = server.sql("SELECT relnatts FROM pg_class WHERE relname = '%sbooks'".formatted(name)).get(0);
+    String used =
+        server
+            .sql("SELECT relnatts FROM pg_class WHERE relname = '%sbooks'".formatted(name))
+            .get(0);
     server.sql(
         "ALTER TABLE %1$sbooks ADD x int; ALTER TABLE %1$sbooks DROP x;"
             .formatted(name)
