@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replay uses the newest job, but the jobs before it have left their traces in the input. */
 class ReplayedJobsTest {
@@ -54,9 +53,6 @@ class ReplayedJobsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the replay runs the newest job on a record that it never had",
-      withExceptions = AssertionError.class)
   void aRollbackReturnsToARecordThatOnlyAnEarlierJobCouldMap() throws IOException {
     long version = publish("boom", 10);
     publish("mistake", 11);

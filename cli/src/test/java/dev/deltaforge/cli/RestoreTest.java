@@ -2,11 +2,13 @@ package dev.deltaforge.cli;
 
 import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -19,6 +21,7 @@ import dev.deltaforge.store.Limits;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.log.Epochs;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -661,9 +664,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a plain copy does not know which batches are its own",
-      withExceptions = AssertionError.class)
   void withoutItsIdsTheOldStoreRefusesTheBackupOfAUsedPlainCopy() throws IOException {
     Path staging = folder.resolve("staging");
     try (var paths = Files.walk(shop.old)) {
@@ -674,6 +674,55 @@ class RestoreTest {
     backUpATestBatchAndLoseTheIds(staging);
 
     shop.catchUp("--batches", shop.batches, "--skip-lost-ids").failed(2, "another copy accepted");
+  }
+
+  @Test
+  void aKeptVersionShowsThatAnEarlierReleasesBackupIsOfAnotherCopy() throws IOException {
+    Path sound = folder.resolve("sound");
+    json("backup", shop.old, sound);
+    backUpATestBatchOfAnEarlierRelease();
+    forgetWhoAccepted(sound);
+
+    shop.catchUp("--batches", shop.batches, "--skip-lost-ids").failed(2, "another copy accepted");
+    json(
+        "restore",
+        sound,
+        shop.restored,
+        "--catch-up-from",
+        shop.old,
+        "--batches",
+        shop.batches,
+        "--skip-lost-ids");
+  }
+
+  @Test
+  @ExpectedToFail(value = "nothing is left to compare", withExceptions = AssertionError.class)
+  void anEarlierReleasesBackupOfAnotherCopyIsRefusedWithoutThatVersion() throws IOException {
+    backUpATestBatchOfAnEarlierRelease();
+    Folders.damage(shop.old.resolve("logs/versions"));
+
+    shop.catchUp("--batches", shop.batches, "--skip-lost-ids").failed(2, "another copy accepted");
+  }
+
+  private void backUpATestBatchOfAnEarlierRelease() throws IOException {
+    Path staging = folder.resolve("staging");
+    json("backup", shop.old, staging);
+    backUpATestBatchAndLoseTheIds(staging);
+    forgetWhoAccepted(shop.old);
+    forgetWhoAccepted(shop.backup);
+  }
+
+  private static void forgetWhoAccepted(Path store) throws IOException {
+    Epochs log = new Epochs(new LocalStorage(store), "logs/batches");
+    for (Path file : Folders.bySize(store.resolve(log.log()))) {
+      log.rewrite(
+          Long.parseLong(file.getFileName().toString()),
+          json -> {
+            ObjectNode entry = (ObjectNode) Cli.parse(new String(json, UTF_8));
+            entry.remove("acceptors");
+            return entry.toString().getBytes(UTF_8);
+          });
+    }
   }
 
   private void backUpATestBatchAndLoseTheIds(Path staging) throws IOException {

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only one of a store and its copies accepts batches, and nothing takes one for the other. */
 class TakeoverTest {
@@ -195,9 +194,6 @@ class TakeoverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the launcher compares no connectors",
-      withExceptions = AssertionError.class)
   void aSourceThatWasAddedJustBeforeTheLaunchersTakeoverComesWithARepeat() {
     shop.catchUp().succeeded();
     json("source", "add", shop.old, "files", "--from", shop.batches);

@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -104,6 +105,15 @@ final class HdfsStorage implements FolderStorage {
 
   @Override
   public boolean putIfAbsent(String path, byte[] content) {
+    return put(path, content, () -> true);
+  }
+
+  @Override
+  public boolean putIfAbsent(String path, byte[] content, String known, long stamp) {
+    return put(path, content, () -> lastingStamp(known).equals(OptionalLong.of(stamp)));
+  }
+
+  private boolean put(String path, byte[] content, BooleanSupplier condition) {
     return hdfs.call(
         "write",
         path,
@@ -113,7 +123,7 @@ final class HdfsStorage implements FolderStorage {
               hedged
                   .write(SpeculativeWrite.stagingName(path), content, content.length, Then.FINISH)
                   .path();
-          boolean put = rename(staged, path);
+          boolean put = condition.getAsBoolean() && rename(staged, path);
           if (!put) {
             hdfs.client().delete(hdfs.resolve(staged), false);
           }

@@ -100,14 +100,35 @@ public final class History {
    * ids cannot show that, as they would be compared with themselves.
    */
   public boolean hasIdsOfAnotherHistory() {
-    Store backup = backupOfIds.orElse(store);
-    Map<String, Long> own = logs.versions().sharedBatches();
-    Map<String, Long> theirs = backup.history().logs.versions().sharedBatches();
+    return backupOfIds
+        .filter(
+            backup ->
+                !logs.batches().head().beginsAs(backup.history().logs.batches().head())
+                    || versionsNameOtherBatchesThan(backup))
+        .isPresent();
+  }
+
+  /** This is all the evidence of batches from before format 7. */
+  private boolean versionsNameOtherBatchesThan(Store backup) {
     long accepted = backup.accepted();
-    // A backup before format 7 has no counts, and so gives no evidence.
-    return theirs.values().stream().anyMatch(it -> it < Long.MAX_VALUE)
-        && theirs.entrySet().stream()
-            .allMatch(it -> Math.min(it.getValue(), own.getOrDefault(it.getKey(), 0L)) < accepted);
+    for (Version version :
+        Damage.unlessDamaged(() -> store.kept().history(Integer.MAX_VALUE)).orElse(List.of())) {
+      long before = version.inputVersionBefore();
+      if (version.batchIds() != null && before < accepted) {
+        List<String> theirs =
+            backup
+                .history()
+                .receipts(before, Math.min(version.inputVersion(), accepted))
+                .values()
+                .stream()
+                .map(Receipt::id)
+                .toList();
+        if (!theirs.equals(version.batchIds().subList(0, theirs.size()))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns the batches whose entries clean-up has left, oldest first. */

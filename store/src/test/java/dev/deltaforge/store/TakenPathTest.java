@@ -3,6 +3,7 @@ package dev.deltaforge.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.LocalStorage;
@@ -12,8 +13,55 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TakenPathTest {
+  /** After 31 entries, the next one begins an epoch. */
+  @ParameterizedTest
+  @CsvSource({"2, logs/batches/0/3", "2, logs/batches/0/.won-", "31, logs/batches/0/."})
+  void aWriterThatSleptInACommitAddsNothingToTheStoreThatTookItsPath(
+      int entries, String sleepsBefore, @TempDir Path folder) {
+    var parent = new LocalStorage(folder);
+    var disk = new LocalStorage(folder.resolve("store"));
+    try (Store store = Store.create(disk, 2)) {
+      store.restoreTo(new LocalStorage(folder.resolve("copy")), store, copy -> {});
+      for (int i = 0; i < entries; i++) {
+        store.history().acceptPlaceholder("early" + i, "pages", "");
+      }
+    }
+    FolderStorage sleeping =
+        Intercepted.storage(
+            (proxy, method, arguments) -> {
+              if (method.getName().matches("putIfAbsent|makeFolder")
+                  && arguments[0].toString().startsWith(sleepsBefore)
+                  && Files.exists(folder.resolve("copy"))) {
+                parent.move("store", "old");
+                parent.move("copy", "store");
+              }
+              try {
+                return method.invoke(disk, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+
+    try (Store sleeper = Store.open(sleeping)) {
+      assertThatThrownBy(
+              () -> {
+                sleeper.history().acceptPlaceholder("slow", "pages", "");
+                sleeper.history().acceptPlaceholder("next", "pages", "");
+              })
+          .isInstanceOf(DeltaForgeException.class);
+    }
+
+    assertThat(disk.list("logs/batches")).containsExactly("0");
+    assertThat(disk.list("logs/batches/0"))
+        .filteredOn(it -> !it.startsWith(".32-"))
+        .as("all but an empty staged epoch")
+        .containsExactly("0");
+  }
+
   @Test
   void aRestoreThatSleptLeavesTheLogsOfAnOpenedStore(@TempDir Path folder) {
     var target = new LocalStorage(folder.resolve("copy"));

@@ -214,7 +214,7 @@ public final class DeltaForgeServer extends Program {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           """
-          %1$s has batches or a change of job that %2$s lacks, or a restore has not ended. The log \
+          %1$s has batches or other changes that %2$s lacks, or a restore has not ended. The log \
           says which. The old store accepts no more. Run `deltaforge restore BACKUP %2$s \
           --catch-up-from %1$s`, and the servers will start. To do without the rest, give it \
           --no-catch-up instead."""

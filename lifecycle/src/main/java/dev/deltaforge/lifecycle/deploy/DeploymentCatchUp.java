@@ -8,6 +8,7 @@ import dev.deltaforge.lifecycle.deploy.DeploymentReport.Failure;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FolderCopier;
+import dev.deltaforge.store.model.Version;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
@@ -159,6 +160,14 @@ public record DeploymentCatchUp(Store old, Store restored) {
     return Optional.of(Deployments.liveOrNewest(Jobs.deployed(restored)))
         .filter(live -> !live.isDeploymentOf(restored.head().job()))
         .map(live -> Jobs.load(restored, live));
+  }
+
+  /** Returns the copy of the job that made a version of the old store, if it is remembered. */
+  public Optional<JobCode> makerOf(Version ofOld) {
+    return Jobs.deployed(restored).andEarlier().stream()
+        .filter(it -> it.isDeploymentOf(ofOld.job()))
+        .findFirst()
+        .flatMap(new Deployments(restored)::jobOf);
   }
 
   private static Optional<Deployment> copyOf(Deployment wanted, Store store) {

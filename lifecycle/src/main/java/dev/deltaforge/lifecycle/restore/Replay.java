@@ -189,7 +189,23 @@ record Replay(
       if (restored.head().inputVersion() < placeOf(target)) {
         JobCode job =
             deployments.jobToMakeLive().or(new Deployments(restored)::publisher).orElseThrow();
-        publish(job, savePrecedent(target), lapses);
+        try {
+          publish(job, savePrecedent(target), lapses);
+        } catch (DeltaForgeException e) {
+          if (e.code() != ErrorCode.USER_CODE && e.code() != ErrorCode.CHECK_FAILED) {
+            throw e;
+          }
+          // The newest job may never have had this input.
+          Version version = published.versionAt(target).orElseThrow(() -> e);
+          JobCode maker =
+              deployments
+                  .makerOf(version)
+                  .filter(it -> !it.identity().equals(job.identity()))
+                  .orElseThrow(() -> e);
+          Precedent precedent = Precedent.upTo(placeOf(target), restored);
+          precedent.describedBy(version, old, version.job()).saveIn(restored);
+          publish(maker, precedent.inputVersion(), lapses);
+        }
       }
     }
     targets.clear();

@@ -70,8 +70,8 @@ public record Restore(Store backup, String location) {
   }
 
   /**
-   * Describes each batch and change of job that a restored store lacks, as it is found, so that one
-   * damaged log does not hide the other.
+   * Describes each batch, and each change of job or connector, that a restored store lacks, as it
+   * is found, so that one damaged log does not hide the other.
    */
   public static void findLacking(Store old, Store restored, Consumer<String> lacking) {
     try {
@@ -80,6 +80,13 @@ public record Restore(Store backup, String location) {
           .forEach(it -> lacking.accept("batch '" + it.id() + "'"));
     } finally {
       new DeploymentCatchUp(old, restored).missing().ifPresent(lacking);
+    }
+    if (restored.succession().followed().isPresent()) {
+      restored
+          .consumers()
+          .registry()
+          .changedSinceCatchUp(old.consumers().registry(), restored.identity())
+          .forEach(key -> lacking.accept("a change to the connector " + key));
     }
   }
 
@@ -202,6 +209,9 @@ public record Restore(Store backup, String location) {
 
   private void takeConnectors(Registry after, Store restored) {
     Registry before = backup.consumers().registry();
+    if (restored.hasEarlierFormat() && before.specs().equals(after.specs())) {
+      return; // A write would shut out the earlier release.
+    }
     restored
         .consumers()
         .update(own -> own.withConnectorsChanged(before, after, restored.identity()));

@@ -26,6 +26,13 @@ public interface FolderStorage extends Storage, Inbox {
    */
   boolean makeFolder(String folder);
 
+  /**
+   * As {@link #putIfAbsent(String, byte[])}, but false unless the file {@code known} still has this
+   * {@link #lastingStamp} once the new file is staged in its folder. So the new file gets into no
+   * other directory that takes this one's path, whenever that happens.
+   */
+  boolean putIfAbsent(String path, byte[] content, String known, long stamp);
+
   /** Puts a whole file in the place of another, in one step. */
   default void replace(String path, byte[] content) {
     throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "This storage cannot replace " + path);

@@ -32,12 +32,15 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** A directory on a local POSIX file system, where create-if-absent is a hard link. */
 public final class LocalStorage implements FolderStorage {
+  private static final BooleanSupplier ALWAYS = () -> true;
+
   private final Path root;
   private final Trash trash;
   private final Ownership ownership;
@@ -114,11 +117,20 @@ public final class LocalStorage implements FolderStorage {
 
   @Override
   public boolean putIfAbsent(String path, byte[] content) {
+    return put(path, content, ALWAYS);
+  }
+
+  @Override
+  public boolean putIfAbsent(String path, byte[] content, String known, long stamp) {
+    return put(path, content, () -> lastingStamp(known).equals(OptionalLong.of(stamp)));
+  }
+
+  private boolean put(String path, byte[] content, BooleanSupplier condition) {
     ownership.claim();
     Path target = resolve(path);
     Path staged = target.resolveSibling("." + UUID.randomUUID());
     try {
-      if (content.length == 0) {
+      if (content.length == 0 && ALWAYS.equals(condition)) {
         // A marker needs no staged file, which a rival that empties the folder could take away.
         ownership.bequeath(Files.createFile(target));
       } else {
@@ -126,6 +138,9 @@ public final class LocalStorage implements FolderStorage {
           ownership.bequeath(staged);
           out.write(content);
           out.getFD().sync();
+          if (!condition.getAsBoolean()) {
+            return false;
+          }
           Files.createLink(target, staged);
         } finally {
           Files.deleteIfExists(staged);

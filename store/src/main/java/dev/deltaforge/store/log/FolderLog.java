@@ -18,7 +18,7 @@ import java.util.function.Function;
  * nobody can bring it back.
  *
  * <p>That holds only while the folder is the same. So each confirmation, and each commit that wins,
- * sees that the last confirmed slot still holds its file.
+ * sees that the last confirmed slot still holds its file. That is also the condition of each write.
  */
 final class FolderLog extends SlotLog {
   private final FolderStorage storage;
@@ -64,13 +64,21 @@ final class FolderLog extends SlotLog {
     epochs.deleteBefore(number);
   }
 
+  @Override
+  public void leaveWitness(long number) {
+    putInSameLog(epochs.newWitnessOf(number), new byte[0]);
+  }
+
+  private boolean putInSameLog(String path, byte[] content) {
+    Seen known = anchor.get();
+    return storage.putIfAbsent(path, content, epochs.path(known.number), known.stamp);
+  }
+
   /** On a local disk a link can land in an epoch that is being dropped at that very moment. */
   @Override
   boolean fill(long slot, byte[] entry) {
     boolean filled =
-        slot % Epochs.SIZE == 0
-            ? startEpoch(slot, entry)
-            : storage.putIfAbsent(epochs.path(slot), entry);
+        slot % Epochs.SIZE == 0 ? startEpoch(slot, entry) : putInSameLog(epochs.path(slot), entry);
     OptionalLong stamp = filled ? stampOf(slot) : OptionalLong.empty();
     if (stamp.isPresent()) {
       // The process may have slept since it last looked.
@@ -159,7 +167,7 @@ final class FolderLog extends SlotLog {
     String staged = epochs.prefixOf(slot - 1) + "/." + Folders.uniqueName(slot);
     try {
       return storage.makeFolder(staged)
-          && storage.putIfAbsent(staged + "/" + slot, entry)
+          && putInSameLog(staged + "/" + slot, entry)
           && storage.move(staged, epochs.prefixOf(slot));
     } catch (DiskFullException e) {
       storage.delete(List.of(staged));

@@ -10,8 +10,10 @@ import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.SourcePosition;
+import dev.deltaforge.store.model.StoreIdentity;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -37,6 +39,8 @@ import java.util.TreeSet;
  * @param positions where each source stands after this entry
  * @param sourceFences by source, a count that its next batch must name
  * @param seal null unless this store, or the one that it is a copy of, has been sealed
+ * @param acceptors the identity of each store that has accepted batches of this history, by the
+ *     number of its first. Formats before 7 recorded none
  */
 // Format 5 kept its last refusals, which shut out only tries that had begun by then.
 @JsonIgnoreProperties("refusals")
@@ -54,17 +58,33 @@ public record BatchEntry(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long furtherParts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, SourcePosition> positions,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> sourceFences,
-    @JsonInclude(JsonInclude.Include.NON_NULL) Seal seal) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) Seal seal,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Long, String> acceptors) {
   static final BatchEntry FIRST =
       new BatchEntry(
           0, List.of(), 0, 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of(), 0, Map.of(), Map.of(),
-          null);
+          null, Map.of());
 
   public BatchEntry {
     refused = Objects.requireNonNullElse(refused, List.of());
     packs = Objects.requireNonNullElse(packs, Map.of());
     positions = Objects.requireNonNullElse(positions, Map.of());
     sourceFences = Objects.requireNonNullElse(sourceFences, Map.of());
+    acceptors = Objects.requireNonNullElse(acceptors, Map.of());
+  }
+
+  /** Returns the acceptors once a store has added so many batches after this entry. */
+  Map<Long, String> acceptorsAfter(int batches, StoreIdentity store) {
+    NavigableMap<Long, String> all = new TreeMap<>(acceptors);
+    if (batches > 0 && (all.isEmpty() || !all.lastEntry().getValue().equals(store.text()))) {
+      all.put(accepted + 1, store.text());
+    }
+    return all;
+  }
+
+  /** Returns whether another log's batches were accepted by the same stores as this one's first. */
+  public boolean beginsAs(BatchEntry other) {
+    return new TreeMap<>(acceptors).headMap(other.accepted, true).equals(other.acceptors);
   }
 
   /** Returns an entry to follow this one, which adds no batch. */
@@ -87,7 +107,8 @@ public record BatchEntry(
         0,
         positions,
         sourceFences,
-        seal);
+        seal,
+        acceptors);
   }
 
   /** As {@link #next}, but it sets the seal. */
@@ -106,7 +127,8 @@ public record BatchEntry(
         0,
         positions,
         sourceFences,
-        next);
+        next,
+        acceptors);
   }
 
   /** As {@link #next}, but it moves the basis fence. */
@@ -125,7 +147,8 @@ public record BatchEntry(
         0,
         positions,
         sourceFences,
-        seal);
+        seal,
+        acceptors);
   }
 
   /** As {@link #next}, but it raises a source's fence. */
@@ -146,7 +169,8 @@ public record BatchEntry(
         0,
         positions,
         fences,
-        seal);
+        seal,
+        acceptors);
   }
 
   /** Returns the fence that a source's next batch must name. */

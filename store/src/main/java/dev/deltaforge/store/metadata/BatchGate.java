@@ -48,6 +48,10 @@ public final class BatchGate {
     this.identity = identity;
   }
 
+  StoreIdentity identity() {
+    return identity;
+  }
+
   /** Closes the store to all who open it from now on. This object may repeat the old batches. */
   public void follow(Followed old) {
     if (!followed().equals(Optional.of(old))) {

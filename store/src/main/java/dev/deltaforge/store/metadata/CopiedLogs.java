@@ -37,8 +37,6 @@ public final class CopiedLogs {
   /** Earlier releases refuse a charter with this field. Their copies differ by their numbers. */
   private static final int FIRST_WITH_LINEAGE = 6;
 
-  private static final int FIRST_WITH_ANCESTORS = 7;
-
   private final Storage target;
   private final LogStore logs;
   private String home;
@@ -47,7 +45,6 @@ public final class CopiedLogs {
   private String otherHome;
 
   private boolean mayHaveReplaced;
-  private Map<String, Long> sharedByOriginal = Map.of();
 
   /** Where each log began in the last update. */
   private final Map<String, Long> firstSlots = new TreeMap<>();
@@ -75,7 +72,6 @@ public final class CopiedLogs {
 
   /** Makes them like the original's. Returns false if clean-up took an entry meanwhile. */
   public boolean update(StoreLogs original, FolderCopier copier) {
-    sharedByOriginal = original.versions().sharedBatches();
     firstCut = Long.MAX_VALUE;
     LogStore source = LogStore.of(copier.source());
     if (!copier.update(source.charter(original.home()), home + LogStore.CHARTER)) {
@@ -231,15 +227,7 @@ public final class CopiedLogs {
             .max()
             .orElseThrow();
     String identity = format >= FIRST_WITH_LINEAGE ? StoreIdentity.ofNewBackup().text() : null;
-    Map<String, Long> ancestors = new TreeMap<>();
-    if (format >= FIRST_WITH_ANCESTORS) {
-      try (BatchLog batches = open().batches()) {
-        long accepted = batches.head().accepted();
-        sharedByOriginal.forEach(
-            (store, shared) -> ancestors.put(store, Math.min(shared, accepted)));
-      }
-    }
-    Origin origin = new Origin(heads, open().versions().numbersOfCopy(now), identity, ancestors);
+    Origin origin = new Origin(heads, open().versions().numbersOfCopy(now), identity);
     String charter = home + LogStore.CHARTER;
     byte[] sealed;
     try (EntryFile metadata = new EntryFile(target, logs.charter(home), 0)) {

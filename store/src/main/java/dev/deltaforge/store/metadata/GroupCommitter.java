@@ -233,7 +233,8 @@ final class GroupCommitter {
             batches.stream().mapToLong(it -> it.weight() - 1).sum(),
             before.positionsAfter(batches),
             before.sourceFences(),
-            null);
+            null,
+            before.acceptorsAfter(added.size(), gate.identity()));
     if (added.isEmpty() && refused.isEmpty()) {
       return Optional.of(receipts);
     }

@@ -9,8 +9,6 @@ import dev.deltaforge.store.model.StoreIdentity;
 import dev.deltaforge.zset.io.FileIO;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 
 /**
  * What a copy of a store knows of its making. It is the body of the metadata's file, which no store
@@ -19,22 +17,15 @@ import java.util.TreeMap;
  * @param heads the last entry that each log had when the backup was made
  * @param lineage the text of the identity. A store that is no copy has none, and a copy by an
  *     earlier release has none or JSON
- * @param ancestors by the identity of each store that it descends from, how many first batches the
- *     two share at most. A copy before format 7 has none
  */
 record Origin(
     Map<String, Long> heads,
     VersionNumbers numbers,
-    @JsonInclude(JsonInclude.Include.NON_NULL) String lineage,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> ancestors) {
-  Origin {
-    ancestors = Objects.requireNonNullElse(ancestors, Map.of());
-  }
-
+    @JsonInclude(JsonInclude.Include.NON_NULL) String lineage) {
   static Origin in(EntryFile metadata) {
     byte[] body = metadata.body();
     return body.length == 0
-        ? new Origin(Map.of(), VersionNumbers.PLAIN, null, Map.of())
+        ? new Origin(Map.of(), VersionNumbers.PLAIN, null)
         : SavedJson.read(body, Origin.class);
   }
 
@@ -47,16 +38,7 @@ record Origin(
   }
 
   /** All that a charter says. */
-  record Charter(StoreLogs.StoreMetadata metadata, Origin origin, StoreIdentity identity) {
-    /** Nothing says when a plain copy was made, so it may share all with its original. */
-    Map<String, Long> ancestors() {
-      Map<String, Long> all = new TreeMap<>(origin.ancestors);
-      if (!identity.equals(origin.identity(metadata))) {
-        all.put(origin.identity(metadata).text(), Long.MAX_VALUE);
-      }
-      return all;
-    }
-  }
+  record Charter(StoreLogs.StoreMetadata metadata, Origin origin, StoreIdentity identity) {}
 
   /** The logs in whose charter an origin is saved. */
   record Place(FileIO files, LogStore logs, String home) {
@@ -96,10 +78,7 @@ record Origin(
       byte[] file;
       try (EntryFile metadata = metadata()) {
         Origin was = in(metadata);
-        var charter =
-            new Charter(
-                SavedJson.read(metadata.summary(), StoreLogs.StoreMetadata.class), was, identity);
-        Origin next = new Origin(was.heads, numbers, identity.text(), charter.ancestors());
+        Origin next = new Origin(was.heads, numbers, identity.text());
         file = EntryFile.encode(0, 0, metadata.summary(), SavedJson.write(next));
       }
       logs.replaceCharter(home, file);

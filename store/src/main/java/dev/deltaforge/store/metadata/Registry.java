@@ -17,7 +17,7 @@ import java.util.TreeSet;
  *
  * @param connectors by kind and name. A sink also has a consumer, under the sink's name
  * @param revisions absent from what 0.3.0 saved
- * @param caughtUp null unless a restore has brought other connectors than its backup's
+ * @param caughtUp null unless a restore has caught up with another store
  */
 public record Registry(
     Map<String, Position> consumers,
@@ -99,13 +99,20 @@ public record Registry(
         }
       }
     }
-    return before.equals(after.specs())
-        ? next
-        : new Registry(
-            next.consumers, next.connectors, revisions, new CaughtUp(store, after.specs()));
+    return new Registry(
+        next.consumers, next.connectors, revisions, new CaughtUp(store, after.specs()));
   }
 
-  private Map<String, ConnectorSpec> specs() {
+  /** Returns the keys of the connectors that a further catch-up would add, replace or remove. */
+  public Set<String> changedSinceCatchUp(Registry old, StoreIdentity store) {
+    Registry next = withConnectorsChanged(this, old, store);
+    Set<String> keys = new TreeSet<>(connectors.keySet());
+    keys.addAll(next.connectors.keySet());
+    keys.removeIf(key -> specOf(key).equals(next.specOf(key)));
+    return keys;
+  }
+
+  public Map<String, ConnectorSpec> specs() {
     Map<String, ConnectorSpec> specs = new TreeMap<>();
     connectors.forEach((key, entry) -> specs.put(key, entry.spec()));
     return specs;

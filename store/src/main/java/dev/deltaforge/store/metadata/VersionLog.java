@@ -12,9 +12,7 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.StoreIdentity;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -40,7 +38,6 @@ public final class VersionLog {
   private final Manifests manifests;
   private final Cache<Long, Optional<TableDelta>> deltas;
   private final StoreIdentity identity;
-  private final Map<String, Long> ancestors;
   private final IdentityGuard identityGuard;
   private final Origin.Place place;
   private final VersionHighWaterMark highWaterMark;
@@ -68,7 +65,6 @@ public final class VersionLog {
     this.highWaterMark = highWaterMark;
     checked = new AtomicReference<>(new Checked(charter.origin().numbers(), 0));
     identity = charter.identity();
-    ancestors = charter.ancestors();
     versions = Caffeine.newBuilder().maximumSize(CACHED_VERSIONS).build();
     states = Caffeine.newBuilder().maximumSize(CACHED_STATES).build();
     deltas = Caffeine.newBuilder().maximumSize(CACHED_DELTAS).build();
@@ -142,13 +138,6 @@ public final class VersionLog {
   public boolean isSuperseded(long number) {
     long head = log.knownHead();
     return number < numbersUpTo(number).numberIn(head);
-  }
-
-  /** Returns by identity how many first batches it shares with each ancestor, and with itself. */
-  public Map<String, Long> sharedBatches() {
-    Map<String, Long> all = new TreeMap<>(ancestors);
-    all.put(identity.text(), Long.MAX_VALUE);
-    return all;
   }
 
   /** Returns the number of the version after this one. Only a restored store skips any. */

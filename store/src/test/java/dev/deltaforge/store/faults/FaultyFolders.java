@@ -7,6 +7,7 @@ import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.zset.io.NewFile;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /** A {@link Disk} as a file system, on which a change can be seen before it is durable. */
@@ -57,14 +58,26 @@ final class FaultyFolders extends FaultyStorage implements FolderStorage {
   }
 
   @Override
+  public boolean putIfAbsent(String path, byte[] content, String known, long stamp) {
+    return put(
+        path,
+        content,
+        () -> Optional.ofNullable(disk.root.find(known)).filter(it -> it.id == stamp).isPresent());
+  }
+
+  @Override
   public boolean putIfAbsent(String path, byte[] content) {
+    return put(path, content, () -> true);
+  }
+
+  private boolean put(String path, byte[] content, BooleanSupplier condition) {
     Node file = step(disk::newFile);
     act(
         () -> {
           disk.write(file, content, 0, content.length);
           file.sync();
         });
-    return commit(path, () -> link(path, file));
+    return commit(path, () -> condition.getAsBoolean() && link(path, file));
   }
 
   @Override

@@ -31,6 +31,21 @@ public abstract class FolderStorageContract extends StorageContract {
   }
 
   @Test
+  void aConditionalPutGetsIntoNoFolderThatHasTakenThePath() {
+    storage.putIfAbsent("a/known", BYTES);
+    long stamp = storage.lastingStamp("a/known").orElseThrow();
+    assertThat(storage.putIfAbsent("a/file", BYTES, "a/known", stamp)).isTrue();
+
+    storage.move("a", "old");
+    storage.makeFolder("a");
+    assertThat(storage.putIfAbsent("a/file", BYTES, "a/known", stamp)).isFalse();
+    storage.putIfAbsent("a/known", BYTES);
+
+    assertThat(storage.putIfAbsent("a/file", new byte[0], "a/known", stamp)).isFalse();
+    assertThat(storage.size("a/file")).isEmpty();
+  }
+
+  @Test
   void aFilesStatusSurvivesRenames() {
     storage.putIfAbsent("a/file", BYTES);
     FileStatus before = storage.status("a/file").orElseThrow();
