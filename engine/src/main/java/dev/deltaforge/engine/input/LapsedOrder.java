@@ -32,6 +32,12 @@ import java.util.stream.Stream;
 public record LapsedOrder(String field, boolean isDue, List<String> earlier) {
   private static final String NOTES = ReplayNotes.PREFIX + "lapses/";
 
+  private static final Note<Replayed> REPLAYED =
+      Note.lasting(ReplayNotes.PREFIX + "rollbacks", Codec.of(Replayed.class));
+
+  /** The ids of the rollbacks that restore no lapse, since a replay brings the old store's. */
+  record Replayed(List<String> ids) {}
+
   /** Those of one input that no later batch has followed yet. */
   record Lapses(List<LapsedOrder> all) {}
 
@@ -99,14 +105,36 @@ public record LapsedOrder(String field, boolean isDue, List<String> earlier) {
     return rolledBack(target, newest, target, pending);
   }
 
+  /**
+   * Prepares a head's state for the replay of rollbacks, which may have undone any lapse that no
+   * pending batch follows. Returns nothing if the store has never had a lapse.
+   */
+  public static Optional<State> beforeReplayOf(List<String> rollbacks, State head, List<Batch> pending) {
+    if (inputsIn(head).isEmpty()) {
+      return Optional.empty();
+    }
+    Stream<String> earlier = rollbacksIn(pending).filter(replayedIn(head)::contains);
+    State state = REPLAYED.savedIn(head, new Replayed(Stream.concat(earlier, rollbacks.stream()).toList()));
+    for (String input : inputsIn(head)) {
+      List<Batch> lines = linesOf(input, pending);
+      state = savedIn(state, input, in(input, head).stream().filter(it -> !it.follows(lines)).toList());
+    }
+    return Optional.of(state);
+  }
+
+  private static List<String> replayedIn(State state) {
+    return REPLAYED.readFrom(state).map(Replayed::ids).orElse(List.of());
+  }
+
   /** Returns a state with the lapses that hold after the last rollback among the batches. */
   static State rolledBack(State onto, State head, State target, List<Batch> pending) {
     State state = OrderRestarts.copiedTo(onto, target);
+    boolean isReplayed = rollbacksIn(pending).reduce((first, next) -> next).filter(replayedIn(head)::contains).isPresent();
     for (String input : inputsIn(head, target)) {
       List<LapsedOrder> newest = in(input, head);
       // Unless the head still awaits a field, that field has returned, or batches have left it.
       Stream<LapsedOrder> restored =
-          in(input, target).stream().map(it -> newest.contains(it) ? it : it.due());
+          isReplayed ? Stream.empty() : in(input, target).stream().map(it -> newest.contains(it) ? it : it.due());
       Stream<LapsedOrder> later = newest.stream().filter(it -> it.outlasts(pending));
       state = savedIn(state, input, Stream.concat(restored, later).distinct().toList());
     }
@@ -125,7 +153,7 @@ public record LapsedOrder(String field, boolean isDue, List<String> earlier) {
   /** Returns the state that the input's batches have led to from {@code base}. */
   static State afterBatches(List<Batch> batches, String input, State base, State result) {
     List<LapsedOrder> ahead =
-        in(input, base).stream().filter(it -> it.placeAmong(batches) == batches.size()).toList();
+        in(input, base).stream().filter(it -> it.follows(batches)).toList();
     List<String> restarts = new ArrayList<>(OrderRestarts.appliedTo(base, input));
     placesAmong(batches, input, base).stream()
         .filter(place -> place < batches.size())
@@ -135,6 +163,10 @@ public record LapsedOrder(String field, boolean isDue, List<String> earlier) {
 
   static List<String> inputsIn(State... states) {
     return Note.lastingUnder(NOTES, states);
+  }
+
+  boolean follows(List<Batch> lines) {
+    return placeAmong(lines) == lines.size();
   }
 
   private int placeAmong(List<Batch> batches) {

@@ -1,5 +1,8 @@
 package dev.deltaforge.engine.input;
 
+import java.util.function.Function;
+import java.util.Optional;
+import java.util.TreeMap;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.engine.batch.OrderMark;
 import dev.deltaforge.engine.state.Note;
@@ -22,10 +25,9 @@ import java.util.function.LongFunction;
  *
  * @param inputsByBatch by a batch's id, the inputs whose values are dropped before it
  * @param afterAll the inputs whose values the next new batch drops
+ * @param left by input, the fields that have been left after all batches, and have not returned
  */
-public record OrderRestarts(Map<String, Set<String>> inputsByBatch, Set<String> afterAll) {
-  public static final OrderRestarts NONE = new OrderRestarts(Map.of(), Set.of());
-
+public record OrderRestarts(Map<String, Set<String>> inputsByBatch, Set<String> afterAll, Map<String, Set<String>> left) {
   private static final String NOTES = ReplayNotes.PREFIX + "restarts/";
 
   /** The ids of one input's applied batches before which its values were dropped. */
@@ -38,7 +40,7 @@ public record OrderRestarts(Map<String, Set<String>> inputsByBatch, Set<String> 
    */
   public static OrderRestarts of(State head, LongFunction<State> stateOf, List<Batch> pending) {
     State base = LapsedOrder.baseOf(head, stateOf, pending);
-    OrderRestarts all = new OrderRestarts(new HashMap<>(), new TreeSet<>());
+    OrderRestarts all = new OrderRestarts(new HashMap<>(), new TreeSet<>(), new TreeMap<>());
     for (State state : List.of(head, base)) {
       for (String input : Note.lastingUnder(NOTES, state)) {
         appliedTo(state, input).forEach(id -> all.add(id, input));
@@ -53,8 +55,45 @@ public record OrderRestarts(Map<String, Set<String>> inputsByBatch, Set<String> 
           all.afterAll.add(input);
         }
       }
+      LapsedOrder.in(input, base).stream()
+          .filter(it -> !it.isDue() && it.follows(lines))
+          .forEach(it -> all.left.computeIfAbsent(input, none -> new TreeSet<>()).add(it.field()));
     }
     return all;
+  }
+
+  /** Returns whether it has a lapse that no batch follows. */
+  public boolean endsWithAny() {
+    return !afterAll.isEmpty() || !left.isEmpty();
+  }
+
+  /** Returns whether it has each lapse of the other's that no batch follows. */
+  public boolean endsWithAllOf(OrderRestarts other) {
+    return afterAll.containsAll(other.afterAll)
+        && other.left.entrySet().stream()
+            .allMatch(it -> left.getOrDefault(it.getKey(), Set.of()).containsAll(it.getValue()));
+  }
+
+  /**
+   * Has another batch drop the values in place of one that is left out.
+   *
+   * @param nextOf returns the id of an input's next batch
+   */
+  public void skip(String id, Function<String, Optional<String>> nextOf) {
+    for (String input : inputsByBatch.getOrDefault(id, Set.of())) {
+      nextOf.apply(input).ifPresentOrElse(next -> add(next, input), () -> afterAll.add(input));
+    }
+  }
+
+  /** As {@link #notedIn}, and also with the lapses that a run would note by itself. */
+  public State notedWithoutRunIn(State replayed, List<String> laterIds) {
+    State state = notedIn(replayed, laterIds);
+    for (var fields : left.entrySet()) {
+      List<LapsedOrder> lapses = new ArrayList<>(LapsedOrder.in(fields.getKey(), state));
+      fields.getValue().forEach(it -> lapses.add(new LapsedOrder(it, /* isDue= */ false, laterIds)));
+      state = LapsedOrder.savedIn(state, fields.getKey(), lapses);
+    }
+    return state;
   }
 
   /** Returns the content with which a batch is to be replayed. */

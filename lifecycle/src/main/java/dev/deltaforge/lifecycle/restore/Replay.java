@@ -1,5 +1,6 @@
 package dev.deltaforge.lifecycle.restore;
 
+import dev.deltaforge.engine.input.LapsedOrder;
 import dev.deltaforge.engine.input.OrderRestarts;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
@@ -53,7 +54,7 @@ record Replay(
 
   void run(List<ReplayPlan.Step> steps) {
     DeploymentCatchUp deployments = new DeploymentCatchUp(old, restored);
-    OrderRestarts restarts = published.orderRestarts();
+    OrderRestarts restarts = restartsAmong(steps);
     RunPhase lapses = noting(restarts, steps);
     NavigableSet<Long> targets = new TreeSet<>();
     steps.stream()
@@ -70,6 +71,7 @@ record Replay(
           "%s has published a version, and its deployments are no longer those of %s. Nothing was changed. Restore to another place."
               .formatted(restored.storage().location(), old.storage().location()));
     }
+    forgetLapsesBeforeRollbacks(steps);
     NavigableSet<Long> ends = new TreeSet<>(targets);
     ends.add(published.inputVersion());
     try (Ingest ingest = Jobs.ingest(restored, Restore.THREADS)) {
@@ -90,21 +92,54 @@ record Replay(
     if (end > 0 || restored.head().number() > 0) {
       deployments.jobToMakeLive().ifPresent(job -> makeLive(job, end, lapses));
     }
-    if (!restarts.afterAll().isEmpty()
-        && !Published.orderRestartsIn(restored).afterAll().containsAll(restarts.afterAll())) {
+    if (restarts.endsWithAny() && !Published.orderRestartsIn(restored).endsWithAllOf(restarts)) {
       publishLapses(restarts);
     }
+  }
+
+  private OrderRestarts restartsAmong(List<ReplayPlan.Step> steps) {
+    OrderRestarts restarts = published.orderRestarts();
+    for (int i = 0; i < steps.size(); i++) {
+      List<ReplayPlan.Step> later = steps.subList(i + 1, steps.size());
+      if (steps.get(i).way() == ReplayPlan.Way.SKIPPED) {
+        restarts.skip(
+            steps.get(i).receipt().id(),
+            input -> later.stream().filter(it -> it.bringsLinesTo(input)).map(it -> it.receipt().id()).findFirst());
+      }
+    }
+    return restarts;
+  }
+
+  /** Versions here have other lapses than those that the old store's rollbacks returned to. */
+  private void forgetLapsesBeforeRollbacks(List<ReplayPlan.Step> steps) {
+    List<String> rollbacks =
+        steps.stream()
+            .filter(it -> it.way() != ReplayPlan.Way.SKIPPED && RollbackTarget.of(it.receipt()).isPresent())
+            .map(it -> it.receipt().id())
+            .toList();
+    if (rollbacks.isEmpty()) {
+ return;
+}
+    Version head = restored.head();
+    LapsedOrder.beforeReplayOf(rollbacks, restored.state(head.number()), pendingAfter(head))
+        .ifPresent(state -> publishNotes(head, state));
   }
 
   /** No run has brought them, as the backup's job is live again, or a check holds the result. */
   private void publishLapses(OrderRestarts restarts) {
     Version head = restored.head();
-    List<String> pending =
-        restored.batches(head.inputVersion(), restored.accepted()).stream().map(Batch::id).toList();
-    State state = restarts.notedIn(restored.state(head.number()), pending);
-    String reason = "the old store's deployments dropped order values";
-    restored.history().keepNotesOf(RepeatedVersion.publish(restored, head, state, reason), state);
+    List<String> pending = pendingAfter(head).stream().map(Batch::id).toList();
+    publishNotes(head, restarts.notedWithoutRunIn(restored.state(head.number()), pending));
     savePrecedent(published.inputVersion());
+  }
+
+  private void publishNotes(Version head, State state) {
+    String reason = "a replay follows the old store's changes of order";
+    restored.history().keepNotesOf(RepeatedVersion.publish(restored, head, state, reason), state);
+  }
+
+  private List<Batch> pendingAfter(Version head) {
+    return restored.batches(head.inputVersion(), restored.accepted());
   }
 
   /** Returns the phase that gives each version the lapses which no replayed batch follows. */
@@ -213,7 +248,7 @@ record Replay(
 
   private long versionFor(Receipt rollback) {
     RollbackTarget named = RollbackTarget.of(rollback).orElseThrow();
-    if (ReplayPlan.isEarlierVersionOf(backup, restored, named)) {
+    if (ReplayPlan.isEarlierVersionOf(backup, named)) {
       return named.version();
     }
     long target = placeOf(named.inputVersion());

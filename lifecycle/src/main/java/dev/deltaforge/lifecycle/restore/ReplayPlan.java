@@ -74,6 +74,12 @@ final class ReplayPlan {
                   logged.operation()));
     }
 
+    boolean bringsLinesTo(String input) {
+      return (way == Way.COPIED || way == Way.RESENT)
+          && (logged == null || !logged.parts().isEmpty())
+          && receipt.byInput().stream().anyMatch(it -> it.input().equals(input));
+    }
+
     boolean hasEffect() {
       return way != Way.EMPTY && way != Way.SKIPPED;
     }
@@ -162,7 +168,7 @@ final class ReplayPlan {
       if (rollback.isPresent() && published.has(receipt) && !skipped.contains(receipt.id())) {
         counts &=
             rollback.get().inputVersion() < lastWithEffect
-                || isEarlierVersionOf(backup, own == null ? copy : backup, rollback.get());
+                || isEarlierVersionOf(backup, rollback.get());
       }
       boolean hasEffect;
       if (own != null) {
@@ -205,16 +211,13 @@ final class ReplayPlan {
     return needed;
   }
 
-  /**
-   * Returns whether the target is a version of the backup that its copy keeps, and has gone past.
-   * Versions with the same batches may differ in whether their order values have lapsed.
-   */
-  static boolean isEarlierVersionOf(Store backup, Store copy, RollbackTarget target) {
-    return target.version() < copy.head().number()
+  /** Versions with the same batches may differ in whether their order values have lapsed. */
+  static boolean isEarlierVersionOf(Store backup, RollbackTarget target) {
+    return target.version() < backup.head().number()
         && backup.kept().history(Integer.MAX_VALUE).stream()
             .anyMatch(
                 it -> it.number() == target.version() && it.inputVersion() == target.inputVersion())
-        && target.version() >= copy.kept().oldest();
+        && target.version() >= backup.kept().oldest();
   }
 
   /** The old store may itself have been replayed. A placeholder's numbers are another store's. */

@@ -1,5 +1,6 @@
 package dev.deltaforge.lifecycle.deploy;
 
+import dev.deltaforge.lifecycle.RepartitionedCopy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.lifecycle.restore.Restore;
@@ -177,9 +178,7 @@ class ReplayedOrderTest {
     site.run();
     leaveTheJobAndReturn();
     skipped = Set.of("skipped");
-    try (Store backup = Store.open(new LocalStorage(folder.resolve("backup")))) {
-      new Restore(backup, place + "-restored").catchUpFrom(site.store, options());
-    }
+    catchUp();
     site.store.rollBack("undo", 1, true);
     site.run();
 
@@ -188,6 +187,52 @@ class ReplayedOrderTest {
 
     site.run();
     assertPublishes("first");
+  }
+
+  /** A backup with other partitions has no version of the old store to return to. */
+  @ParameterizedTest
+  @CsvSource({
+    "backup send good leave return catch-up rollback, first",
+    "good leave return backup rollback, first",
+    "good backup leave catch-up return rollback, first",
+    "good leave return backup send leave return catch-up rollback, first",
+    "good leave return backup rollback send, first",
+    "leave return good backup send catch-up rollback, lower",
+    "leave good return backup rollback send, lower",
+    "good leave backup rollback take-over return, lower",
+    "backup leave return skip, lower",
+    "backup leave return skip send, lower"
+  })
+  void aReplayEndsWithTheLapsesOfTheOldStore(String steps, String winner) throws IOException {
+    long good = 0;
+    for (String step : (steps.contains("take-over") ? steps : steps + " take-over").split(" ", -1)) {
+      switch (step) {
+        case "backup" -> site.store.copyTo(new LocalStorage(folder.resolve("backup")), copy -> {}, new RepartitionedCopy(3, 2, Optional.empty()));
+        case "good" -> good = site.store.head().number();
+        case "leave" -> site.deploy(ROW);
+        case "return" -> site.deployOrdered(ROW, "at");
+        case "rollback" -> site.store.rollBack("undo", good, true);
+        case "catch-up" -> catchUp();
+        case "take-over" -> replay();
+        default -> {
+          send(step, "{'id':2,'deleted':true,'at':1}");
+          skipped = step.equals("skip") ? Set.of(step) : skipped;
+        }
+      }
+      if (!step.equals("take-over")) {
+        site.run();
+      }
+    }
+    send("lower", 10);
+
+    site.run();
+    assertPublishes(winner);
+  }
+
+  private void catchUp() {
+    try (Store backup = Store.open(new LocalStorage(folder.resolve("backup")))) {
+      new Restore(backup, place + "-restored").catchUpFrom(site.store, options());
+    }
   }
 
   private void leaveTheJobAndReturn() throws IOException {
