@@ -6,6 +6,6 @@
 
 **Cause.** `Replay.publishEach` makes each version that a rollback needs with the newest job, which never had that input.
 
-**Fix.** None yet, and none was tried. Such a version should be made by the job that first made it.
+**Fix.** If the newest job fails on that input, or its checks hold it, the job that made the old store's version makes this one. It is only the second choice, since each change of job costs a full run, and the store must still remember it.
 
-**Test.** `ReplayedJobsTest.aRollbackReturnsToARecordThatOnlyAnEarlierJobCouldMap`, which is expected to fail.
+**Test.** `ReplayedJobsTest.aRollbackReturnsToARecordThatOnlyAnEarlierJobCouldMap`.

@@ -6,7 +6,7 @@
 
 **Cause.** A lapse that no batch followed went only into the versions of the replay's runs. There is none if the job is the same, or a check holds it.
 
-**Fix.** The replay then publishes a copy of its newest version, with the lapse. A later replay of a rollback to the backup's version returns to that very version, and so undoes the lapse.
+**Fix.** The replay then publishes a copy of its newest version, with the lapse.
 
 **Test.** `ReplayedOrderTest.aReplayKeepsALapseThoughTheBackupsJobHasReturned` and `aLapseReachesTheBackupOfAnEmptyStore`.
 

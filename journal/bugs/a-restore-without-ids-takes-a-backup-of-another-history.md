@@ -6,8 +6,11 @@
 
 **Cause.** The backup's ids stood in for the lost ones, and were then compared with themselves.
 
-**Fix.** A backup records its ancestors, and how many batches it shares with each. All its batches must be shared with the old store through one of them. To compare the newest version would miss a pending batch, and refuse a backup with other partitions, which has a version of its own.
+**Fix.** Each entry of the batch log says which store has accepted the batches from which number on, and the backup's list must begin the old store's. The ids in the old store's kept versions must match too.
+A first fix had each backup record its ancestors, but a plain copy does not know when it parted. To compare the newest version would miss a pending batch, and refuse a backup with other partitions, which has a version of its own.
 
-**Test.** `RestoreTest.withoutItsIdsTheOldStoreStillKnowsItsOwnBackups`.
+One case has no fix: 0.3.0 accepted the batch in both copies, and the old store has lost both its id and its version. What is left of the old store is then the same whichever batch it had. To refuse all such backups would cost sound ones their catch-up.
 
-**Cost.** An optional field of format 7. A backup of 0.3.0 has no such record, and a plain copy does not know when it parted.
+**Test.** `RestoreTest.withoutItsIdsTheOldStoreStillKnowsItsOwnBackups`, `withoutItsIdsTheOldStoreRefusesTheBackupOfAUsedPlainCopy`, and the two after that.
+
+**Cost.** An optional field of format 7: about 50 bytes in each entry for each restore that a store has been through.
