@@ -22,7 +22,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.
 - Read: a takeover places no pin in a store that 0.3.0 still serves.
 - Read: a target that is restored to before a takeover pauses its sink, and a sealed store could load an emptied target.
-- Read: in a bucket, a writer that sleeps while its store is replaced can leave a witness in the new store, which then reports damage.
 - Read: a MinIO of several nodes may list only one node's unfinished uploads, and so miss a frozen Iceberg writer's.
 - Read: a reload can stop half-way, with old values published, if a file is damaged after its check.
 - Read: `rowsAtLeast` ignores the versions in the answers of `activity`, `deployments` and connectors. A captured `HttpClient`'s TLS settings and timeout are not hashed.

@@ -4,7 +4,7 @@
 
 **How it showed.** A server was frozen in a commit, and a restored store was renamed to its path. In 3 of 22 freezes the server put an entry or a witness in the new batch log before it ended, and commands called the store damaged.
 
-**Cause.** `FolderLog` wrote by path, and only then checked that the log was the same. A witness had no check.
+**Cause.** `FolderLog` wrote by path, and only then checked that the log was the same. A witness had no check. In a bucket, restored logs have a prefix of their own.
 
 **Fix.** Each such write stages its file in the folder, sees that the last confirmed entry is the same file, and then links or renames. A swap before the look fails the look, and a later one takes the staged file away. To delete a stray entry afterwards would not do, since others may have built on it. A staging folder of one's own would come along in a plain copy.
 
