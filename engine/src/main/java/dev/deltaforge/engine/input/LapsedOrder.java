@@ -109,15 +109,18 @@ public record LapsedOrder(String field, boolean isDue, List<String> earlier) {
    * Prepares a head's state for the replay of rollbacks, which may have undone any lapse that no
    * pending batch follows. Returns nothing if the store has never had a lapse.
    */
-  public static Optional<State> beforeReplayOf(List<String> rollbacks, State head, List<Batch> pending) {
+  public static Optional<State> beforeReplayOf(
+      List<String> rollbacks, State head, List<Batch> pending) {
     if (inputsIn(head).isEmpty()) {
       return Optional.empty();
     }
     Stream<String> earlier = rollbacksIn(pending).filter(replayedIn(head)::contains);
-    State state = REPLAYED.savedIn(head, new Replayed(Stream.concat(earlier, rollbacks.stream()).toList()));
+    State state =
+        REPLAYED.savedIn(head, new Replayed(Stream.concat(earlier, rollbacks.stream()).toList()));
     for (String input : inputsIn(head)) {
       List<Batch> lines = linesOf(input, pending);
-      state = savedIn(state, input, in(input, head).stream().filter(it -> !it.follows(lines)).toList());
+      state =
+          savedIn(state, input, in(input, head).stream().filter(it -> !it.follows(lines)).toList());
     }
     return Optional.of(state);
   }
@@ -129,12 +132,18 @@ public record LapsedOrder(String field, boolean isDue, List<String> earlier) {
   /** Returns a state with the lapses that hold after the last rollback among the batches. */
   static State rolledBack(State onto, State head, State target, List<Batch> pending) {
     State state = OrderRestarts.copiedTo(onto, target);
-    boolean isReplayed = rollbacksIn(pending).reduce((first, next) -> next).filter(replayedIn(head)::contains).isPresent();
+    boolean isReplayed =
+        rollbacksIn(pending)
+            .reduce((first, next) -> next)
+            .filter(replayedIn(head)::contains)
+            .isPresent();
     for (String input : inputsIn(head, target)) {
       List<LapsedOrder> newest = in(input, head);
       // Unless the head still awaits a field, that field has returned, or batches have left it.
       Stream<LapsedOrder> restored =
-          isReplayed ? Stream.empty() : in(input, target).stream().map(it -> newest.contains(it) ? it : it.due());
+          isReplayed
+              ? Stream.empty()
+              : in(input, target).stream().map(it -> newest.contains(it) ? it : it.due());
       Stream<LapsedOrder> later = newest.stream().filter(it -> it.outlasts(pending));
       state = savedIn(state, input, Stream.concat(restored, later).distinct().toList());
     }
@@ -152,8 +161,7 @@ public record LapsedOrder(String field, boolean isDue, List<String> earlier) {
 
   /** Returns the state that the input's batches have led to from {@code base}. */
   static State afterBatches(List<Batch> batches, String input, State base, State result) {
-    List<LapsedOrder> ahead =
-        in(input, base).stream().filter(it -> it.follows(batches)).toList();
+    List<LapsedOrder> ahead = in(input, base).stream().filter(it -> it.follows(batches)).toList();
     List<String> restarts = new ArrayList<>(OrderRestarts.appliedTo(base, input));
     placesAmong(batches, input, base).stream()
         .filter(place -> place < batches.size())

@@ -1,8 +1,5 @@
 package dev.deltaforge.engine.input;
 
-import java.util.function.Function;
-import java.util.Optional;
-import java.util.TreeMap;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.engine.batch.OrderMark;
 import dev.deltaforge.engine.state.Note;
@@ -15,8 +12,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 
 /**
@@ -27,7 +27,8 @@ import java.util.function.LongFunction;
  * @param afterAll the inputs whose values the next new batch drops
  * @param left by input, the fields that have been left after all batches, and have not returned
  */
-public record OrderRestarts(Map<String, Set<String>> inputsByBatch, Set<String> afterAll, Map<String, Set<String>> left) {
+public record OrderRestarts(
+    Map<String, Set<String>> inputsByBatch, Set<String> afterAll, Map<String, Set<String>> left) {
   private static final String NOTES = ReplayNotes.PREFIX + "restarts/";
 
   /** The ids of one input's applied batches before which its values were dropped. */
@@ -90,7 +91,9 @@ public record OrderRestarts(Map<String, Set<String>> inputsByBatch, Set<String> 
     State state = notedIn(replayed, laterIds);
     for (var fields : left.entrySet()) {
       List<LapsedOrder> lapses = new ArrayList<>(LapsedOrder.in(fields.getKey(), state));
-      fields.getValue().forEach(it -> lapses.add(new LapsedOrder(it, /* isDue= */ false, laterIds)));
+      fields
+          .getValue()
+          .forEach(it -> lapses.add(new LapsedOrder(it, /* isDue= */ false, laterIds)));
       state = LapsedOrder.savedIn(state, fields.getKey(), lapses);
     }
     return state;

@@ -104,7 +104,11 @@ record Replay(
       if (steps.get(i).way() == ReplayPlan.Way.SKIPPED) {
         restarts.skip(
             steps.get(i).receipt().id(),
-            input -> later.stream().filter(it -> it.bringsLinesTo(input)).map(it -> it.receipt().id()).findFirst());
+            input ->
+                later.stream()
+                    .filter(it -> it.bringsLinesTo(input))
+                    .map(it -> it.receipt().id())
+                    .findFirst());
       }
     }
     return restarts;
@@ -114,12 +118,15 @@ record Replay(
   private void forgetLapsesBeforeRollbacks(List<ReplayPlan.Step> steps) {
     List<String> rollbacks =
         steps.stream()
-            .filter(it -> it.way() != ReplayPlan.Way.SKIPPED && RollbackTarget.of(it.receipt()).isPresent())
+            .filter(
+                it ->
+                    it.way() != ReplayPlan.Way.SKIPPED
+                        && RollbackTarget.of(it.receipt()).isPresent())
             .map(it -> it.receipt().id())
             .toList();
     if (rollbacks.isEmpty()) {
- return;
-}
+      return;
+    }
     Version head = restored.head();
     LapsedOrder.beforeReplayOf(rollbacks, restored.state(head.number()), pendingAfter(head))
         .ifPresent(state -> publishNotes(head, state));

@@ -1,8 +1,8 @@
 package dev.deltaforge.lifecycle.deploy;
 
-import dev.deltaforge.lifecycle.RepartitionedCopy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.lifecycle.RepartitionedCopy;
 import dev.deltaforge.lifecycle.restore.Restore;
 import dev.deltaforge.lifecycle.restore.Takeover;
 import dev.deltaforge.protocol.Submission;
@@ -205,9 +205,14 @@ class ReplayedOrderTest {
   })
   void aReplayEndsWithTheLapsesOfTheOldStore(String steps, String winner) throws IOException {
     long good = 0;
-    for (String step : (steps.contains("take-over") ? steps : steps + " take-over").split(" ", -1)) {
+    for (String step :
+        (steps.contains("take-over") ? steps : steps + " take-over").split(" ", -1)) {
       switch (step) {
-        case "backup" -> site.store.copyTo(new LocalStorage(folder.resolve("backup")), copy -> {}, new RepartitionedCopy(3, 2, Optional.empty()));
+        case "backup" ->
+            site.store.copyTo(
+                new LocalStorage(folder.resolve("backup")),
+                copy -> {},
+                new RepartitionedCopy(3, 2, Optional.empty()));
         case "good" -> good = site.store.head().number();
         case "leave" -> site.deploy(ROW);
         case "return" -> site.deployOrdered(ROW, "at");
