@@ -74,6 +74,8 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
     faults.add(onLinks("link missing both ways", missing, missing.reversed()));
     faults.add(onLinks("link slow", slow, slow.reversed()));
     WITH_DISKS.forEach(aim -> faults.addAll(onDisk(aim)));
+    faults.add(common.fullDisk(OTHER_SERVER));
+    faults.add(common.fullDisk(Aim.INGEST));
     faults.addAll(onData());
     faults.add(
         new Fault(

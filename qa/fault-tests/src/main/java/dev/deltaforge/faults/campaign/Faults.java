@@ -57,7 +57,8 @@ record Faults(Deployment deployment, Load load, Disks disks, Random random) {
   List<Fault> ofWhole() {
     return List.of(
         new Fault("power loss", Company.NONE, List.of(), none -> cutAllPower()),
-        new Fault("flipped state", Company.NONE, List.of(), none -> flipState()));
+        new Fault("flipped state", Company.NONE, List.of(), none -> flipState()),
+        new Fault("late copies", Company.ANY, List.of(), none -> load.sendLateCopies()));
   }
 
   /** Returns faults that strike a server while it is finding the poison page or quarantining it. */

@@ -53,6 +53,8 @@ public record LongRun(
           5,
           "scratch/worker",
           Cluster.WORKERS,
+          "scratch/ingest",
+          Cluster.WORKERS,
           "scratch/server",
           3);
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** Makes requests, and records each outcome. One that fails throws {@link Unanswered}. */
 final class Calls {
@@ -33,6 +34,7 @@ final class Calls {
   private final List<String> servers;
   private final Http http;
   private final Recorder recorder;
+  private final LateCopies lateCopies = new LateCopies();
   private final AtomicLong newestVersion = new AtomicLong();
   private final AtomicLong newestPublished = new AtomicLong();
   private final AtomicLong newestAcknowledged = new AtomicLong();
@@ -63,6 +65,10 @@ final class Calls {
 
   List<String> servers() {
     return servers;
+  }
+
+  LateCopies lateCopies() {
+    return lateCopies;
   }
 
   String anyServer() {
@@ -115,7 +121,7 @@ final class Calls {
   }
 
   Answer post(String server, String path, String body, String... headers) {
-    return succeeded(path, http.send(server, "POST", path, body.getBytes(UTF_8), TIMEOUT, headers));
+    return succeeded(path, send(server, "POST", path, body.getBytes(UTF_8), TIMEOUT, headers));
   }
 
   Head run(String server, String mode) {
@@ -130,7 +136,7 @@ final class Calls {
   /** Returns the receipt for one file of a batch. */
   String stage(String server, String name, byte[] file) {
     String path = "/v1/inputs/crawl/files?name=" + name;
-    return succeeded(path, http.send(server, "POST", path, file, WRITE_TIMEOUT))
+    return succeeded(path, send(server, "POST", path, file, WRITE_TIMEOUT))
         .json()
         .required("receipt")
         .asText();
@@ -154,7 +160,7 @@ final class Calls {
 
   /** Returns whatever answer comes, and records nothing. */
   Answer attempt(String server, String method, String path) {
-    return http.send(
+    return send(
         server, method, path, new byte[0], method.equals("PUT") ? WRITE_TIMEOUT : TIMEOUT);
   }
 
@@ -172,8 +178,19 @@ final class Calls {
   }
 
   private Answer write(String server, String method, String path, String body) {
-    return http.send(
+    return send(
         server, method, "/v1/inputs/crawl/" + path, body.getBytes(UTF_8), WRITE_TIMEOUT);
+  }
+
+  private Answer send(
+      String server, String method, String path, byte[] body, Duration timeout, String... headers) {
+    Supplier<Answer> request = () -> http.send(server, method, path, body, timeout, headers);
+    Answer answer = request.get();
+    // A cancellation names nothing, so the checker must know of each, and of all it may have met.
+    if (!path.endsWith("/cancellations") && !path.endsWith("/verifications")) {
+      lateCopies.keep(method + " " + path, answer.status(), request);
+    }
+    return answer;
   }
 
   private Answer succeeded(String request, Answer answer) {

@@ -12,6 +12,7 @@ import dev.deltaforge.faults.history.Recorder;
 import dev.deltaforge.faults.oracle.Poison;
 import dev.deltaforge.faults.product.Http;
 import dev.deltaforge.faults.product.StoreAccess;
+import dev.deltaforge.faults.strike.Cure;
 import dev.deltaforge.faults.strike.Missed;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -203,6 +204,11 @@ public final class Load implements AutoCloseable {
     } finally {
       hasStruck.set(true);
     }
+  }
+
+  /** Has earlier requests arrive again, whether they were accepted, refused or never answered. */
+  public Cure sendLateCopies() {
+    return calls.lateCopies().deliver(new Random(seeds.nextLong()));
   }
 
   public void awaitAcknowledgement() {
