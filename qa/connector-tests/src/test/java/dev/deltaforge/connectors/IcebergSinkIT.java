@@ -26,8 +26,8 @@ class IcebergSinkIT extends SinkContract<IcebergCatalog> {
 
   /** By then the step is decided, and one of its two tables has its snapshot. */
   @Override
-  int messagesUntilRowsAreSent() {
-    return 10;
+  Gate.Hold holdOnceRowsAreSent() {
+    return gate.holdAfter(10);
   }
 
   /** Each book has one word, so a tag that both tables have must show the same words in both. */
@@ -183,7 +183,7 @@ class IcebergSinkIT extends SinkContract<IcebergCatalog> {
     sync(false);
     long first = server.table(name + "words").currentSnapshot().snapshotId();
     library.publish("a", "grey");
-    Gate.Hold hold = gate.holdAfter(messagesUntilRowsAreSent());
+    Gate.Hold hold = holdOnceRowsAreSent();
     CompletableFuture<?> step = CompletableFuture.runAsync(() -> sync(false));
     hold.reached().join();
 

@@ -23,8 +23,8 @@ class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
   }
 
   @Override
-  int messagesUntilRowsAreSent() {
-    return 11;
+  Gate.Hold holdOnceRowsAreSent() {
+    return gate.holdAfter(11);
   }
 
   @Override

@@ -30,8 +30,8 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
 
   /** By then the rows are staged, and the step's transaction has locked the checkpoint. */
   @Override
-  int messagesUntilRowsAreSent() {
-    return 43;
+  Gate.Hold holdOnceRowsAreSent() {
+    return gate.holdAt(List.of("COPY ", "SET checkpoint", "LOCK TABLE \\S+\"deltaforge_"));
   }
 
   /** Each book has one word, so both tables are of one version only if they have the same words. */

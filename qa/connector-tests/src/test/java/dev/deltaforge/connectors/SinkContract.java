@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -167,7 +168,7 @@ abstract class SinkContract<S extends TargetServer> {
     library.publish("a", "usual", "b", "stays");
     syncAndCompare();
 
-    assertThat(overtakeAt(messagesUntilRowsAreSent(), /* reloads= */ false, /* wakes= */ true))
+    assertThat(overtakeAt(this::holdOnceRowsAreSent, 0, /* reloads= */ false, /* wakes= */ true))
         .isTrue();
   }
 
@@ -194,7 +195,7 @@ abstract class SinkContract<S extends TargetServer> {
     library.publish("a", "red");
     syncAndCompare();
     library.publish("a", "grey", "b", "hen");
-    Gate.Hold hold = gate.holdAfter(messagesUntilRowsAreSent());
+    Gate.Hold hold = holdOnceRowsAreSent();
     CompletableFuture<?> cut = CompletableFuture.runAsync(() -> sync(false));
     hold.reached().join();
 
@@ -352,8 +353,8 @@ abstract class SinkContract<S extends TargetServer> {
     syncAndCompare();
   }
 
-  /** Returns after how many messages a small step sends its rows. */
-  abstract int messagesUntilRowsAreSent();
+  /** Holds the next small step when it has sent rows, and is not yet over. */
+  abstract Gate.Hold holdOnceRowsAreSent();
 
   /** Checks what readers see while a process is held. */
   abstract void whileAStepIsUnfinished() throws Exception;
@@ -415,13 +416,17 @@ abstract class SinkContract<S extends TargetServer> {
     assertThat(server.tables(name)).hasSameSizeAs(library.store.head().tables());
   }
 
+  boolean overtakeAt(int message, boolean reloads, boolean wakes) throws Exception {
+    return overtakeAt(() -> gate.holdAfter(message), message, reloads, wakes);
+  }
+
   /**
    * Holds a process that writes a version which the next version changes back, and lets another
    * take over. Returns false if the process had fewer messages to send.
    */
-  boolean overtakeAt(int message, boolean reloads, boolean wakes) throws Exception {
-    library.publish("a", "passing", "b", null, "c", "passing", "n", "first" + message);
-    Gate.Hold hold = gate.holdAfter(message);
+  private boolean overtakeAt(Supplier<Gate.Hold> place, int round, boolean reloads, boolean wakes) throws Exception {
+    library.publish("a", "passing", "b", null, "c", "passing", "n", "first" + round);
+    Gate.Hold hold = place.get();
     CompletableFuture<?> old =
         CompletableFuture.runAsync(() -> sync(reloads), work -> new Thread(work).start());
     CompletableFuture.anyOf(old, hold.reached()).join();
@@ -429,7 +434,7 @@ abstract class SinkContract<S extends TargetServer> {
     gate.holdAfter(-1);
     whileAStepIsUnfinished();
 
-    library.publish("a", "usual", "b", "stays", "c", null, "n", "second" + message);
+    library.publish("a", "usual", "b", "stays", "c", null, "n", "second" + round);
     sync(/* reload= */ false);
     compare();
     hold.isDelivered().complete(wakes);

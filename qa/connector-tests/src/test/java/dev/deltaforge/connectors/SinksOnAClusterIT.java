@@ -30,11 +30,20 @@ class SinksOnAClusterIT {
   private static final List<String> SEARCHED = List.of("pages", "domains");
   private static final List<String> ALL = List.of("inlinks", "pages", "domain_terms", "domains");
 
-  /** A step has begun by then. It is also more than a check of an idle sink sends. */
-  private static final int MESSAGES_INTO_A_STEP = 45;
+  /** By then several workers are in the middle of copying rows. */
+  private static final int BYTES_INTO_A_LOAD = 6_600_000;
 
-  private static final int MESSAGES_INTO_AN_ICEBERG_STEP = 14;
-  private static final int MESSAGES_INTO_AN_ICEBERG_LOAD = 26;
+  /** The last of a step's eight writers logs in. Its session lacks the name by which to end it. */
+  private static final List<String> INTO_A_STEP =
+      thenRepeated("CREATE UNLOGGED TABLE", 8, "SET application_name");
+
+  /** The step is announced, and the last of its four writers opens its table. */
+  private static final List<String> INTO_AN_ICEBERG_STEP =
+      thenRepeated("POST \\S+/tables/_deltaforge", 4, "GET \\S+/tables/[a-z]");
+
+  /** The tables are made, and a writer that has written one opens the next. */
+  private static final List<String> INTO_AN_ICEBERG_LOAD =
+      List.of("POST \\S+/tables ", "GET /v1/config", "GET \\S+/inlinks", "GET \\S+/pages");
 
   private final Cli cli = Cli.in(Path.of("../../dist/target/deltaforge"));
   @TempDir Path folder;
@@ -80,12 +89,12 @@ class SinksOnAClusterIT {
           "--table",
           "domains");
 
-      Gate.Hold load = holdStepOf("000-build", 200);
+      Gate.Hold load = holdStepOf("000-build", gate.holdAfterBytes(BYTES_INTO_A_LOAD));
       Signals.kill(daemons("worker").limit(3).toList());
       load.isDelivered().complete(false);
       recover();
 
-      Gate.Hold frozen = holdStepOf("001-day", MESSAGES_INTO_A_STEP);
+      Gate.Hold frozen = holdStepOf("001-day", gate.holdAt(INTO_A_STEP));
       Cure wake = Signals.freeze(leader());
       try {
         publish("002-day");
@@ -96,7 +105,7 @@ class SinksOnAClusterIT {
       frozen.isDelivered().complete(true);
       recover();
 
-      Gate.Hold killed = holdStepOf("003-day", MESSAGES_INTO_A_STEP);
+      Gate.Hold killed = holdStepOf("003-day", gate.holdAt(INTO_A_STEP));
       Signals.kill(leader());
       database.kill();
       search.kill();
@@ -130,12 +139,12 @@ class SinksOnAClusterIT {
       servers = String.join(",", cluster.servers());
       cli.json("sink", "add", servers, "db", "--to", catalog.url(gate.port()));
 
-      Gate.Hold load = holdStepOf("000-build", MESSAGES_INTO_AN_ICEBERG_LOAD);
+      Gate.Hold load = holdStepOf("000-build", gate.holdAt(INTO_AN_ICEBERG_LOAD));
       Signals.kill(daemons("worker").limit(3).toList());
       load.isDelivered().complete(false);
       recover();
 
-      Gate.Hold frozen = holdStepOf("001-day", MESSAGES_INTO_AN_ICEBERG_STEP);
+      Gate.Hold frozen = holdStepOf("001-day", gate.holdAt(INTO_AN_ICEBERG_STEP));
       Cure wake = Signals.freeze(leader());
       try {
         publish("002-day");
@@ -146,7 +155,7 @@ class SinksOnAClusterIT {
       frozen.isDelivered().complete(true);
       recover();
 
-      Gate.Hold killed = holdStepOf("003-day", MESSAGES_INTO_AN_ICEBERG_STEP);
+      Gate.Hold killed = holdStepOf("003-day", gate.holdAt(INTO_AN_ICEBERG_STEP));
       Signals.kill(leader());
       catalog.kill();
       killed.isDelivered().complete(false);
@@ -171,11 +180,14 @@ class SinksOnAClusterIT {
     }
   }
 
-  private Gate.Hold holdStepOf(String batch, int messages) {
-    Gate.Hold hold = gate.holdAfter(messages);
+  private Gate.Hold holdStepOf(String batch, Gate.Hold hold) {
     publish(batch);
     hold.reached().join();
     return hold;
+  }
+
+  private static List<String> thenRepeated(String first, int times, String next) {
+    return Stream.concat(Stream.of(first), Stream.generate(() -> next).limit(times)).toList();
   }
 
   private void publish(String batch) {
