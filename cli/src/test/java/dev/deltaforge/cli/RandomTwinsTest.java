@@ -294,7 +294,9 @@ class RandomTwinsTest {
       // Files have random names, so a seed chooses among them by size.
       List<Path> files = Folders.bySize(backup.resolve(top));
       int place = (int) (random.nextDouble() * files.size());
-      for (Path file : files.stream().skip(place).limit(1).toList()) {
+      // Few files of the input are needed by a pending batch alone, so one draw would miss them.
+      boolean triesAll = top.equals("input") && mayDependOnAVersion;
+      for (Path file : triesAll ? files : files.stream().skip(place).limit(1).toList()) {
         Folders.flipABit(file);
         if (Cli.run("verify", backup).code() == 0) {
           twins.note("damaged " + file);
