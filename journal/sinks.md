@@ -38,6 +38,19 @@ All are single runs of `webindex` on a local cluster with HDFS. Each tick change
 The first row is `qa/connector-tests/lag opensearch 1000000 pages domains`. OpenSearch with all tables at a million pages has not been measured.
 In a tick, PostgreSQL's merges took 0.6 to 0.8 s, on one core. The rest is mostly the leader's reading from HDFS, which has no cache on this path.
 
+## Where the tests strike
+
+The tests held a writer after a count of messages. Fixes added nine messages to a PostgreSQL step, and `PostgresSinkIT` silently came to hold it before its transaction.
+`SinksOnAClusterIT` was thought to have moved as well. Traces of 0.3.0 and of 0.3.1 showed that it had not, since the new messages come after its holds. Both now find their places by what is sent.
+
+| hold | count in 0.3.0 | place |
+| --- | --- | --- |
+| PostgreSQL, small step | 30 | the lock on the first staged table, after the checkpoint's update |
+| PostgreSQL, cluster's load | 200 | 6.6 MB into the workers' `COPY` |
+| PostgreSQL, cluster's step | 45 | the login of the eighth writer, before its session has the step's name |
+| Iceberg, cluster's load | 26 | the first writer that opens its second table |
+| Iceberg, cluster's step | 14 | the last of four writers opens its table |
+
 ## What failed
 
 - **The first load of a million pages into PostgreSQL had not ended after 450 s.** `writer <> ALL (?::bigint[])` parsed the list of writers again for each row, and that list grows with the load.

@@ -15,9 +15,9 @@ The test then changed how it draws its damage, so that a repeated restore no lon
 | a replay leaves out the sources' positions | 5 of 12 |
 | the inventory lacks the sources' marks | 12 of 12 |
 | a takeover does not seal | 1 of 1 |
-| the inventory lacks the older versions that pending batches need | 0 of 11 |
+| the inventory lacks the older versions that pending batches need | 0 of 11 at first, now 1 of 12 |
 
-The last takes one flipped bit in the one right file, and the test flips five bits in each backup. `RestorableTest` aims at that file.
+The last takes one flipped bit in the one right file, and the test first flipped only five bits in each backup. It now tries each file of the input while a pending batch may need an older version.
 
 Two wrong guesses gave false alarms. The test first approved the first hold in `status`, but a replay does not bring outdated holds, so the twins approved different things. And damage that `verify` passed first stayed for good, which fails a later `backup`, as the manual says.
 
@@ -25,3 +25,28 @@ Two wrong guesses gave false alarms. The test first approved the first hold in `
 
 The campaigns' checker knows only `webindex`, and their clients race, so no model says what a reload or a removal should leave. `PassingFaultsIT` has one client instead, and an exact model, which it checks before and after each burst of late copies.
 It runs three servers on a folder. Workers, ingest processes, calls between servers and the inbox are beyond it.
+
+So the campaigns have both faults too, for the requests that their checker knows: batches, staged files, rollbacks, quarantines, runs, pins and clean-ups. They already filled the disks of workers and of the leader, and now also those of other servers and of ingest processes.
+These three more faults change the order in which a seed deals the others.
+The campaign `passing` ran for 12 minutes on a cluster, with 6 bursts of copies, 24 full disks, and 12 kills and freezes of the leader. Every promise held for its 7,147 batches.
+
+No campaign on a cluster has several inputs, a check or a connector, and none repeats a call between servers.
+
+## Fixes taken out
+
+Each row undoes one rule by an edit of one line. Reverting whole commits was not tried, since later ones build on them.
+
+| test | planted bug | seeds that fail |
+| --- | --- | --- |
+| `RandomSourcesTest` | a file that waited loses its place | 8 of 12 |
+| | a file that comes back late is taken unasked | 5 of 12 |
+| | a replay does not wait for another source's turn | 3 of 12 |
+| `RandomTopicIT` | a replay passes over expired messages | 1 of 12 |
+| `RandomDeploymentsTest` | the waiting job reads the lines | 11 of 12 |
+| | a new Java lets a held job publish | 4 of 12 |
+| `PassingFaultsIT` | a request need not name a revision | 2 of 2 |
+| | any failure is a final refusal | 2 of 2 |
+| late copies on a local store | archived ids are forgotten | 1 of 1, and 0 of 1 with freezes instead |
+| | a refusal is not looked up | 0 of 1 |
+
+The campaign probably misses the last because the causes of its refusals seldom pass: a line stays bad, a version stays expired, and some batch is nearly always pending.
