@@ -424,7 +424,8 @@ abstract class SinkContract<S extends TargetServer> {
    * Holds a process that writes a version which the next version changes back, and lets another
    * take over. Returns false if the process had fewer messages to send.
    */
-  private boolean overtakeAt(Supplier<Gate.Hold> place, int round, boolean reloads, boolean wakes) throws Exception {
+  private boolean overtakeAt(Supplier<Gate.Hold> place, int round, boolean reloads, boolean wakes)
+      throws Exception {
     library.publish("a", "passing", "b", null, "c", "passing", "n", "first" + round);
     Gate.Hold hold = place.get();
     CompletableFuture<?> old =

@@ -160,8 +160,7 @@ final class Calls {
 
   /** Returns whatever answer comes, and records nothing. */
   Answer attempt(String server, String method, String path) {
-    return send(
-        server, method, path, new byte[0], method.equals("PUT") ? WRITE_TIMEOUT : TIMEOUT);
+    return send(server, method, path, new byte[0], method.equals("PUT") ? WRITE_TIMEOUT : TIMEOUT);
   }
 
   Acknowledged acknowledge(Sent batch, Answer answer) {
@@ -178,8 +177,7 @@ final class Calls {
   }
 
   private Answer write(String server, String method, String path, String body) {
-    return send(
-        server, method, "/v1/inputs/crawl/" + path, body.getBytes(UTF_8), WRITE_TIMEOUT);
+    return send(server, method, "/v1/inputs/crawl/" + path, body.getBytes(UTF_8), WRITE_TIMEOUT);
   }
 
   private Answer send(
