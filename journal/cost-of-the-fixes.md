@@ -14,3 +14,34 @@
 | a day of idling | 29 (23 to 40) | 40 (40 to 52) | 3 |
 
 So the fixes up to `606f91ea` cost about a tenth on this small load, and we did not look for which. A noisy day cost 2%, 20% and 7% more in the three rounds, and the machine's own speed varied as much. Nothing was measured on a cluster.
+
+## The fixes of 0.3.1
+
+0.3.0 (`b654f06c`) and `0f235ea0` took turns for three rounds, on an otherwise idle machine of 32 cores (AMD EPYC), with a seed that no tuning had used. Later fixes were not measured.
+
+```sh
+qa/benchmarks/run refreshes --against ../b654f06c --pages 400000 --seed 90127 \
+  --loads tickx32,tickx32,dayx2,dayx8,recrawl,recrawlx3
+qa/benchmarks/run ticks --seed 90127 --reads 0 --warmups 6 --ticks 6 \
+  --failures leader-killed --trials 2 --recovery 3        # in each checkout
+```
+
+The first command uses 8 cores, and fails unless both sides' digests are equal. Each cell has the three rounds.
+
+| load | core-seconds of 0.3.0 | share after the fixes |
+| --- | --- | --- |
+| build | 82, 82, 90 | 1.06, 1.03, 1.01 |
+| tick, warming up | 0.57, 0.55, 0.55 | 1.07, 1.04, 1.05 |
+| tick | 0.47, 0.42, 0.50 | 1.03, 1.04, 1.04 |
+| day, warming up | 4.3, 4.2, 4.6 | 1.10, 1.03, 1.02 |
+| day | 4.1, 4.0, 4.7 | 1.07, 1.09, 1.07 |
+| recrawl, warming up | 8.2, 8.2, 9.3 | 1.06, 1.02, 1.05 |
+| recrawl | 8.2, 8.2, 9.7 | 1.03, 1.01, 1.05 |
+
+So the fixes cost 1 to 10% in CPU. Both stores had 888 MB after the build; after all loads 0.3.0's had 1,571 MB, and the other 1,704 to 1,724, which is 8 to 10% more. We did not look for which fix costs what.
+
+| on a local cluster of 16 workers | 0.3.0 | after the fixes |
+| --- | --- | --- |
+| what a killed leader adds to a tick, six trials | 0.9 to 1.6 s | 0.8 to 1.5 s |
+| the ticks after it, each round's median | 2.35, 1.97, 2.22 s | 2.40, 2.01, 2.15 s |
+| and each round's slowest | 2.81, 2.54, 2.76 s | 3.40, 2.80, 3.29 s |
