@@ -6,10 +6,12 @@
 
 **Cause.** Results are copied as they are emitted, since the function may refill what they hold.
 
-**Fix.** An empty array cannot change, so it is held as it is. A constant that could change, such as an array with elements or an `ArrayList`, is still copied. Two other fixes were considered, and not built:
+**Fix.** An empty array cannot change, so it is held as it is. A constant that could change, such as an array with elements or an `ArrayList`, is still copied. Two other fixes were built and undone. Neither made the test below pass, and each broke a sound job:
 
-- Pass on the original if it is unchanged when the function ends. A buffer that the function has returned to a pool, or has filled under a lock, is unchanged then too, and another thread could refill it while the next step reads it. That wrong answer would be worse.
-- Make all mutable results again by a second call. That would call most functions twice, and stop those that emit under a lock which the next step takes.
+- Pass on the original if it is unchanged when the function ends. A buffer that the function has returned to a pool, or has filled under a lock, is unchanged then too, and another thread could refill it while the next step reads it. A later step can too: `aLaterStepMaySpoilABufferThatATriedFunctionFillsAlikeForEachResult` got a wrong row.
+- Make all mutable results again by a second call. That would call most functions twice, and stop those that emit under a lock which the next step takes. Two tests failed, one with a sound record called poison.
+
+A call that emits a constant and a call that fills a buffer and emits it show the engine the same objects with the same contents. The first needs the original, and the second a copy.
 
 **Test.** `SharedRowsTest.anEmptyArrayInATriedResultKeepsItsIdentity`. `aConstantInATriedResultKeepsItsIdentity` is expected to fail.
 
