@@ -50,14 +50,14 @@ record CsvHeader(char separator, int rowsAbove, boolean isPadded, long knownName
         CsvRow.Parser.of(new StringReader(start), separator, /* trims= */ false)) {
       CsvRow row;
       for (int above = 0; above <= MOST_ROWS_ABOVE && (row = parser.nextRow()) != null; above++) {
-        List<String> names = row.names();
+        List<String> names = row.names(columns);
         List<String> known = columns.fieldsNamedIn(names);
         if (known.size() > (best == null ? 0 : best.knownNames)
             && known.containsAll(columns.keyInFile())) {
           boolean isPadded =
               names.size() > 1 && row.cells().stream().skip(1).allMatch(it -> it.startsWith(" "));
           best = new CsvHeader(separator, above, isPadded, known.size());
-          if (known.size() > 1 || names.stream().filter(it -> !it.isEmpty()).count() == 1) {
+          if (!columns.isStrict() || known.size() > 1 || names.stream().filter(it -> !it.isEmpty()).count() == 1) {
             break;
           }
         }

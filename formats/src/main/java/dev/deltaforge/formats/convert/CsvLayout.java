@@ -209,7 +209,7 @@ final class CsvLayout {
     if (!mentions(row, key.isEmpty() ? read.get(0).name : key.get(0))) {
       return false;
     }
-    Set<String> given = inAnyCase(row.names());
+    Set<String> given = inAnyCase(row.names(columns));
     Set<String> first = inAnyCase(names);
     if (given.size() == 1) {
       // A list of words may hold its own column's name.

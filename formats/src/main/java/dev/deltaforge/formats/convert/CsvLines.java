@@ -146,7 +146,7 @@ public final class CsvLines extends Conversion {
 
   private void readHeader(CsvRow row) throws IOException {
     List<String> names = new ArrayList<>();
-    for (String name : row.names()) {
+    for (String name : row.names(columns)) {
       names.add(decoded(name));
     }
     layout = new CsvLayout(names, columns);

@@ -49,8 +49,14 @@ record CsvRow(List<String> cells, BitSet quoted) {
     return cells.equals(List.of("sep=", ""));
   }
 
-  /** Returns its cells as names, without the spaces and invisible characters around them. */
-  List<String> names() {
+  /**
+   * Returns its cells as names, without the spaces and invisible characters around them. Release
+   * 0.3.0 kept the invisible ones, and so does a repeat of its batch.
+   */
+  List<String> names(Columns columns) {
+    if (!columns.isStrict()) {
+      return cells.stream().map(it -> it.replace("\"", "").replace("\uFEFF", "").strip()).toList();
+    }
     return cells.stream().map(cell -> AROUND_A_NAME.matcher(cell.strip()).replaceAll("")).toList();
   }
 

@@ -104,15 +104,26 @@ class RepeatTest {
   void inABatchOfFormat6TheOrderFieldOutranksALaterFetch() throws IOException {
     declare(PLAIN.orderedBy("fetched"));
     String start = "{\"url\": \"a\", \"fetched\": \"2020-01-01T00:00:00Z\"";
-    site.file("then.jsonl", start + "}\n");
-    site.submit("then.jsonl");
-    String content = ContentNotes.without(site.lastBatch().content());
-    try (Upload upload = site.store.upload()) {
-      upload.accept(new Batch("monday", "pages", content, false, Instant.now(), List.of()));
-    }
+    acceptInFormat6(start + "}\n");
     site.file("a.jsonl", start + ", \"_deltaforge_fetched\": \"2021-01-01T00:00:00Z\"}\n");
 
     assertThat(site.submit(MONDAY, "a.jsonl").duplicate()).isTrue();
+  }
+
+  @Test
+  void inABatchOfFormat6AnInvisibleCharacterBelongsToItsName() throws IOException {
+    acceptInFormat6("{\"url\": \"a\"}\n");
+    site.file("a.csv", "url,html\u200B\na,x\n");
+
+    assertThat(site.submit(MONDAY, "a.csv").duplicate()).isTrue();
+  }
+
+  @Test
+  void inABatchOfFormat6ATitleThatNamesTheKeyIsTheHeader() throws IOException {
+    acceptInFormat6("{\"url\": \"url\"}\n{\"url\": \"a\"}\n");
+    site.file("a.csv", "URL,report\nurl,html\na,x\n");
+
+    assertThat(site.submit(MONDAY, "a.csv").duplicate()).isTrue();
   }
 
   @Test
@@ -156,6 +167,15 @@ class RepeatTest {
     assertThat(site.submit(MONDAY, "store/inbox/monday-?", "store/inbox/*/*").duplicate()).isTrue();
     site.file("store/inbox/more/b", Site.page(4, "d"));
     assertStands("store/inbox/monday-?", "store/inbox/*/*");
+  }
+
+  private void acceptInFormat6(String lines) throws IOException {
+    site.file("then.jsonl", lines);
+    site.submit("then.jsonl");
+    String content = ContentNotes.without(site.lastBatch().content());
+    try (Upload upload = site.store.upload()) {
+      upload.accept(new Batch("monday", "pages", content, false, Instant.now(), List.of()));
+    }
   }
 
   private void assertStands(String... names) {
