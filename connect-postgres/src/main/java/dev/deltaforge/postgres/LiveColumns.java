@@ -17,7 +17,13 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
   private static final int MOST_NUMBERS_FOR_MOVES = 800;
 
   /** A column that the table has now, with its quoted name. Who made it may be unknown. */
-  private record Found(String name, String declaration, boolean isSinks, boolean isUsers) {}
+  private record Found(String name, String declaration, boolean isSinks, boolean isUsers) {
+    /** PostgreSQL's text for these types is not a job's, so a converted key would not match. */
+    boolean convertsUnlikeAJob() {
+      return Stream.of("timestamp with time zone", "real", "double precision", "bytea", Column.JSON)
+          .anyMatch(type -> declaration.equals(name + " " + type));
+    }
+  }
 
   /** Returns whether the table's primary key is the wanted key, with the wanted types. */
   boolean hasKey() {
@@ -77,7 +83,7 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
   }
 
   /**
-   * Leaves the wanted columns and a user's, and returns those that have no values yet. PostgreSQL
+   * Leaves the wanted columns and a user's, and returns those that lack the job's values. PostgreSQL
    * refuses to drop or retype one that a view or a policy uses.
    */
   List<Column> alter(Rewrite rewrite) {
@@ -86,9 +92,12 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
         .filter(it -> it.isUsers() && isWanted(it))
         .forEach(it -> refuseIfFilled(it.name()));
     List<Column> retyped = retyped(found);
-    List<Column> moved = canMove(misplaced(found)) ? misplaced(found) : List.of();
+    List<String> dependents = new DependentTables(database, live).all();
+    refuseToErase(Stream.concat(dropped(found), retyped.stream().map(Column::name)).toList(), dependents);
+    List<Column> moved = dependents.isEmpty() && canMove(misplaced(found)) ? misplaced(found) : List.of();
     List<Column> empty = new ArrayList<>(columns);
-    empty.removeIf(it -> isIn(found, it));
+    List<Found> respelled = found.stream().filter(Found::convertsUnlikeAJob).toList();
+    empty.removeIf(it -> isIn(found, it) && !(retyped.contains(it) && isIn(respelled, it)));
     if (retyped.isEmpty() && moved.isEmpty()) {
       change(found, moved);
     } else {
@@ -99,6 +108,15 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
       indexes.forEach(database::runVerbatim);
     }
     return empty;
+  }
+
+  private void refuseToErase(List<String> names, List<String> dependents) {
+    if (!names.isEmpty() && !dependents.isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The job has dropped or retyped %s of %s, which would erase those values in %s too. Nothing has changed. Detach a table that inherits with NO INHERIT, and keep whole rows as jsonb."
+              .formatted(String.join(", ", names), live, String.join(", ", dependents)));
+    }
   }
 
   private void change(List<Found> found, List<Column> moved) {
@@ -161,7 +179,8 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
         WHERE attrelid = to_regclass(?) AND attname = (parse_ident(?))[1] AND (
           attacl IS NOT NULL OR attoptions IS NOT NULL OR attstattarget >= 0 OR attstorage <> typstorage
           OR attcompression <> '' OR attcollation NOT IN (typcollation, '"C"'::regcollation::oid)
-          OR col_description(attrelid, attnum) IS NOT NULL
+          OR col_description(attrelid, attnum) IS NOT NULL OR attinhcount > 0
+          OR EXISTS (SELECT FROM pg_seclabel WHERE objoid = attrelid AND objsubid = attnum)
           OR EXISTS (SELECT FROM pg_depend WHERE refobjid = attrelid AND refobjsubid = attnum
             AND (classid, objid) NOT IN (SELECT tableoid, oid FROM pg_constraint WHERE conname = ?
               UNION ALL SELECT c.tableoid, c.oid FROM pg_index JOIN pg_class c ON c.oid = indexrelid

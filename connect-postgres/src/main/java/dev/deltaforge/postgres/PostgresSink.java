@@ -113,7 +113,7 @@ final class PostgresSink implements Sink {
         WHERE relation = to_regclass(?) AND mode = 'AccessExclusiveLock' AND granted""";
     String oldRow =
         """
-        SELECT 1 FROM %s WHERE age(xmin) NOT BETWEEN 0 AND (
+        SELECT 1 FROM ONLY %s WHERE age(xmin) NOT BETWEEN 0 AND (
           SELECT age(d.xmin) - 1::bigint FROM pg_constraint k
           JOIN pg_description d ON objoid = k.oid AND classoid = k.tableoid
           WHERE conrelid = to_regclass(?) AND conname = ?) LIMIT 1""";
@@ -253,7 +253,7 @@ final class PostgresSink implements Sink {
     } else if (!table.role().equals(EMPTIED)) {
       new LiveColumns(database, live, List.of(), List.of()).refuseIfReferredTo();
       database.allowForRowsOf(live);
-      database.run("DELETE FROM " + live + "; " + mark(name, EMPTIED));
+      database.run("DELETE FROM ONLY " + live + "; " + mark(name, EMPTIED));
     }
   }
 
@@ -327,7 +327,7 @@ final class PostgresSink implements Sink {
   }
 
   private String rowsIn(String name) {
-    String query = "SELECT 1 FROM %s LIMIT 1".formatted(database.table(name));
+    String query = "SELECT 1 FROM ONLY %s LIMIT 1".formatted(database.table(name));
     return database.value(query).isPresent() ? WITH_ROWS : "";
   }
 

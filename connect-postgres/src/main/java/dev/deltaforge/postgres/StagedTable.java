@@ -18,6 +18,8 @@ import java.util.stream.Collectors;
  *
  * <p>The key is the primary key if it can be. One that may be null, or turns out too long for an
  * index, as a URL can, gets an index on its hashes instead.
+ *
+ * <p>Statements name the live table with {@code ONLY}, since the rows of its children are a user's.
  */
 final class StagedTable {
   private static final String WRITER = "\"deltaforge writer\"";
@@ -92,7 +94,7 @@ final class StagedTable {
     String query = "(%s WHERE NOT %s GROUP BY 1 HAVING count(*) > 1)".formatted(keys, DELETED);
     if (!isWhole) {
       query +=
-          " UNION ALL (%1$s JOIN %2$s t ON %3$s WHERE %4$s EXCEPT %1$s WHERE %5$s)"
+          " UNION ALL (%1$s JOIN ONLY %2$s t ON %3$s WHERE %4$s EXCEPT %1$s WHERE %5$s)"
               .formatted(keys, live, sameHashedKey(), NEW, DELETED);
     }
     List<List<String>> found = database.run(query + " LIMIT 1");
@@ -146,8 +148,10 @@ final class StagedTable {
     } else {
       table.refuseIfReferredTo();
       database.run(
-          "DELETE FROM %1$s; INSERT INTO %1$s (%2$s) SELECT %2$s FROM %3$s"
+          "DELETE FROM ONLY %1$s; INSERT INTO %1$s (%2$s) SELECT %2$s FROM %3$s"
               .formatted(live, list(columns, Column::name), staging));
+      planFor(/* isWhole= */ true);
+      refuseDivertedRows(sameHashedKey());
     }
     if (lackedIdentity) {
       database.run("ALTER TABLE %s REPLICA IDENTITY DEFAULT".formatted(live));
@@ -164,7 +168,7 @@ final class StagedTable {
     List<Column> known = key.stream().filter(it -> !empty.contains(it)).toList();
     String unclear =
         """
-        SELECT 1 FROM (SELECT ROW(%1$s)::text, true, num_nonnulls(%2$s) > 0 FROM %3$s
+        SELECT 1 FROM (SELECT ROW(%1$s)::text, true, num_nonnulls(%2$s) > 0 FROM ONLY %3$s
           UNION ALL SELECT ROW(%1$s)::text, false, false FROM %4$s) AS rows (known, old, filled)
         GROUP BY known HAVING bool_or(filled) AND bool_or(NOT old) AND count(*) > 2 LIMIT 1"""
             .formatted(list(known, Column::name), String.join(", ", usersColumns), live, staging);
@@ -177,7 +181,7 @@ final class StagedTable {
     if (known.size() < key.size()) {
       database.run(
           """
-          UPDATE %1$s t SET %2$s FROM (SELECT DISTINCT ON (ROW(%3$s)::text) * FROM %4$s) s WHERE %5$s"""
+          UPDATE ONLY %1$s t SET %2$s FROM (SELECT DISTINCT ON (ROW(%3$s)::text) * FROM %4$s) s WHERE %5$s"""
               .formatted(
                   live,
                   list(key, it -> it.name() + " = s." + it.name()),
@@ -191,7 +195,7 @@ final class StagedTable {
     List<Column> required = columns.stream().filter(it -> !it.isOptional()).toList();
     if (!required.isEmpty()) {
       database.run(
-          "ALTER TABLE " + table + list(required, it -> " ALTER " + it.name() + " SET NOT NULL"));
+          "ALTER TABLE ONLY " + table + list(required, it -> " ALTER " + it.name() + " SET NOT NULL"));
     }
   }
 
@@ -201,7 +205,7 @@ final class StagedTable {
             || (key.stream().allMatch(Column::fitsPrimaryKey)
                 && primaryKeyOf(table).isEmpty()
                 && database.runUnlessTooLong(
-                    "ALTER TABLE %s ADD CONSTRAINT %s PRIMARY KEY (%s)"
+                    "ALTER TABLE ONLY %s ADD CONSTRAINT %s PRIMARY KEY (%s)"
                         .formatted(table, newName(), list(key, Column::name))));
     if (!isIndexed) {
       indexHashes(table);
@@ -246,8 +250,8 @@ final class StagedTable {
     boolean isPlain = fitsPrimaryKey() && !primaryKeyOf(live).isEmpty();
     database.run(
         isWhole
-            ? "DELETE FROM " + live
-            : "DELETE FROM %s t USING %s s WHERE %s"
+            ? "DELETE FROM ONLY " + live
+            : "DELETE FROM ONLY %s t USING %s s WHERE %s"
                 .formatted(live, staging, isPlain ? sameKey() : sameHashedKey()));
     apply(isWhole);
   }
@@ -288,8 +292,23 @@ final class StagedTable {
     }
     if (isWhole) {
       database.run(
-          "DELETE FROM %s t WHERE NOT EXISTS (SELECT FROM %s s WHERE %s)"
+          "DELETE FROM ONLY %s t WHERE NOT EXISTS (SELECT FROM %s s WHERE %s)"
               .formatted(live, staging, isPlain ? sameKey() : sameHashedKey()));
+    }
+    refuseDivertedRows(isPlain ? sameKey() : sameHashedKey());
+  }
+
+  /** No later step would change or delete a row that a trigger has put into a child. */
+  private void refuseDivertedRows(String sameKey) {
+    List<String> children = new DependentTables(database, live).children();
+    String missing =
+        "SELECT 1 FROM %s s WHERE NOT %s AND NOT EXISTS (SELECT FROM ONLY %s t WHERE %s) LIMIT 1"
+            .formatted(staging, DELETED, live, sameKey);
+    if (!children.isEmpty() && database.value(missing).isPresent()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "Rows for %s do not arrive there, and the sink does not keep tables that inherit from it, such as %s. Nothing has changed. Drop the trigger or extension that diverts rows, and the rows that it diverted. Then use `sink sync --reload`."
+              .formatted(live, children.get(0)));
     }
   }
 
@@ -303,8 +322,8 @@ final class StagedTable {
   private void deleteRepeats() {
     database.run(
         """
-        DELETE FROM %1$s WHERE ctid IN (SELECT place FROM
-          (SELECT ctid, row_number() OVER (PARTITION BY ROW(%2$s)::text COLLATE "C") FROM %1$s)
+        DELETE FROM ONLY %1$s WHERE ctid IN (SELECT place FROM
+          (SELECT ctid, row_number() OVER (PARTITION BY ROW(%2$s)::text COLLATE "C") FROM ONLY %1$s)
           AS numbered (place, number) WHERE number > 1)"""
             .formatted(live, list(key, Column::name)));
   }
@@ -312,8 +331,8 @@ final class StagedTable {
   /** Deletes come first, since a key that is spelled anew may match the row that it replaces. */
   private String mergeOn(String condition) {
     return """
-        DELETE FROM %1$s t USING %2$s s WHERE s.%4$s AND %3$s;
-        MERGE INTO %1$s t USING (SELECT * FROM %2$s WHERE NOT %4$s) s ON %3$s
+        DELETE FROM ONLY %1$s t USING %2$s s WHERE s.%4$s AND %3$s;
+        MERGE INTO ONLY %1$s t USING (SELECT * FROM %2$s WHERE NOT %4$s) s ON %3$s
         WHEN MATCHED AND NOT %5$s THEN UPDATE SET %6$s
         WHEN NOT MATCHED THEN INSERT (%7$s) VALUES (%8$s)"""
         .formatted(

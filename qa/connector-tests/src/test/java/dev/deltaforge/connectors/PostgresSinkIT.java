@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PostgresSinkIT extends SinkContract<PostgresServer> {
@@ -450,6 +452,7 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
       strings = {
         "CREATE VIEW my_%1$s AS SELECT text FROM %1$s",
         "CREATE TABLE my_%1$s (id text REFERENCES %1$s)",
+        "CREATE TABLE my_%1$s (text text); ALTER TABLE %1$s INHERIT my_%1$s",
         "GRANT SELECT (text) ON %s TO PUBLIC",
         "ALTER TABLE %s ADD UNIQUE (text)",
         "COMMENT ON COLUMN %s.text IS 'mine'"
@@ -465,6 +468,111 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
 
     assertThat(texts(server.rows(name + "books")))
         .contains("{\"id\":\"a\",\"text\":\"red\",\"size\":3}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE TABLE my_%1$s AS SELECT t AS was FROM %1$s t | (was).text
+          CREATE MATERIALIZED VIEW my_%1$s AS SELECT array_agg(t) AS was FROM %1$s t | was[1].text
+          CREATE TYPE in_%1$s AS (b %1$s); CREATE TABLE my_%1$s AS SELECT ROW(t)::in_%1$s AS was FROM %1$s t | (was).b.text
+          CREATE TABLE my_%1$s () INHERITS (%1$s); INSERT INTO my_%1$s TABLE %1$s | text
+          """)
+  void aUsersTableThatSharesTheColumnsKeepsItsValues(String mine, String text) throws Exception {
+    record Bare(String id) {}
+    add();
+    library.publish("a", "1");
+    sync(false);
+    server.sql(mine.formatted(name + "books"));
+    String kept = "SELECT %s FROM my_%sbooks".formatted(text, name);
+
+    deploySized("id");
+    sync(false);
+    assertThat(server.sql(kept)).containsExactly("1");
+
+    deployNumbered("id");
+    assertThatThrownBy(() -> sync(false)).hasMessageContaining("my_" + name);
+    library.deploy(
+        "bare",
+        (pipeline, books) ->
+            pipeline.output("books", books.map(Bare.class, it -> new Bare(it.id())), "id"));
+    library.publish("b", "2");
+    assertThatThrownBy(() -> sync(false)).hasMessageContaining("my_" + name);
+    assertThat(server.sql(kept)).containsExactly("1");
+  }
+
+  @Test
+  void aFunctionOfTheRowTypeStopsNoChangeOfFields() throws Exception {
+    deploySized("id");
+    add();
+    sync(false);
+    server.sql(
+        "CREATE FUNCTION my_%1$s(%1$s) RETURNS SETOF %1$s LANGUAGE sql AS 'TABLE %1$s'"
+            .formatted(name + "books"));
+
+    deployNumbered("id");
+
+    syncAndCompare();
+  }
+
+  @Test
+  void rowsOfATableThatInheritsAreNotTheSinks() throws Exception {
+    add();
+    library.publish("a", "red", "b", "grey");
+    sync(false);
+    server.sql(
+        "CREATE TABLE my_%1$s () INHERITS (%1$s); INSERT INTO my_%1$s TABLE %1$s"
+            .formatted(name + "books"));
+
+    library.publish("a", "blue", "b", null);
+    sync(false);
+    sync(true);
+    deploySized("id", "size");
+    sync(false);
+
+    String rows = "SELECT id || text FROM ONLY %sbooks ORDER BY id";
+    assertThat(server.sql(rows.formatted("my_" + name))).containsExactly("ared", "bgrey");
+    assertThat(server.sql(rows.formatted(name))).hasSize(2).startsWith("ablue");
+  }
+
+  @Test
+  void aTriggerThatDivertsRowsToAnInheritingTableStopsTheSink() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    server.sql(
+        """
+        CREATE TABLE my_%1$s () INHERITS (%1$s);
+        CREATE FUNCTION divert() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO my_%1$s SELECT NEW.*; RETURN NULL; END';
+        CREATE TRIGGER mine BEFORE INSERT ON %1$s FOR EACH ROW EXECUTE FUNCTION divert()"""
+            .formatted(name + "books"));
+    library.publish("b", "grey");
+
+    assertThatThrownBy(() -> sync(false)).hasMessageContaining("inherit");
+
+    server.sql("DROP FUNCTION divert CASCADE");
+    syncAndCompare();
+  }
+
+  @Test
+  void aColumnKeepsItsSecurityLabelWhenAFieldComesBeforeIt() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    // SECURITY LABEL would need a provider's library.
+    server.sql(
+        "INSERT INTO pg_seclabel VALUES ('%sbooks'::regclass, 'pg_class'::regclass, 2, 'anon', 'masked')"
+            .formatted(name));
+
+    deploySized("id");
+    sync(false);
+
+    assertThat(
+            server.sql(
+                "DELETE FROM pg_seclabel USING pg_attribute WHERE (attrelid, attnum) = (objoid, objsubid) RETURNING attname"))
+        .containsExactly("text");
   }
 
   @Test
@@ -494,6 +602,27 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
             pipeline.output(
                 "books", books.map(Renamed.class, it -> new Renamed(it.id())), "title"));
     library.publish("c", "hen");
+
+    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("note", "key");
+
+    server.sql("ALTER TABLE %sbooks DROP note".formatted(name));
+    syncAndCompare();
+  }
+
+  @Test
+  void aKeyThatPostgresSpellsOtherwiseLosesNoUsersValues() throws Exception {
+    record Dated(Instant id) {}
+    library.deploy(
+        "dated",
+        (pipeline, books) ->
+            pipeline.output(
+                "books", books.map(Dated.class, it -> new Dated(Instant.parse(it.id()))), "id"));
+    add();
+    library.publish("2020-01-01T00:00:00Z", "red", "2021-01-01T00:00:00Z", "grey");
+    sync(false);
+    addNote("books");
+    library.deploy("spelled", (pipeline, books) -> pipeline.output("books", books, "id"));
+    library.publish("2020-01-01T00:00:00Z", "hen");
 
     assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("note", "key");
 
