@@ -83,8 +83,8 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
   }
 
   /**
-   * Leaves the wanted columns and a user's, and returns those that lack the job's values. PostgreSQL
-   * refuses to drop or retype one that a view or a policy uses.
+   * Leaves the wanted columns and a user's, and returns those that lack the job's values.
+   * PostgreSQL refuses to drop or retype one that a view or a policy uses.
    */
   List<Column> alter(Rewrite rewrite) {
     List<Found> found = found();
@@ -93,8 +93,10 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
         .forEach(it -> refuseIfFilled(it.name()));
     List<Column> retyped = retyped(found);
     List<String> dependents = new DependentTables(database, live).all();
-    refuseToErase(Stream.concat(dropped(found), retyped.stream().map(Column::name)).toList(), dependents);
-    List<Column> moved = dependents.isEmpty() && canMove(misplaced(found)) ? misplaced(found) : List.of();
+    refuseToErase(
+        Stream.concat(dropped(found), retyped.stream().map(Column::name)).toList(), dependents);
+    List<Column> moved =
+        dependents.isEmpty() && canMove(misplaced(found)) ? misplaced(found) : List.of();
     List<Column> empty = new ArrayList<>(columns);
     List<Found> respelled = found.stream().filter(Found::convertsUnlikeAJob).toList();
     empty.removeIf(it -> isIn(found, it) && !(retyped.contains(it) && isIn(respelled, it)));

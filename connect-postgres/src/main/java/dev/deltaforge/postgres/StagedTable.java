@@ -195,7 +195,9 @@ final class StagedTable {
     List<Column> required = columns.stream().filter(it -> !it.isOptional()).toList();
     if (!required.isEmpty()) {
       database.run(
-          "ALTER TABLE ONLY " + table + list(required, it -> " ALTER " + it.name() + " SET NOT NULL"));
+          "ALTER TABLE ONLY "
+              + table
+              + list(required, it -> " ALTER " + it.name() + " SET NOT NULL"));
     }
   }
 
