@@ -62,4 +62,4 @@ A table that starts over counts as a new source, since it brings only its presen
 - In a replay or reload, a file that was overwritten with new data, and of which no copy is left, looks like a correction until the operator has decided on its change.
 - A replay of a compacted topic cannot tell which tombstones Kafka has dropped.
 - A restored broker goes unnoticed if no look saw the loss, the epoch is the same, and the last taken message's offset now has no readable message.
-- Skips, and moves to another input, left no trace in format 6.
+- Moves to another input left no trace in format 6. Its skips are [found in the receipts](upgraded-sources.md).

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.io.Storage;
-import dev.deltaforge.store.metadata.SourceMarks;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.SourcePosition;
@@ -15,10 +14,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** A folder's files count once each, and keep their places. */
@@ -211,30 +207,11 @@ class FolderOrderTest extends SourceCase {
     assertThat(synced(store, "--reload")).isEqualTo("a=1001");
   }
 
-  /** That format had a bare stamp for each path, and the first path for each content. */
   private void rewriteInFormat6() {
     try (Store opened = Store.open(Storage.at(store.toString()));
         Upload upload = opened.upload()) {
       SourcePosition at = opened.sources().of("in").orElseThrow();
-      Map<Long, Map<String, String>> steps = new TreeMap<>();
-      try (var marks = new SourceMarks(opened.storage(), at.marks())) {
-        marks.forEachKey(
-            "",
-            key -> {
-              if (!key.startsWith("/") || key.startsWith("/content ")) {
-                SourceMarks.Mark mark = marks.history(key).get(0);
-                steps
-                    .computeIfAbsent(mark.step(), it -> new HashMap<>())
-                    .put(key, mark.value().replaceFirst(" (TAKEN|COPY) .*", ""));
-              }
-            });
-      }
-      var segments = at.marks().subList(0, 0);
-      for (var step : steps.entrySet()) {
-        try (var marks = new SourceMarks(opened.storage(), segments)) {
-          segments = marks.plus("in", step.getKey(), step.getValue());
-        }
-      }
+      var segments = marksInFormat6(opened, at);
       var point = new SourcePoint(at.point().step(), at.point().position(), false, null, null);
       upload.accept(
           new SourceMove(

@@ -3,13 +3,20 @@ package dev.deltaforge.cli;
 import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
 
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.metadata.SourceMarks;
+import dev.deltaforge.store.model.SourcePosition;
+import dev.deltaforge.zset.Segment;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -130,5 +137,29 @@ abstract class SourceCase {
     return Folders.files(target.resolve("ids")).stream()
         .filter(it -> it.getFileName().toString().startsWith("marks."))
         .toList();
+  }
+
+  /** That format had a bare stamp for each path, and the first path for each content. */
+  static List<Segment> marksInFormat6(Store opened, SourcePosition at) {
+    Map<Long, Map<String, String>> steps = new TreeMap<>();
+    try (var marks = new SourceMarks(opened.storage(), at.marks())) {
+      marks.forEachKey(
+          "",
+          key -> {
+            if (!key.startsWith("/") || key.startsWith("/content ")) {
+              SourceMarks.Mark mark = marks.history(key).get(0);
+              steps
+                  .computeIfAbsent(mark.step(), it -> new HashMap<>())
+                  .put(key, mark.value().replaceFirst(" (TAKEN|COPY) .*", ""));
+            }
+          });
+    }
+    var segments = at.marks().subList(0, 0);
+    for (var step : steps.entrySet()) {
+      try (var marks = new SourceMarks(opened.storage(), segments)) {
+        segments = marks.plus("in", step.getKey(), step.getValue());
+      }
+    }
+    return segments;
   }
 }

@@ -64,11 +64,16 @@ record FileMark(String stamp, Fate fate, Place place, String checksum) {
   static FileMark parse(String text, long step, ToLongFunction<String> timeOf) {
     String[] words = text.split(" ", -1);
     String stamp = words[0] + " " + words[1];
-    if (words.length == 2) {
+    if (isBare(text)) {
       return new FileMark(
           stamp, Fate.UNKNOWN, new Place(step, timeOf.applyAsLong(stamp)), NO_CHECKSUM);
     }
     return new FileMark(stamp, Fate.valueOf(words[2]), Place.parse(words[3]), words[4]);
+  }
+
+  /** Returns whether a mark's text is only a stamp, as in format 6. */
+  static boolean isBare(String text) {
+    return text.contains(" ") && text.indexOf(' ') == text.lastIndexOf(' ');
   }
 
   boolean gaveRecords() {

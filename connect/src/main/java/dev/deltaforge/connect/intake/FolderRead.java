@@ -39,15 +39,16 @@ final class FolderRead {
     waiting = new WaitingFiles(folder);
   }
 
-  void run() throws IOException {
+  void run(FolderUpgrade upgrade) throws IOException {
     folder.checkIsThere();
     String identity = folder.identity();
     if (intake.rewind().isPresent()) {
-      new FolderRewind(intake, folder, marks, repeats, identity).prepare(turns);
+      new FolderRewind(intake, folder, marks, repeats, identity).prepare(turns, upgrade);
       if (intake.reloads() && marks.owed() > 0) {
         checkReload();
       }
     }
+    upgrade.makeIgnoredFilesLate(marks);
     Optional<String> saved =
         intake.mark(FolderMarks.FOLDER).filter(it -> intake.rewind().isEmpty());
     if (saved.isEmpty()) {

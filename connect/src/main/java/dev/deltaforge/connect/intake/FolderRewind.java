@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Prepares a folder's replay or reload. Each content that was taken comes back at its place, from
@@ -47,6 +48,9 @@ final class FolderRewind {
   /** The earliest place of a file that comes back. */
   private Place first = new Place(Place.NEXT, 0);
 
+  /** For a reload, the skipped files whose marks do not say so. */
+  private Set<String> skippedInFormat6 = Set.of();
+
   /** Is null until one is needed. */
   private Copies copies;
 
@@ -63,10 +67,11 @@ final class FolderRewind {
   }
 
   /** Throws if files are missing, unless the operator has accepted that. */
-  void prepare(Turns turns) {
+  void prepare(Turns turns, FolderUpgrade upgrade) {
     marks.keepReservations();
     if (intake.reloads()) {
       marks.noteReload();
+      skippedInFormat6 = upgrade.skippedPaths(marks);
     }
     List<Marked> undone = new ArrayList<>();
     marks.forEachLeft(
@@ -132,6 +137,14 @@ final class FolderRewind {
       }
     } else if (staysSkipped(mark)) {
       settle(left, Fate.SKIPPED);
+    } else if (skippedInFormat6.contains(left.key())) {
+      checkWasNotChanged(left);
+      settle(left, Fate.SKIPPED);
+    } else if (mark.fate() == Fate.UNKNOWN && file.filter(this::repeatsASkipped).isPresent()) {
+      if (repeats == Repeats.STOP) {
+        miss(left.path() + " as new data (it has the content of a skipped file)");
+      }
+      settle(left, Fate.COPY);
     } else if (!isInTheInput(mark)) {
       bringBack(left, file);
     } else if (file.isPresent()
@@ -142,7 +155,17 @@ final class FolderRewind {
     }
   }
 
-  private void bringBack(Marked taken, Optional<Found> file) {
+  /** Format 6 marked a copy, such as an archived file, just like a file that it took. */
+  private boolean repeatsASkipped(Found file) {
+    if (skippedInFormat6.isEmpty() || repeats == Repeats.TAKE) {
+      return false;
+    }
+    List<Content> firsts = contents.everWithBytes(folder.checksumOf(file));
+    return !firsts.isEmpty()
+        && firsts.stream().map(Content::path).allMatch(skippedInFormat6::contains);
+  }
+
+  private void checkWasNotChanged(Marked taken) {
     String path = taken.path();
     FileMark mark = taken.mark();
     if (mark.fate() == Fate.UNKNOWN
@@ -150,6 +173,12 @@ final class FolderRewind {
             .anyMatch(it -> it.fate() == Fate.UNKNOWN && !it.place().equals(mark.place()))) {
       miss(path + " as it was before a change that may have been skipped");
     }
+  }
+
+  private void bringBack(Marked taken, Optional<Found> file) {
+    String path = taken.path();
+    FileMark mark = taken.mark();
+    checkWasNotChanged(taken);
     boolean isIntact = isIntact(file, mark);
     Optional<String> copy = isIntact ? Optional.empty() : copies().claimFor(taken);
     if (isIntact || (file.isPresent() && !isAnotherFolder)) {
@@ -171,7 +200,8 @@ final class FolderRewind {
       return;
     }
     // Format 6 did not tell a copy from a taken file, so such a copy has been counted as one.
-    if (marks.left(copy.get()).filter(it -> it.fate() == Fate.UNKNOWN).isEmpty()) {
+    if (skippedInFormat6.contains(copy.get())
+        || marks.left(copy.get()).filter(it -> it.fate() == Fate.UNKNOWN).isEmpty()) {
       retake(mark);
     }
     standIns.put(copy.get(), mark.place());

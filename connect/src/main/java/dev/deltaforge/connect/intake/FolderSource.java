@@ -78,7 +78,8 @@ record FolderSource(Store store, String name, WatchedFolder folder, Repeats repe
 
   @Override
   public void read(Intake intake) throws IOException {
-    new FolderRead(intake, folder, repeats, new Turns(store, name, intake.input())).run();
+    var upgrade = new FolderUpgrade(store, name, intake, folder);
+    new FolderRead(intake, folder, repeats, new Turns(store, name, intake.input())).run(upgrade);
   }
 
   @Override

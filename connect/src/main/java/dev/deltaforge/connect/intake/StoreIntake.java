@@ -82,7 +82,7 @@ final class StoreIntake implements Intake, AutoCloseable {
   private boolean rewinds;
   private SourceMarks marks;
 
-  /** Why the replay cannot keep the order of its records. The operator hears it with all else. */
+  /** Why the rewind may undo newer records or a skip. The operator hears it with all else. */
   private Optional<String> disorder = Optional.empty();
 
   StoreIntake(
@@ -518,6 +518,13 @@ final class StoreIntake implements Intake, AutoCloseable {
     // A folder's marks tell it which files come back.
     if (at != null && isOwn(at.point()) && (isDamaged || !isFolder())) {
       findDisorder();
+      if (!subject.prefix().equals(TableSource.PREFIX)
+          && new BatchFates(store, spec.name()).mayHaveUnmarkedSkip()) {
+        disorder =
+            Optional.of(
+                disorder.map(it -> it + ". ").orElse("")
+                    + "If records were skipped after a rollback under an earlier release, it cannot leave them out again");
+      }
     }
   }
 

@@ -34,22 +34,27 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Follows a table of another store. Each batch is the table's change by key from the position's
  * version to the newest, so the input always equals the table of one upstream version.
  *
  * @param own the store that gets the records
+ * @param name the source's name in that store
  * @param consumer the name under which the upstream store keeps the changes
  */
-record TableSource(Store own, Service upstream, String table, String consumer) implements Source {
+record TableSource(Store own, String name, Service upstream, String table, String consumer)
+    implements Source {
   static final String PREFIX = "deltaforge:";
 
+  private static final Logger LOG = LoggerFactory.getLogger(TableSource.class);
   private static final String TABLE = "table";
   private static final String VERSION = "version";
   private static final String VERSION_ID = "version_id";
 
-  /** The schema version of the input, whose fields all rows have. Without it, the first. */
+  /** The schema version of the input, whose fields all rows have. Format 6 did not save it. */
   private static final String SCHEMA = "schema";
 
   /**
@@ -77,6 +82,7 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
       List<URI> servers = serversOf(url.group(1));
       return new TableSource(
           own,
+          config.spec().name(),
           servers.isEmpty()
               ? stores.apply(url.group(1))
               : new Client(servers, config.password(), RETRY),
@@ -115,10 +121,7 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
           "it has followed the table '%s'".formatted(intake.position().get(TABLE)));
     }
     InputSchema schema = Schemas.in(own).of(intake.input());
-    boolean lacksFields =
-        from != 0
-            && hasGainedFields(
-                schema, Integer.parseInt(intake.position().getOrDefault(SCHEMA, "0")));
+    boolean lacksFields = from != 0 && mustFillFields(intake, schema);
     if (lacksFields && intake.hasSkipped()) {
       throw intake.mismatch(
           "its input has a new field, and to fill that in would bring back the rows that were skipped");
@@ -146,9 +149,7 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
                     Long.toString(head.version()),
                     VERSION_ID,
                     head.versionId()));
-        if (schema.number() > 0) {
-          position.put(SCHEMA, Integer.toString(schema.number()));
-        }
+        position.put(SCHEMA, Integer.toString(schema.number()));
         SourceBatch batch =
             SourceBatch.ofLines(
                 position,
@@ -163,6 +164,11 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
                 });
         intake.accept(intake.reloads() ? batch.asSnapshot() : batch);
         upstream.saveConsumer(consumer, head.version(), head.versionId(), null);
+      } else if (from != 0 && !intake.position().containsKey(SCHEMA)) {
+        // So that a field which is added from now on is known to be new.
+        Map<String, String> position = new HashMap<>(intake.position());
+        position.put(SCHEMA, Integer.toString(schema.number()));
+        intake.accept(SourceBatch.ofFiles(position, List.of(), checksums -> Map.of()));
       }
     } catch (DeltaForgeException e) {
       throw e.code() == ErrorCode.EXPIRED && from != 0
@@ -176,6 +182,24 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
   @Override
   public void close() {
     upstream.close();
+  }
+
+  /** From a position of format 6, all rows are read again only if that can undo nothing. */
+  private boolean mustFillFields(Intake intake, InputSchema schema) {
+    String since = intake.position().get(SCHEMA);
+    if (since != null) {
+      return hasGainedFields(schema, Integer.parseInt(since));
+    } else if (!hasGainedFields(schema, 0)) {
+      return false;
+    }
+    boolean isMirror =
+        !intake.hasSkipped() && intake.isOnlyWriter() && !new BatchFates(own, name).isAnyUndone();
+    if (!isMirror) {
+      LOG.warn(
+          "Rows that the source '{}' took before its input gained a field lack that field. `source sync --reload` fills it in, but replaces the whole input by the table.",
+          name);
+    }
+    return isMirror;
   }
 
   /** A batch may have been parsed in any version after the one that its read began in. */

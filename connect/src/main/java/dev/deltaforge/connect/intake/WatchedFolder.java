@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The data files under a folder or a bucket's prefix. Links are followed, as {@code submit} does.
@@ -72,6 +73,11 @@ record WatchedFolder(Storage storage, boolean isRenamed) {
     Readiness(String reason) {
       this.reason = reason;
     }
+  }
+
+  /** Returns whether any name in a path ends like that of an unfinished file. */
+  static boolean hasUnfinishedName(String path) {
+    return Stream.of(path.split("/")).anyMatch(UNFINISHED.asPredicate());
   }
 
   void checkIsThere() {

@@ -9,6 +9,7 @@ import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.store.Upload;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.SourcePosition;
@@ -211,6 +212,25 @@ class KafkaSourceIT {
     put(1, "c", "1");
     library.store.rollBack("undo", 1, true);
     assertThat(synced(Resume.SKIP)).isEqualTo("a=1 c=1");
+  }
+
+  @Test
+  void aReloadAsksBeforeItUndoesASkipOfFormat6() throws Exception {
+    put(0, "a", "1");
+    synced(Resume.NONE);
+    put(0, "a", "wrong");
+    synced(Resume.NONE);
+    library.store.rollBack("undo", 1, true);
+    var at = library.store.sources().of("in").orElseThrow();
+    try (var upload = library.store.upload()) {
+      String id = SourceMove.idPrefixOf("in") + Folders.uniqueName(at.point().step() + 1);
+      upload.accept(new SourceMove("in", at, at.pausedAt(null)).alone(id));
+    }
+
+    assertThatThrownBy(() -> synced(Resume.RELOAD))
+        .hasMessageContainingAll("skipped", "--reload-remaining");
+    assertThat(published()).isEqualTo("a=1");
+    assertThat(synced(Resume.RELOAD_REMAINING)).isEqualTo("a=wrong");
   }
 
   @Test

@@ -588,6 +588,22 @@ public class LocalService implements Service {
     Store upstream = Store.open(Storage.at(location));
     return new LocalService(
         upstream, () -> Jobs.accepting(upstream), LocalService::noRunner, PoisonPolicy.FAIL) {
+      /**
+       * A write would shut out the release that still serves that store. Until it is upgraded, the
+       * consumer stays behind, where it keeps all later changes too, and this returns null.
+       */
+      @Override
+      public ConsumerStatus saveConsumer(
+          String name, long version, String versionId, ConsumerLimit limit) {
+        if (!upstream.hasEarlierFormat()) {
+          return super.saveConsumer(name, version, versionId, limit);
+        } else if (!upstream.kept().has(version, versionId)) {
+          throw new DeltaForgeException(
+              ErrorCode.EXPIRED, "The upstream store no longer has version %d.".formatted(version));
+        }
+        return null;
+      }
+
       @Override
       public void close() {
         try (upstream) {

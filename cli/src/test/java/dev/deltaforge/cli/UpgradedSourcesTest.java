@@ -1,0 +1,195 @@
+package dev.deltaforge.cli;
+
+import static dev.deltaforge.cli.Cli.json;
+import static dev.deltaforge.cli.Cli.run;
+import static dev.deltaforge.store.io.Folders.uniqueName;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.Upload;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.model.SourceMove;
+import dev.deltaforge.store.model.SourcePoint;
+import dev.deltaforge.store.model.SourcePosition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A source of format 6 goes on, and takes nothing old over newer records or over a skip. */
+class UpgradedSourcesTest extends SourceCase {
+  private Path upstream;
+
+  @Test
+  void aTableLeavesSkippedRowsOut() throws IOException {
+    followATable();
+    publishUpstream("a=666 bad=666");
+    synced(store);
+    rollBack();
+    moveInFormat6();
+    widen(store);
+
+    publishUpstream("c=3");
+    assertThat(synced(store)).isEqualTo("a=1 c=3");
+  }
+
+  @Test
+  void aTableLeavesANewerRecordAlone() throws IOException {
+    followATable();
+    json("submit", store, Files.write(folder.resolve("newer.jsonl"), lines("a=2")));
+    widen(store);
+    moveInFormat6();
+
+    assertThat(synced(store)).isEqualTo("a=2");
+    publishUpstream("c=3");
+    assertThat(synced(store)).isEqualTo("a=2 c=3");
+  }
+
+  @Test
+  void aTableThatIsTheWholeInputFillsInAField() throws IOException {
+    followATable();
+    widen(store);
+    moveInFormat6();
+
+    synced(store);
+    assertThat(run("get", store, "large").out()).contains("red");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--skip-changed, a=2 b=3", "--replay-changed, a=1 b=3"})
+  void anIgnoredFileThatMissedItsTurnNeedsAChoice(String choice, String rows) throws IOException {
+    seconds = 100;
+    take("event=mail.click/2.jsonl", "a=2");
+    moveInFormat6();
+    write("event=mail.open/1.jsonl", "a=1 b=1", 1);
+    arrive("event=mail.click/3.jsonl", "b=3");
+
+    for (int again = 0; again < 2; again++) {
+      sync(store).failed(2, "1.jsonl", "newer files");
+      assertThat(published(store)).isEqualTo("a=2");
+    }
+    assertThat(synced(store, choice)).isEqualTo(rows);
+    take("event=mail.open/4.jsonl", "c=4");
+    assertThat(published(store)).isEqualTo(rows + " c=4");
+  }
+
+  @Test
+  void anIgnoredFileThatIsNewerThanAllRecordsIsTaken() throws IOException {
+    take("event=mail.click/1.jsonl", "a=1");
+    moveInFormat6();
+    write("event=mail.open/2.jsonl", "a=2", 1000);
+    assertThat(synced(store)).isEqualTo("a=2");
+  }
+
+  @Test
+  void aReloadLeavesASkippedFileOut() throws IOException {
+    take("good.jsonl", "a=1");
+    take("wrong.jsonl", "a=666");
+    rollBack();
+    moveInFormat6();
+
+    assertThat(synced(store, "--reload")).isEqualTo("a=1");
+    assertThat(synced(store, "--reload")).isEqualTo("a=1");
+  }
+
+  @Test
+  void aReloadTellsTheArchivedCopiesOfSkippedAndTakenFilesApart() throws IOException {
+    setRepeats("skip");
+    take("first.jsonl", "a=0");
+    take("good.jsonl", "a=1");
+    Files.move(drop.resolve("good.jsonl"), drop.resolve("old-good.jsonl"));
+    take("wrong.jsonl", "a=666");
+    json("rollback", store, "--to", 2, "--confirm");
+    moveInFormat6();
+    Files.move(drop.resolve("wrong.jsonl"), drop.resolve("old-wrong.jsonl"));
+    take("last.jsonl", "b=1");
+    moveInFormat6();
+
+    assertThat(synced(store, "--reload")).isEqualTo("a=1 b=1");
+    assertThat(synced(store, "--reload")).isEqualTo("a=1 b=1");
+  }
+
+  @Test
+  void aReloadTakesAFileWhoseSkipWasRolledBack() throws IOException {
+    take("1.jsonl", "a=1");
+    take("2.jsonl", "a=2");
+    rollBack();
+    moveInFormat6();
+    json("rollback", store, "--to", 2, "--confirm");
+    moveInFormat6();
+
+    assertThat(synced(store, "--reload")).isEqualTo("a=2");
+  }
+
+  @Test
+  void followingAStoreLeavesItsFormatAlone() throws IOException {
+    Path old = ReleasedStore.unpack(6, "notes", folder.resolve("released")).path();
+    Path next = folder.resolve("next");
+    Path jar = folder.resolve("tally.jar");
+    Jars.editedTally(jar, "String id", "long id");
+    json("init", next, "--pipeline", "com.example.Tally", "--jar", jar, "--partitions", 2);
+    json("source", "add", next, "in", "--from", "deltaforge:" + old + "#labelled");
+
+    for (int again = 0; again < 2; again++) {
+      assertThat(sync(next).succeeded().json().at("/source/batches").asInt()).isEqualTo(1);
+    }
+    try (Store opened = Store.open(Storage.at(old.toString()))) {
+      assertThat(opened.hasEarlierFormat()).isTrue();
+    }
+  }
+
+  private void followATable() throws IOException {
+    upstream = init("upstream");
+    widen(upstream);
+    String red = "{\"id\": \"a\", \"size\": 1, \"colour\": \"red\"}\n";
+    json("submit", upstream, Files.writeString(folder.resolve("red.jsonl"), red));
+    json("run", upstream);
+    json("source", "remove", store, "in");
+    json("source", "add", store, "in", "--from", "deltaforge:" + upstream + "#large");
+    synced(store);
+  }
+
+  private void widen(Path target) throws IOException {
+    Path wide = folder.resolve(++seconds + ".jar");
+    Jars.sizes(wide, Shop.COLOURED);
+    json("deploy", target, "--jar", wide);
+    json("run", target);
+  }
+
+  private void publishUpstream(String items) throws IOException {
+    json("submit", upstream, Files.write(folder.resolve(++seconds + ".jsonl"), lines(items)));
+    json("run", upstream);
+  }
+
+  private void rollBack() {
+    json("rollback", store, "--to", 1, "--confirm");
+  }
+
+  /** Skips as format 6 did, just after the last file, and leaves only what that format saved. */
+  private void moveInFormat6() {
+    try (Store opened = Store.open(Storage.at(store.toString()));
+        Upload upload = opened.upload()) {
+      SourcePosition at = opened.sources().of("in").orElseThrow();
+      Map<String, String> position = new TreeMap<>(at.point().position());
+      position.remove("schema");
+      var point = new SourcePoint(at.point().step() + 1, position, false, null, null);
+      String id = SourceMove.idPrefixOf("in") + uniqueName(point.step());
+      var to =
+          new SourcePosition(
+              id,
+              Instant.ofEpochSecond(seconds + 1),
+              at.prefix(),
+              at.input(),
+              point,
+              marksInFormat6(opened, at),
+              null,
+              null);
+      upload.accept(new SourceMove("in", at, to).alone(id));
+    }
+  }
+}
