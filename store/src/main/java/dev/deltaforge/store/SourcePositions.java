@@ -26,7 +26,7 @@ public final class SourcePositions {
 
   /** Returns a source's confirmed position, or none before its first batch. */
   public Optional<SourcePosition> of(String source) {
-    return Optional.ofNullable(batches.head().positions().get(source));
+    return Optional.ofNullable(all().get(source));
   }
 
   /** As {@link #of}, but cheap enough to poll, and so during a failover it may lag. */
@@ -46,7 +46,7 @@ public final class SourcePositions {
 
   /** Returns the other sources that have put records in an input, even if they were removed. */
   public List<String> sharing(String source, String input) {
-    return SourceMove.sharing(source, input, batches.head().positions());
+    return SourceMove.sharing(source, input, all());
   }
 
   /**
@@ -56,9 +56,7 @@ public final class SourcePositions {
   public void beginReplayOf(Store original) {
     original
         .sources()
-        .batches
-        .head()
-        .positions()
+        .all()
         .forEach(
             (name, theirs) -> {
               if (!of(name).equals(Optional.of(theirs))) {
@@ -76,9 +74,7 @@ public final class SourcePositions {
     Map<String, SourcePoint> own = SourcePoint.savedIn(store.head());
     original
         .sources()
-        .batches
-        .head()
-        .positions()
+        .all()
         .forEach(
             (name, theirs) -> {
               String id = SourceMove.idPrefixOfPoints(version.inputVersion()) + name;
@@ -121,6 +117,10 @@ public final class SourcePositions {
         return;
       }
     }
+  }
+
+  private Map<String, SourcePosition> all() {
+    return batches.head().positions();
   }
 
   private static boolean replaces(Store original, String id, String input) {

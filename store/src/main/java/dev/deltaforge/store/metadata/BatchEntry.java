@@ -93,84 +93,31 @@ public record BatchEntry(
   }
 
   BatchEntry next(long newFence, long newOfferFence) {
+    return next(newFence, newOfferFence, basisFence, sourceFences, seal);
+  }
+
+  private BatchEntry next(
+      long uploads, long offers, long bases, Map<String, Long> sources, Seal newSeal) {
     return new BatchEntry(
-        accepted,
-        List.of(),
-        newFence,
-        newOfferFence,
-        snapshots,
-        Set.of(),
-        List.of(),
-        basisFence,
-        0,
-        Map.of(),
-        0,
-        positions,
-        sourceFences,
-        seal,
-        acceptors);
+        accepted, List.of(), uploads, offers, snapshots, Set.of(), List.of(), bases, 0, Map.of(), 0,
+        positions, sources, newSeal, acceptors);
   }
 
   /** As {@link #next}, but it sets the seal. */
-  BatchEntry sealed(Seal next) {
-    return new BatchEntry(
-        accepted,
-        List.of(),
-        uploadFence,
-        offerFence,
-        snapshots,
-        Set.of(),
-        List.of(),
-        basisFence,
-        0,
-        Map.of(),
-        0,
-        positions,
-        sourceFences,
-        next,
-        acceptors);
+  BatchEntry sealed(Seal newSeal) {
+    return next(uploadFence, offerFence, basisFence, sourceFences, newSeal);
   }
 
   /** As {@link #next}, but it moves the basis fence. */
   BatchEntry fencingBases(long fence) {
-    return new BatchEntry(
-        accepted,
-        List.of(),
-        uploadFence,
-        offerFence,
-        snapshots,
-        Set.of(),
-        List.of(),
-        fence,
-        0,
-        Map.of(),
-        0,
-        positions,
-        sourceFences,
-        seal,
-        acceptors);
+    return next(uploadFence, offerFence, fence, sourceFences, seal);
   }
 
   /** As {@link #next}, but it raises a source's fence. */
   BatchEntry fencingSource(String source) {
     Map<String, Long> fences = new TreeMap<>(sourceFences);
     fences.put(source, fenceOf(source) + 1);
-    return new BatchEntry(
-        accepted,
-        List.of(),
-        uploadFence,
-        offerFence,
-        snapshots,
-        Set.of(),
-        List.of(),
-        basisFence,
-        0,
-        Map.of(),
-        0,
-        positions,
-        fences,
-        seal,
-        acceptors);
+    return next(uploadFence, offerFence, basisFence, fences, seal);
   }
 
   /** Returns the fence that a source's next batch must name. */

@@ -9,7 +9,6 @@ import dev.deltaforge.store.log.CoalescedCall;
 import dev.deltaforge.store.log.CommitLog;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
-import dev.deltaforge.store.metadata.BatchLog.BatchTail;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import java.time.Duration;

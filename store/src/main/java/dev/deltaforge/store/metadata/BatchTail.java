@@ -1,0 +1,206 @@
+package dev.deltaforge.store.metadata;
+
+import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.log.CommitLog;
+import dev.deltaforge.store.log.Register;
+import dev.deltaforge.store.log.SavedJson;
+import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.zset.BlockCache;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/**
+ * This process's copy of the batch log: the entries that are not archived yet, in memory, and a
+ * cursor over the ids of all before them. Thread-safe.
+ *
+ * <p>Invariant: the entries run without a gap from the slot where the archived ids end, so between
+ * them they know every id up to the last entry.
+ */
+final class BatchTail implements AutoCloseable {
+  private final Storage storage;
+  private final CommitLog log;
+  private final Register<RetentionState> retentionState;
+  private final NavigableMap<Long, BatchEntry> entries = new TreeMap<>();
+  private final Map<String, Receipt> receipts = new HashMap<>();
+  private final Map<String, List<Refusal>> refusals = new HashMap<>();
+  private final BlockCache cache = new BlockCache(Runtime.getRuntime().maxMemory() / 32);
+
+  /** By the last batch of each entry that has further parts, their running count before it. */
+  private final NavigableMap<Long, Long> furtherPartsBefore = new TreeMap<>();
+
+  private long furtherParts;
+  private ArchivedIds archived = ArchivedIds.NONE;
+  private volatile ArchiveReader archive;
+
+  BatchTail(Storage storage, CommitLog log, Register<RetentionState> retentionState) {
+    this.storage = storage;
+    this.log = log;
+    this.retentionState = retentionState;
+    archive = new ArchiveReader(archived, storage, cache);
+  }
+
+  /** Reads on to a confirmed slot, or beyond, and returns the last entry by its slot. */
+  synchronized Map.Entry<Long, BatchEntry> advanceTo(long head) {
+    while (entries.isEmpty() || entries.lastKey() < head) {
+      if (entries.isEmpty() || nextSlot() == log.firstSpared(nextSlot())) {
+        followArchive();
+      }
+      for (Optional<BatchEntry> entry : readRestOfEpoch(nextSlot(), head)) {
+        if (entry.isPresent()) {
+          add(nextSlot(), entry.get());
+        } else if (followArchive()) {
+          break;
+        } else {
+          throw new DamagedFileException(
+              Folders.LOGS, "entry " + nextSlot() + " of the batch log is gone");
+        }
+      }
+    }
+    return entries.lastEntry();
+  }
+
+  /** A process that starts has dozens to read, so it reads them side by side. */
+  private List<Optional<BatchEntry>> readRestOfEpoch(long first, long head) {
+    List<Long> slots =
+        LongStream.rangeClosed(first, Math.max(first, head))
+            .takeWhile(slot -> log.firstSpared(slot) <= first)
+            .boxed()
+            .toList();
+    return storage.each(
+        slots, slot -> log.read(slot, file -> SavedJson.read(file.summary(), BatchEntry.class)));
+  }
+
+  /** Returns the slot before which this process knows the entries to be archived. */
+  synchronized long archivedBefore() {
+    return archived.slot();
+  }
+
+  synchronized long furtherPartsAfter(long inputVersion) {
+    Map.Entry<Long, Long> first = furtherPartsBefore.higherEntry(inputVersion);
+    return first == null ? 0 : furtherParts - first.getValue();
+  }
+
+  /** Takes in an entry that this process has just committed. */
+  synchronized void appended(long slot, BatchEntry entry) {
+    if (slot == nextSlot() && slot != log.firstSpared(slot)) {
+      add(slot, entry);
+    }
+  }
+
+  /** Returns the entries that are not archived, up to a confirmed slot or beyond. */
+  synchronized NavigableMap<Long, BatchEntry> upTo(long head) {
+    advanceTo(head);
+    return new TreeMap<>(entries);
+  }
+
+  synchronized Optional<List<Receipt>> receiptsAfter(long inputVersion, long head) {
+    advanceTo(head);
+    List<Receipt> later = new ArrayList<>();
+    for (BatchEntry entry : entries.descendingMap().values()) {
+      entry.receipts().stream().filter(it -> it.number() > inputVersion).forEach(later::add);
+      if (entry.acceptedBefore() <= inputVersion) {
+        return Optional.of(later);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Reads the archive for these ids without the lock, so that nobody waits for their lookups. */
+  void prefetch(List<String> ids) {
+    ArchiveReader reader = archive;
+    List<String> unknown = ids.stream().filter(id -> reader.known(id).isEmpty()).toList();
+    try {
+      var unused =
+          unknown.size() > 1
+              ? storage.each(unknown, reader::find)
+              : unknown.stream().map(reader::find).toList();
+    } catch (DamagedFileException replaced) {
+      // The lookup itself follows the archive, or reports this.
+    }
+  }
+
+  /** Returns the receipt of an id, if it is in the entries read so far, or before them. */
+  synchronized Optional<Receipt> find(String id) {
+    return lookUp(() -> Optional.ofNullable(receipts.get(id)).or(() -> archive.find(id).receipt()));
+  }
+
+  /** Returns the refusals of an id in the entries read so far, and before them. */
+  synchronized List<Refusal> findRefusals(String id) {
+    List<Refusal> found = new ArrayList<>(lookUp(() -> archive.find(id).refusals()));
+    found.addAll(refusals.getOrDefault(id, List.of()));
+    return found;
+  }
+
+  @Override
+  public synchronized void close() {
+    archive.close();
+    cache.clear();
+  }
+
+  /** Repeats a lookup whose files clean-up has replaced. */
+  private <T> T lookUp(Supplier<T> lookup) {
+    while (true) {
+      try {
+        return lookup.get();
+      } catch (RuntimeException e) {
+        // A file that is open may have lost its blocks.
+        reopenArchive();
+        if (!(e instanceof DamagedFileException) || !followArchive()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void reopenArchive() {
+    archive.close();
+    archive = new ArchiveReader(archived, storage, cache);
+  }
+
+  private long nextSlot() {
+    return entries.isEmpty() ? archived.slot() : entries.lastKey() + 1;
+  }
+
+  private void add(long slot, BatchEntry entry) {
+    entries.put(slot, entry);
+    if (entry.furtherParts() > 0) {
+      furtherPartsBefore.put(entry.accepted(), furtherParts);
+      furtherParts += entry.furtherParts();
+    }
+    entry.receipts().forEach(receipt -> receipts.put(receipt.id(), receipt));
+    indexRefusals(entry);
+  }
+
+  private void indexRefusals(BatchEntry entry) {
+    for (Refusal refusal : entry.refused()) {
+      refusals.computeIfAbsent(refusal.id(), id -> new ArrayList<>()).add(refusal);
+    }
+  }
+
+  /** Forgets the entries that clean-up has archived, and returns whether it has archived more. */
+  private boolean followArchive() {
+    ArchivedIds current = retentionState.get().ids();
+    if (current.slot() <= archived.slot()) {
+      return false;
+    }
+    archived = current;
+    reopenArchive();
+    cache.beginRun(current.slot());
+    Map<Long, BatchEntry> old = entries.headMap(archived.slot());
+    old.values().forEach(entry -> entry.receipts().forEach(gone -> receipts.remove(gone.id())));
+    old.values().forEach(entry -> furtherPartsBefore.remove(entry.accepted()));
+    old.clear();
+    refusals.clear();
+    entries.values().forEach(this::indexRefusals);
+    return true;
+  }
+}
