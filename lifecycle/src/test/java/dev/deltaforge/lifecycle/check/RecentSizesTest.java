@@ -17,6 +17,31 @@ class RecentSizesTest {
   }
 
   @Test
+  void aClockThatWasBehindMakesNoSizeBeForgotten() {
+    RecentSizes sizes =
+        RecentSizes.NONE.with(100, NOON).with(92, hoursLater(-48)).with(92, hoursLater(-47));
+
+    assertThat(sizes.with(92, hoursLater(2)).largest()).isEqualTo(100);
+    assertThat(sizes.with(92, hoursLater(2)).with(92, hoursLater(25)).largest()).isEqualTo(92);
+  }
+
+  @Test
+  void norOneThatOnlyThatClockHasSeen() {
+    RecentSizes sizes = RecentSizes.NONE.with(100, NOON).with(150, hoursLater(-48));
+
+    assertThat(sizes.with(140, NOON).largest()).isEqualTo(150);
+  }
+
+  @Test
+  void theSizesOfAFastClockDoNotCountAgainWhenTheirHourComes() {
+    RecentSizes sizes = RecentSizes.NONE.with(100, hoursLater(48));
+    for (int hour = 0; hour < 60; hour++) {
+      sizes = sizes.with(90, hoursLater(hour));
+      assertThat(sizes.largest()).isEqualTo(hour <= 24 ? 100 : 90);
+    }
+  }
+
+  @Test
   void aSizeCountsForADayAndAtMostAnHourMore() {
     RecentSizes sizes = RecentSizes.NONE.with(100, NOON).with(95, NOON).with(90, hoursLater(5));
     assertThat(sizes.with(80, hoursLater(24)).largest()).isEqualTo(100);
