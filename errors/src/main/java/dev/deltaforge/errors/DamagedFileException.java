@@ -13,8 +13,17 @@ public final class DamagedFileException extends DeltaForgeException {
 
   /** Adds a sentence to what was found. */
   public DamagedFileException(DamagedFileException found, String sentence) {
-    super(ErrorCode.DAMAGED_FILE, found.getMessage() + " " + sentence, found);
-    this.path = found.path;
+    this(found.path, found.getMessage() + " " + sentence, found);
+  }
+
+  private DamagedFileException(String path, String message, Throwable cause) {
+    super(ErrorCode.DAMAGED_FILE, message, cause);
+    this.path = path;
+  }
+
+  /** Repeats a finding that was written down, given its whole message. */
+  public static DamagedFileException of(String path, String message) {
+    return new DamagedFileException(path, message, null);
   }
 
   /** Returns the file's path within the store. */

@@ -9,6 +9,7 @@ import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.state.TaskFiles;
 import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.blob.BlobFile.BlobUsage;
 import dev.deltaforge.store.blob.BlobPointer;
@@ -24,7 +25,6 @@ import dev.deltaforge.zset.SignedSegments;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -62,6 +62,15 @@ public final class InputDifference implements Serializable {
     this.from = from;
     this.to = to;
     this.blobs = blobs;
+  }
+
+  /** Takes the routed keys whose records differ. */
+  public interface Lines {
+    /** Takes the record that a key is to have, which is empty if it is to have none. */
+    void add(RowWriter routedKey, RowWriter record);
+
+    /** Takes the stored row of a record whose body cannot be read. */
+    void addDamaged(RowWriter routedKey, RowWriter stored, DamagedFileException damage);
   }
 
   /** A difference as new files, which need none of the version that it leads to. */
@@ -149,12 +158,10 @@ public final class InputDifference implements Serializable {
   }
 
   /**
-   * Gives each routed key of a declared input whose record differs, and the record that it is to
-   * have, which is empty if it is to have none. A body that has only moved to another file is no
-   * difference. Returns what all this adds to the set's content digest.
+   * Gives each routed key of a declared input whose record differs. A body that has only moved to
+   * another file is no difference. Returns what all this adds to the set's content digest.
    */
-  public Digest read(
-      SegmentReader reader, TaskContext context, BiConsumer<RowWriter, RowWriter> sink) {
+  public Digest read(SegmentReader reader, TaskContext context, Lines lines) {
     Difference difference = new Difference(reader, from, to);
     BlobReader bodies = bodies(reader, context);
     Shape key = input.keyShape();
@@ -174,9 +181,15 @@ public final class InputDifference implements Serializable {
         }
         if (!change.equals(Digest.EMPTY)) {
           all = all.plus(change);
-          sink.accept(
-              rows.key(),
-              stored.length() == 0 ? stored : bodies.read(stored.bytes(), stored.length(), record));
+          try {
+            if (stored.length() > 0) {
+              bodies.read(stored.bytes(), stored.length(), record);
+            }
+          } catch (DamagedFileException e) {
+            lines.addDamaged(rows.key(), stored, e);
+            continue;
+          }
+          lines.add(rows.key(), stored.length() == 0 ? stored : record);
         }
       }
     }

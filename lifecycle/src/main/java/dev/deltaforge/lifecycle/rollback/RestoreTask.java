@@ -83,7 +83,7 @@ record RestoreTask(
           written.add(new Written(set, copy.digest(), List.of(), copy));
         } else {
           RestoredParts lines = new RestoredParts(parts);
-          Digest read = difference.read(reader, context, lines::add);
+          Digest read = difference.read(reader, context, lines);
           written.add(new Written(set, read, lines.finish(), new InputDifference.Copy(set)));
         }
       }

@@ -2,6 +2,9 @@ package dev.deltaforge.lifecycle.rollback;
 
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.batch.PartLayout;
+import dev.deltaforge.engine.input.InputDifference;
+import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.store.blob.BlobPointer;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentFile;
@@ -11,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Writes the difference between two states of an input as the lines of {@link PartLayout}. */
-final class RestoredParts {
+final class RestoredParts implements InputDifference.Lines {
   /** Small enough for a run to spread one shard's parts over all of its shards. */
   private static final long PART_BYTES = 16 << 20;
 
@@ -28,12 +31,28 @@ final class RestoredParts {
   }
 
   /** Adds an upsert of the record, or a delete of the key if the record is empty. */
-  void add(RowWriter routedKey, RowWriter record) {
+  @Override
+  public void add(RowWriter routedKey, RowWriter record) {
     PartLayout.start(line, lines);
     if (record.length() > 0) {
       line.writeBytes(record.bytes(), Partitions.PREFIX, record.length());
     }
     addLine(routedKey);
+  }
+
+  /** The run fails only if it reads this line's body, so a later batch can replace the record. */
+  @Override
+  public void addDamaged(RowWriter routedKey, RowWriter stored, DamagedFileException damage) {
+    PartLayout.start(line, lines);
+    beginLine();
+    line.writeString(damage.path());
+    line.writeString(
+        damage.getMessage() + " A pending rollback needs that record, until you send it again.");
+    bodies.add(line.bytes(), line.length(), PartLayout.DAMAGED);
+    line.truncate(PartLayout.HEADER)
+        .writeBytes(stored.bytes(), Partitions.PREFIX, routedKey.length() + PartLayout.FINGERPRINT);
+    index.add(line.bytes(), line.length(), PartLayout.DAMAGED);
+    endLine(BlobPointer.recordLength(stored.bytes(), stored.length()));
   }
 
   List<Part> finish() {
@@ -45,11 +64,15 @@ final class RestoredParts {
     return parts;
   }
 
-  private void addLine(RowWriter routedKey) {
+  private void beginLine() {
     if (lines++ == 0) {
       index = file.segment(Layout.PASSING);
       bodies = file.segment(Layout.BULKY);
     }
+  }
+
+  private void addLine(RowWriter routedKey) {
+    beginLine();
     bodies.add(line.bytes(), line.length(), 1);
     if (line.length() == PartLayout.HEADER) {
       line.writeBytes(routedKey.bytes(), Partitions.PREFIX, routedKey.length());
@@ -58,7 +81,11 @@ final class RestoredParts {
       int keyEnd = PartLayout.HEADER + routedKey.length() - Partitions.PREFIX;
       index.add(line.bytes(), keyEnd + PartLayout.FINGERPRINT, 1);
     }
-    rawBytes += line.length() - PartLayout.HEADER;
+    endLine(line.length() - PartLayout.HEADER);
+  }
+
+  private void endLine(int recordBytes) {
+    rawBytes += recordBytes;
     if (rawBytes >= PART_BYTES) {
       finish();
     }

@@ -336,6 +336,42 @@ class BlobsTest {
     assertExact();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40_000})
+  void aRollbackNeedsNoDamagedBodyThatALaterBatchReplaces(int repeats) throws IOException {
+    boilerplate = "boilerplate ".repeat(repeats);
+    publish(0, 20, 1, 0);
+    overwriteBodies();
+    publish(0, 20, 2, 1);
+    driver.rollBack(1);
+    submit(0, 7, 1, 0);
+    submit(8, 20, 2, 1);
+
+    for (Mode mode : List.of(Mode.INCREMENTAL, Mode.FULL)) {
+      assertThatThrownBy(() -> driver.run(mode))
+          .hasMessageContainingAll("input/", "is damaged", "key 7 ", "pending rollback");
+    }
+    submit(7, 8, 1, 0);
+
+    assertThat(driver.run().changedRecords()).isEqualTo(8);
+    assertExact();
+  }
+
+  @Test
+  void aSnapshotGetsPastARollbackThatWouldFillAnEmptyInputWithDamagedBodies() throws IOException {
+    publish(0, 20, 1, 0);
+    overwriteBodies();
+    driver.submitSnapshot("pages", List.of());
+    driver.run();
+    driver.rollBack(1);
+    assertThatThrownBy(driver::run).hasMessageContaining("is damaged");
+
+    driver.submitSnapshot("pages", List.of(Change.upsert(new Page(1, 1, 3, markup(1, 1)))));
+    driver.run();
+
+    assertExact();
+  }
+
   @Test
   void aRollbackRestoresTheBodiesOfAnInputThatTheJobHasDropped() {
     publish(0, PAGES, 1, 0);
