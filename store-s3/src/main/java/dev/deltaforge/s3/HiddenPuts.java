@@ -1,11 +1,13 @@
 package dev.deltaforge.s3;
 
 import dev.deltaforge.store.io.Storage.Unfinished;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
@@ -44,14 +46,7 @@ record HiddenPuts(Bucket bucket) {
   List<Unfinished> under(String prefix) {
     String keys = bucket.keysUnder(prefix);
     try {
-      List<ListMultipartUploadsResponse> pages = list(keys);
-      // MinIO takes any prefix but the empty one for a whole key.
-      if (pages.get(0).sdkHttpResponse().matchingHeaders("Server").contains("MinIO")) {
-        pages = list("");
-      }
-      return pages.stream()
-          .flatMap(page -> page.uploads().stream())
-          .filter(it -> it.key().startsWith(keys))
+      return uploads(keys)
           .map(it -> new Unfinished(it.key().substring(keys.length()), () -> abort(prefix, it)))
           .toList();
     } catch (SdkException e) {
@@ -60,6 +55,28 @@ record HiddenPuts(Bucket bucket) {
       }
       throw bucket.failure("list the unfinished uploads in", prefix, e);
     }
+  }
+
+  /** Aborts the uploads in a folder that began before that time, whoever began them. */
+  void abandon(String folder, Instant begunBefore) {
+    try {
+      uploads(bucket.keysUnder(folder))
+          .filter(it -> it.initiated().isBefore(begunBefore))
+          .forEach(it -> abort(folder, it));
+    } catch (SdkException e) {
+      throw bucket.failure("abort the unfinished uploads in", folder, e);
+    }
+  }
+
+  private Stream<MultipartUpload> uploads(String keys) {
+    List<ListMultipartUploadsResponse> pages = list(keys);
+    // MinIO takes any prefix but the empty one for a whole key.
+    if (pages.get(0).sdkHttpResponse().matchingHeaders("Server").contains("MinIO")) {
+      pages = list("");
+    }
+    return pages.stream()
+        .flatMap(page -> page.uploads().stream())
+        .filter(it -> it.key().startsWith(keys));
   }
 
   private List<ListMultipartUploadsResponse> list(String keys) {

@@ -31,10 +31,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A prefix of an S3 bucket. */
@@ -183,23 +181,13 @@ final class S3Storage implements Storage {
   /** A store may share its prefix with others' files, so only its own folders are searched. */
   @Override
   public void abandonUnfinished(Instant begunBefore) {
-    S3Client client = bucket.client();
     try {
       for (String top :
           List.of(Folders.UPLOADS, Folders.INPUT, Folders.STATE, Folders.IDS, Folders.JOBS)) {
-        for (MultipartUpload upload :
-            client
-                .listMultipartUploadsPaginator(
-                    list -> list.bucket(bucket.name()).prefix(bucket.keysUnder(top)))
-                .uploads()) {
-          if (upload.initiated().isBefore(begunBefore)) {
-            client.abortMultipartUpload(
-                abort -> abort.bucket(bucket.name()).key(upload.key()).uploadId(upload.uploadId()));
-          }
-        }
+        new HiddenPuts(bucket).abandon(top, begunBefore);
       }
-    } catch (SdkException e) {
-      LOG.warn(bucket.failure("abort the unfinished uploads in", "", e).getMessage());
+    } catch (DeltaForgeException e) {
+      LOG.warn(e.getMessage());
     }
   }
 

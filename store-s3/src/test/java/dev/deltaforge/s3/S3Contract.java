@@ -15,6 +15,7 @@ import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -72,6 +73,22 @@ abstract class S3Contract extends StorageContract {
     server.relay().heal();
     bucket.client().close();
     assertThat(faultsLeft.get()).isNotPositive();
+  }
+
+  @Test
+  void anUnfinishedUploadIsAbortedOnlyIfItIsOldAndTheStoresOwn() {
+    Bucket neighbour = Bucket.at(server.newLocation(), bucket::client);
+    new NewObject(bucket, "uploads/dead/part").begin();
+    new NewObject(bucket, "theirs/part").begin();
+    new NewObject(neighbour, "uploads/dead/part").begin();
+
+    storage.abandonUnfinished(Instant.EPOCH);
+    assertThat(new HiddenPuts(bucket).under("uploads")).hasSize(1);
+    storage.abandonUnfinished(Instant.MAX);
+
+    assertThat(new HiddenPuts(bucket).under("uploads")).isEmpty();
+    assertThat(new HiddenPuts(bucket).under("theirs")).hasSize(1);
+    assertThat(new HiddenPuts(neighbour).under("uploads")).hasSize(1);
   }
 
   @Test
