@@ -26,7 +26,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: a reload can stop half-way, with old values published, if a file is damaged after its check.
 - Read: `rowsAtLeast` ignores the versions in the answers of `activity`, `deployments` and connectors. A captured `HttpClient`'s TLS settings and timeout are not hashed.
 - Seen: an Iceberg tag from before a widening under 0.3.0 gives no rows when it is filtered on that column.
-- Seen: a loss of power emptied the `core-site.xml` of `cluster env`, and `cluster up` did not mend it.
 - Read: Iceberg's `grace` trusts one clock, and under a slow clock `FutureTimes` may backdate its log of snapshots.
 - Read: a PostgreSQL rewrite may break subscribers whose publication omits `truncate`.
 - Read: `ObjectLog.fill` checks no identity. If a process's first commit refills a lost entry of an older epoch, perhaps only `verify` notices.

@@ -3,6 +3,7 @@ package dev.deltaforge.launcher;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.launcher.catchup.LocalDisks;
+import dev.deltaforge.launcher.daemon.ClientAccess;
 import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Description;
 import dev.deltaforge.launcher.description.DescriptionFile;
@@ -38,6 +39,7 @@ public final class LocalCluster {
       throws IOException, InterruptedException {
     try (LauncherLock lock = new LauncherLock(folder)) {
       ClusterFolder cluster = describe(workers, changes);
+      ClientAccess.writeOperatorSettings(cluster, "127.0.0.1");
       List<DaemonSupervisor> supervisors =
           cluster.topology().all().stream()
               .map(daemon -> new DaemonSupervisor(cluster, daemon, new LocalDisks(cluster)))

@@ -105,6 +105,19 @@ class ClusterIT {
 
   @Test
   @Order(2)
+  void upMendsTheSettingsThatEnvHasNamed() throws Exception {
+    String conf = product.run("cluster", "env", cluster).json().get("HADOOP_CONF_DIR").asText();
+    Path site = Path.of(conf, "core-site.xml");
+    String settings = Files.readString(site);
+    Files.writeString(site, "");
+
+    assertThat(new ClusterStatus(up().json()).healthy()).isTrue();
+
+    assertThat(site).hasContent(settings);
+  }
+
+  @Test
+  @Order(2)
   void statusCountsTheBlocksThatLackAReplica() throws Exception {
     setReplicasOfOneFile(6); // There are five DataNodes.
     // The NameNode renews its counts once a second. The class's time limit fails a count that stays

@@ -1,6 +1,7 @@
 package dev.deltaforge.launcher.daemon;
 
 import dev.deltaforge.launcher.description.ClusterFolder;
+import dev.deltaforge.launcher.description.DiskFiles;
 import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.description.Topology;
 import dev.deltaforge.launcher.settings.HadoopSettings;
@@ -26,9 +27,11 @@ public final class ClientAccess {
   public static Map<String, String> operatorEnvironment(ClusterFolder cluster, String host)
       throws IOException {
     Topology topology = cluster.topology();
-    Path conf = cluster.folder().resolve("scratch/operator/conf");
-    HadoopSettings.writeForServer(cluster, conf);
-    SparkSettings.writeForOperator(cluster, conf, host);
+    Path conf = writeOperatorSettings(cluster, host);
+    // Saved variables outlive a loss of power, and no daemon's start writes these files again.
+    for (String file : List.of("core-site.xml", "hdfs-site.xml", SparkSettings.FILE, ".")) {
+      DiskFiles.sync(conf.resolve(file));
+    }
     Map<String, String> variables = new LinkedHashMap<>();
     variables.put("DELTAFORGE_SERVERS", String.join(",", servers(cluster)));
     variables.put("DELTAFORGE_STORE", topology.storeUrl());
@@ -43,6 +46,14 @@ public final class ClientAccess {
       variables.put("DELTAFORGE_TOKEN", token(cluster, "ADMIN"));
     }
     return variables;
+  }
+
+  /** Writes the settings that {@link #operatorEnvironment} names, and returns their folder. */
+  public static Path writeOperatorSettings(ClusterFolder cluster, String host) throws IOException {
+    Path conf = cluster.folder().resolve("scratch/operator/conf");
+    HadoopSettings.writeForServer(cluster, conf);
+    SparkSettings.writeForOperator(cluster, conf, host);
+    return conf;
   }
 
   /** Returns the servers' tokens by the names of their variables. Loopback needs none. */
