@@ -334,7 +334,7 @@ record BatchIngestion(
       } else if (!now.losesNothingIn(version, file.schemaVersion())) {
         // A repeat is parsed in one version, and so could never give this batch's content.
         throw new SendAgainException(
-            ErrorCode.BAD_USAGE,
+            ErrorCode.EXPIRED,
             """
             The input '%s' lost a field while the files of batch '%s' were being staged. \
             None of the batch was accepted. Send its files again."""
@@ -350,7 +350,7 @@ record BatchIngestion(
         || !schema.has(file.schemaVersion())
         || !file.format().equals(schema.asOf(file.schemaVersion()).format())) {
       throw new SendAgainException(
-          ErrorCode.BAD_USAGE,
+          file.input().equals(wanted) ? ErrorCode.EXPIRED : ErrorCode.BAD_USAGE,
           """
           A file was read for the input '%s' as %s, but the batch is for '%s' as %s. \
           None of the batch was accepted. Send its files again."""
@@ -366,7 +366,7 @@ record BatchIngestion(
     String marker = Objects.requireNonNullElse(schema.deleteMarker(), declared.deleteMarker());
     if (!marker.equals(file.deleteMarker())) {
       throw new SendAgainException(
-          ErrorCode.BAD_USAGE,
+          ErrorCode.EXPIRED,
           """
           A file was read with the delete marker '%s', but the input '%s' now has '%s'. \
           None of the batch was accepted. Send its files again."""
@@ -385,7 +385,7 @@ record BatchIngestion(
 
   /** A retry helps only if the request carries the lines, and not just receipts for them. */
   private ErrorCode codeIfOvertaken(int version) {
-    return version == schema.number() ? ErrorCode.UNAVAILABLE : ErrorCode.BAD_USAGE;
+    return version == schema.number() ? ErrorCode.UNAVAILABLE : ErrorCode.EXPIRED;
   }
 
   /** Returns whether these lines are to be compared with the kept pages. */

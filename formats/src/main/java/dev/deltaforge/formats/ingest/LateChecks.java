@@ -50,7 +50,10 @@ record LateChecks(Store store, Optional<CurrentJobs> jobs) {
         .toList();
   }
 
-  /** Throws with this code if a line fails. The file must be in a schema that is not retired. */
+  /**
+   * Throws with this code if the file must be read again, but never calls a bad line expired. The
+   * file must be in a schema that is not retired.
+   */
   void run(StagedBatch file, ErrorCode code) {
     if (hasOtherOrder(file)) {
       throw new SendAgainException(
@@ -72,7 +75,7 @@ record LateChecks(Store store, Optional<CurrentJobs> jobs) {
               loader, null, giveUp -> problemWith(file, input, schemas, loader, code, giveUp));
       if (problem.isPresent()) {
         throw new SendAgainException(
-            code,
+            code == ErrorCode.EXPIRED ? ErrorCode.BAD_INPUT : code,
             """
             A job was deployed after a file of the batch was read, and a line of it %s.
             None of the batch was accepted. Send its files again, to have that line named."""

@@ -88,7 +88,7 @@ record StagedAcceptance(Store store, Ingestions ingestions, OrderKinds orderKind
                             keys,
                             files,
                             ingestions.checks(),
-                            ErrorCode.BAD_INPUT)));
+                            ErrorCode.EXPIRED)));
     store
         .bases()
         .release(

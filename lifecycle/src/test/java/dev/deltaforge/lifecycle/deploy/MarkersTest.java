@@ -1,5 +1,6 @@
 package dev.deltaforge.lifecycle.deploy;
 
+import dev.deltaforge.errors.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -193,7 +194,8 @@ class MarkersTest {
     site.submit(line(2, "b"));
     site.ingest.accept(intact, List.of(first));
     assertThatThrownBy(() -> site.ingest.accept(overtaken, List.of(second)))
-        .isInstanceOf(SendAgainException.class);
+        .isInstanceOf(SendAgainException.class)
+        .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
     site.submit(overtaken, line(1, "a"));
     assertThat(published()).containsExactly(line(1, "a"), line(2, "a"), line(3, "a"));
   }
@@ -396,6 +398,7 @@ class MarkersTest {
     site.deploy(ROW, "aaa");
 
     assertThatThrownBy(() -> site.ingest.accept(slow, List.of(staged)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_INPUT)
         .hasMessageContaining("forbidden");
   }
 

@@ -308,6 +308,7 @@ class OrderedInputTest {
     site.deployOrdered(ROW, "at");
 
     assertThatThrownBy(() -> site.ingest.accept(batch, List.of(early)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED)
         .hasMessageContaining("changed the order");
     var again = site.ingest.stage("rows", "body", StreamCompression.UNSTATED, streamOf(lines));
     site.ingest.accept(batch, List.of(again));

@@ -119,6 +119,7 @@ class SchemaChangesTest {
     assertThatThrownBy(() -> site.submit("{'id':'forbidden','sizes':[]}"))
         .hasMessageContaining("forbidden");
     assertThatThrownBy(() -> site.ingest.accept(Submission.fresh(), List.of(early)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED)
         .hasMessageContaining("Send its files again");
     site.run(old, Mode.INCREMENTAL);
     assertThat(site.table()).containsExactly("{'id':'a','sizes':[0.1,1234567.9]}");
