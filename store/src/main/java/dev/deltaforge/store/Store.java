@@ -566,6 +566,11 @@ public final class Store implements AutoCloseable {
     return logs.hasEarlierFormat();
   }
 
+  /** Returns whether this may be a copy, such as a backup, that has published nothing itself. */
+  public boolean mayBeUnusedCopy() {
+    return logs.versions().mayBeUnusedCopy();
+  }
+
   /** Returns the way to free the drafts of runs that were killed. */
   public OpenDrafts openDrafts() {
     return drafts;

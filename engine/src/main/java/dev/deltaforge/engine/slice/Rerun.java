@@ -33,7 +33,11 @@ public record Rerun(Run run, State state) {
       // A branch would shut the earlier release out of its store.
       return inOnePiece();
     }
-    long room = new RunSize(run.store(), run.runner()).bytesForScratch();
+    // A mere estimate is no reason to write to a backup.
+    long room =
+        run.store().mayBeUnusedCopy()
+            ? Long.MAX_VALUE
+            : new RunSize(run.store(), run.runner()).bytesForScratch();
     return new SliceSizes(CostModel.inputBytesIn(state), room, /* isFull= */ true)
         .search(this::inOnePiece, this::inSlicesOf);
   }

@@ -1,5 +1,8 @@
 package dev.deltaforge.testkit.engine;
 
+import dev.deltaforge.lifecycle.Lifecycle;
+import dev.deltaforge.store.io.LocalStorage;
+import java.io.IOException;
 import static dev.deltaforge.testkit.engine.Scoring.note;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -93,6 +96,25 @@ class BoundedRunsTest {
 
     assertThat(inputVersions()).containsExactly(3L, 2L);
     driver.checkAgainstRerun();
+  }
+
+  @Test
+  void verifyWritesNothingToABackupThatFitsAfterAll() throws IOException {
+    store = Drivers.newStore(folder, 7);
+    Job job = pipeline -> pipeline.output("words", Scoring.words(pipeline), "note", "word");
+    driver = new JobDriver(job, store, new ThreadRunner(store.storage(), 1));
+    submit(IntStream.range(0, 20).mapToObj(i -> "x".repeat(1000 + i)).toArray(String[]::new));
+    long version = driver.run().version();
+    var disk = new LocalStorage(folder.resolve("backup"));
+    store.copyTo(disk);
+    List<Path> before = Drivers.filesIn(folder.resolve("backup"));
+
+    try (Store backup = Store.open(disk, new Limits(1000, 1000, 100_000, 1000, 4096));
+        Runner runner = new Cramped(new ThreadRunner(backup.storage(), 1), 10_000)) {
+      assertThat(Lifecycle.engine(backup, runner).verify(driver.job(), version).ok()).isTrue();
+    }
+
+    assertThat(Drivers.filesIn(folder.resolve("backup"))).isEqualTo(before);
   }
 
   @Test

@@ -1,5 +1,9 @@
 package dev.deltaforge.testkit.engine;
 
+import java.util.stream.Stream;
+import java.nio.file.Files;
+import java.util.List;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.api.Job;
@@ -68,6 +72,12 @@ final class Drivers {
     return Optional.of(folder.getFileName().toString())
         .filter(name -> name.startsWith(SLICED_AT))
         .map(name -> Integer.valueOf(name.substring(SLICED_AT.length())));
+  }
+
+  static List<Path> filesIn(Path folder) throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      return all.filter(Files::isRegularFile).sorted().toList();
+    }
   }
 
   static Store newStore(Path folder, int partitions) {

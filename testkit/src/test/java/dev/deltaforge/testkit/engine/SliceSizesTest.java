@@ -1,5 +1,6 @@
 package dev.deltaforge.testkit.engine;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -146,6 +147,25 @@ class SliceSizesTest {
     assertThat(driver.engine().verify(driver.job(), 1).ok()).isTrue();
 
     assertThat(seemsToBuild).containsExactly(false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "slices need a lease in the store", withExceptions = AssertionError.class)
+  void verifyOnlyReadsABackupThatOutgrowsTheScratchDisk() throws IOException {
+    start(totals(), folder);
+    driver.submit("items", items(ITEMS));
+    driver.run();
+    Storage disk = new LocalStorage(folder.resolve("backup"));
+    store.copyTo(disk);
+    List<Path> before = Drivers.filesIn(folder.resolve("backup"));
+    scratchRows = ITEMS / 2;
+
+    try (Store backup = Store.open(disk);
+        Runner runner = new Faulty(new ThreadRunner(backup.storage(), 1))) {
+      assertThat(Lifecycle.engine(backup, runner).verify(driver.job(), 1).ok()).isTrue();
+    }
+
+    assertThat(Drivers.filesIn(folder.resolve("backup"))).isEqualTo(before);
   }
 
   @Test
