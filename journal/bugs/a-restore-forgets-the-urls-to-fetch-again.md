@@ -8,4 +8,4 @@
 
 **Fix.** Backups and replays do.
 
-**Test.** Only the script of the trial so far.
+**Test.** `RecrawlTest.aRestoredStoreStillListsThoseUrls`.

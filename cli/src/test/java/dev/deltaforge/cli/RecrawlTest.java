@@ -159,6 +159,28 @@ class RecrawlTest {
     assertThat(tablesOf(store)).isEqualTo(rerunOfDay5).isNotEqualTo(rerunOfDay4);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"before", "after"})
+  void aRestoredStoreStillListsThoseUrls(String backup, @TempDir Path copies) throws IOException {
+    Path store = newStore();
+    "1234".chars().forEach(day -> json("submit", store, archiveOf((char) day)));
+    json("run", store);
+    json("backup", store, copies.resolve("before"));
+    json("submit", store, archiveOf('5'), "--skip-revisits", "--id", "friday");
+    json("backup", store, copies.resolve("after"));
+    Path restored = copies.resolve("restored");
+
+    json(
+        "restore",
+        copies.resolve(backup),
+        restored,
+        backup.equals("after") ? "--no-catch-up" : "--catch-up-from=" + store);
+
+    assertThat(json("batches", restored, "--refetch", "friday").path("urls"))
+        .extracting(JsonNode::asText)
+        .containsExactlyInAnyOrder(url("edited"), url("garbled"), url("mistaken"));
+  }
+
   @Test
   void aSourceNamesTheRefusedArchiveAndItsOwnOption() throws IOException {
     Path store = newStore();
