@@ -11,7 +11,4 @@
 | A rebuilt store's sink was told to drop the old store's tables | Only Iceberg's message named `owner=` | All three do | `SinkContract` |
 | PostgreSQL's error ran into our advice on the password | Not all of its errors end in a full stop | One is added | `PostgresSinkIT` |
 
-**Not fixed.** A project from `new` does not build under a path such as `café%20`. Maven decodes the URL of the project's own repository.
-`project.baseUri` would escape the percent sign, but Maven 3.8 then misreads every accented path, which is commoner. The tutorial says so.
-
 **Cost.** None.

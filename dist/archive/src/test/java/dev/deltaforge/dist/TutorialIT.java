@@ -32,10 +32,11 @@ class TutorialIT {
   /** Maven 3.8 misreads such a path if it is percent-encoded. */
   private static final String IN_AN_ACCENTED_FOLDER =
       """
-      project=$'jos\\303\\251 1'
-      "$DELTAFORGE/deltaforge" new "$project"
-      (cd "$project" && LC_ALL=C.UTF-8 mvn -q compile)
-      rm -r "$project"
+      for project in $'caf\\303\\251%20' $'jos\\303\\251 1'; do
+        "$DELTAFORGE/deltaforge" new "$project"
+        (cd "$project" && LC_ALL=C.UTF-8 mvn -q compile)
+        rm -r "$project"
+      done
       """;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)

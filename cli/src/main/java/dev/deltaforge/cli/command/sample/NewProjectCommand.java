@@ -66,12 +66,24 @@ public final class NewProjectCommand extends Subcommand {
     }
   }
 
+  /**
+   * Maven would decode an escape in the project's path. A relative URL avoids that, but works only
+   * if Maven is started in the project's folder.
+   */
+  private String repositoryUrl() throws IOException {
+    return folder.toRealPath().toString().contains("%")
+        ? "file:maven"
+        : "file://${project.basedir}/maven";
+  }
+
   private void write(String within, String file, String name) throws IOException {
     try (InputStream template = NewProjectCommand.class.getResourceAsStream(file + ".template")) {
       String text = new String(template.readAllBytes(), UTF_8);
       Files.writeString(
           Files.createDirectories(folder.resolve(within)).resolve(file),
-          text.replace("@NAME@", name).replace("@RELEASE@", Product.RELEASE));
+          text.replace("@NAME@", name)
+              .replace("@RELEASE@", Product.RELEASE)
+              .replace("@REPOSITORY@", repositoryUrl()));
     }
   }
 }
