@@ -10,4 +10,4 @@
 
 **Test.** `RecentSizesTest.aClockThatWasBehindMakesNoSizeBeForgotten` and `norOneThatOnlyThatClockHasSeen`.
 
-**Cost.** An optional field, `ahead`. After a fast clock, a size may count for a day after its wrong date, which can only hold a run.
+**Cost.** The second dating has negative keys in the same map. A first try added a field, but a note's binary record cannot gain one. After a fast clock, a size may count for a day after its wrong date, which can only hold a run.

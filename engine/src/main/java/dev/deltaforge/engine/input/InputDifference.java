@@ -69,8 +69,11 @@ public final class InputDifference implements Serializable {
     /** Takes the record that a key is to have, which is empty if it is to have none. */
     void add(RowWriter routedKey, RowWriter record);
 
-    /** Takes the stored row of a record whose body cannot be read. */
-    void addDamaged(RowWriter routedKey, RowWriter stored, DamagedFileException damage);
+    /**
+     * Takes a record whose body cannot be read: what starts with its key and fingerprint, and its
+     * size.
+     */
+    void addDamaged(RowWriter routedKey, RowWriter head, int bytes, DamagedFileException damage);
   }
 
   /** A difference as new files, which need none of the version that it leads to. */
@@ -186,7 +189,8 @@ public final class InputDifference implements Serializable {
               bodies.read(stored.bytes(), stored.length(), record);
             }
           } catch (DamagedFileException e) {
-            lines.addDamaged(rows.key(), stored, e);
+            int bytes = BlobPointer.recordLength(stored.bytes(), stored.length());
+            lines.addDamaged(rows.key(), stored, bytes, e);
             continue;
           }
           lines.add(rows.key(), stored.length() == 0 ? stored : record);

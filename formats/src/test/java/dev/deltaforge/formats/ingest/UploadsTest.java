@@ -1,6 +1,6 @@
 package dev.deltaforge.formats.ingest;
 
-import static dev.deltaforge.errors.ErrorCode.BAD_USAGE;
+import static dev.deltaforge.errors.ErrorCode.EXPIRED;
 import static dev.deltaforge.errors.ErrorCode.OVERLOADED;
 import static dev.deltaforge.errors.ErrorCode.UNAVAILABLE;
 import static dev.deltaforge.formats.ingest.Site.delete;
@@ -159,7 +159,7 @@ class UploadsTest extends SiteTest {
         site.ingest.stage("pages", "file", StreamCompression.UNSTATED, sent(page("a", "b")));
 
     try (Ingest other = new Ingest(site.store, next, 1)) {
-      assertRefused(() -> other.accept(Submission.fresh(), List.of(staged)), BAD_USAGE, "size");
+      assertRefused(() -> other.accept(Submission.fresh(), List.of(staged)), EXPIRED, "size");
     }
   }
 

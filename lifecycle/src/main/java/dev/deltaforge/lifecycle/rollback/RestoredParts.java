@@ -4,7 +4,6 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.input.InputDifference;
 import dev.deltaforge.errors.DamagedFileException;
-import dev.deltaforge.store.blob.BlobPointer;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentFile;
@@ -42,7 +41,8 @@ final class RestoredParts implements InputDifference.Lines {
 
   /** The run fails only if it reads this line's body, so a later batch can replace the record. */
   @Override
-  public void addDamaged(RowWriter routedKey, RowWriter stored, DamagedFileException damage) {
+  public void addDamaged(
+      RowWriter routedKey, RowWriter head, int bytes, DamagedFileException damage) {
     PartLayout.start(line, lines);
     beginLine();
     line.writeString(damage.path());
@@ -50,9 +50,9 @@ final class RestoredParts implements InputDifference.Lines {
         damage.getMessage() + " A pending rollback needs that record, until you send it again.");
     bodies.add(line.bytes(), line.length(), PartLayout.DAMAGED);
     line.truncate(PartLayout.HEADER)
-        .writeBytes(stored.bytes(), Partitions.PREFIX, routedKey.length() + PartLayout.FINGERPRINT);
+        .writeBytes(head.bytes(), Partitions.PREFIX, routedKey.length() + PartLayout.FINGERPRINT);
     index.add(line.bytes(), line.length(), PartLayout.DAMAGED);
-    endLine(BlobPointer.recordLength(stored.bytes(), stored.length()));
+    endLine(bytes);
   }
 
   List<Part> finish() {
