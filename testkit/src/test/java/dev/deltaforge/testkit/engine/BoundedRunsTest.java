@@ -1,8 +1,5 @@
 package dev.deltaforge.testkit.engine;
 
-import dev.deltaforge.lifecycle.Lifecycle;
-import dev.deltaforge.store.io.LocalStorage;
-import java.io.IOException;
 import static dev.deltaforge.testkit.engine.Scoring.note;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,14 +10,17 @@ import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.errors.PoisonRecordException;
+import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.RunStatus;
 import dev.deltaforge.store.Limits;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.testkit.JobDriver;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

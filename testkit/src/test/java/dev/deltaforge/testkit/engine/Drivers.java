@@ -1,9 +1,5 @@
 package dev.deltaforge.testkit.engine;
 
-import java.util.stream.Stream;
-import java.nio.file.Files;
-import java.util.List;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.api.Job;
@@ -20,13 +16,17 @@ import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Sets up the engine's seeded tests. */
 final class Drivers {
