@@ -1,5 +1,7 @@
 package dev.deltaforge.testkit.engine;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -370,6 +372,20 @@ class BlobsTest {
     driver.run();
 
     assertExact();
+  }
+
+  @Test
+  @ExpectedToFail(value = "the rollback copies the body", withExceptions = AssertionError.class)
+  void aRollbackNeedsNoDamagedQuarantinedBodyThatALaterBatchReplaces() throws IOException {
+    publish(0, 1, 1, 0);
+    new Quarantines(store, driver.job()).quarantine(QuarantineRequest.of("pages", List.of("0")));
+    driver.run();
+    overwriteBodies();
+    publish(0, 1, 2, 1);
+    driver.rollBack(2);
+    submit(0, 1, 3, 1);
+
+    assertThatCode(driver::run).doesNotThrowAnyException();
   }
 
   @Test
