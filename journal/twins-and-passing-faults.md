@@ -50,3 +50,8 @@ Each row undoes one rule by an edit of one line. Reverting whole commits was not
 | | a refusal is not looked up | 0 of 1 |
 
 The campaign probably misses the last because the causes of its refusals seldom pass: a line stays bad, a version stays expired, and some batch is nearly always pending.
+
+With no planted bug, `RandomTwinsTest`, `RandomSourcesTest`, `RandomTopicIT` and `RandomDeploymentsTest` each passed seeds 0 to 199, shortly before the last fixes of 0.3.1.
+`.ci/long` repeats that for all but `RandomTopicIT`, whose seeds took about 17 s each on a busy machine. Give it `-Dseeds=200`.
+
+Four unit tests were also seen to fail with their rule undone: `RestsTest`, `DiskWatchdogTest`, `ProgressDeadlineTest` and `DiskSpaceTest`. None of them would notice if the product stopped calling its class, so the scripts of the source's rest and of the hung disk stay in `qa/defects`.
