@@ -39,14 +39,25 @@ public final class Campaign implements AutoCloseable {
 
   public Campaign(Deployment deployment, long seed, Pages pages, Path historyFile)
       throws IOException {
+    this(deployment, seed, pages, historyFile, new Random(seed));
+    load.awaitProgress();
+  }
+
+  private Campaign(Deployment deployment, long seed, Pages pages, Path historyFile, Random random)
+      throws IOException {
     this.deployment = deployment;
     this.historyFile = historyFile;
-    random = new Random(seed);
+    this.random = random;
     load = new Load(deployment.servers(), new Http(null), seed, pages, historyFile);
     if (deployment.daemons().stream().anyMatch(Aim.INGEST::fits)) {
       load.addIngestWriters(seed);
     }
-    load.awaitProgress();
+  }
+
+  /** Starts the load and awaits no progress, for a system that may stop at once. */
+  public static Campaign withoutWaiting(Deployment deployment, long seed, Path historyFile)
+      throws IOException {
+    return new Campaign(deployment, seed, Pages.SMALL, historyFile, new Random(seed));
   }
 
   /** Adds snapshots, pins, backups and deployments to the load. */

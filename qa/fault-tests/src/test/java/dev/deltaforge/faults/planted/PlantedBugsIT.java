@@ -195,9 +195,10 @@ class PlantedBugsIT {
     try (SharedFolder servers =
         new SharedFolder(Bug.plant(folder.resolve("product"), bugs), folder, 2)) {
       servers.start(Map.of());
-      try (Campaign campaign = new Campaign(servers, 1, folder.resolve("history.jsonl"))) {
-        moreLoad.accept(campaign);
+      try (Campaign campaign = Campaign.withoutWaiting(servers, 1, folder.resolve("history.jsonl"))) {
         try {
+          campaign.load().awaitProgress();
+          moreLoad.accept(campaign);
           for (int round = 0; round < ROUNDS; round++) {
             campaign.load().awaitProgress();
           }
