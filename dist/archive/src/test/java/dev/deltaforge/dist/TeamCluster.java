@@ -161,6 +161,8 @@ final class TeamCluster implements AutoCloseable {
           "-Dyarn.nodemanager.resource.memory-mb=" + containers[i] * containerMib,
           "-Dyarn.nodemanager.vmem-check-enabled=false",
           "-Dyarn.nodemanager.disk-health-checker.enable=false",
+          // It still checks once at its start, and would shun a disk with under a tenth free.
+          "-Dyarn.nodemanager.disk-health-checker.max-disk-utilization-per-disk-percentage=100",
           "-Dyarn.nodemanager.local-dirs=" + work(name).resolve("local"),
           "-Dyarn.nodemanager.log-dirs=" + work("containers"));
       await(() -> log(name).contains("Registered with ResourceManager"));
