@@ -628,3 +628,11 @@ Independent reviews found these in the new code, before it was released.
 Bugs 38 and 49 were in `submit --only-new`, which is withdrawn. Independent reviews found four more in the fixes of bugs 65 to 68, before those were merged. A NameNode's failover could lose the
 marker of an abandoned draft, so that a version was published without its files. An earlier build could open an upgraded store, and miscount its quarantined bodies.
 The first detector of a thrashing collector blamed the records of jobs that were only slow. And a restored backup could retire a schema version that one of its batches had.
+
+## Two long tests before release 0.3.1
+
+**`PlantedBugsIT`'s commit without its fence** stopped the product during the campaign's first wait, so the record was never checked. The first guess was that only this wait had to tolerate a stop.
+Short repeats disproved it: in 5 of 11 runs that stopped, neither `ONCE` nor `WHOLE` was broken. The product now notices a replaced log entry, and stops before a client sees harm.
+The test is about the checker, so it now plants the loss of those two checks as well, and asserts what it did before. In six runs of six, `ONCE` then broke over 300 times.
+
+**`YarnIT`** got no container on a disk with about 21 of 252 GB free. A NodeManager shuns a disk that is over 90% full at its start, even with its health checker off. The tests' YARN now has that threshold at 100%.

@@ -37,6 +37,8 @@ enum Bug {
       "LocalStorage",
       "Files.createLink(target, staged);",
       "Files.move(staged, target, StandardCopyOption.ATOMIC_MOVE);"),
+  REPLACED_ENTRY_UNNOTICED("store", "SlotLog", "it -> it.writer() != known.writer", "it -> false"),
+  SECOND_WITNESS_UNNOTICED("store", "Epochs", "slot >= 0 && !witnessed.add(slot)", "false"),
   NO_CHANNEL_SYNC("store", "LocalFiles", "channel.force(true);", ""),
   NO_STREAM_SYNC("store", "LocalStorage", "out.getFD().sync();", ""),
   FILES_IN_WRONG_ORDER(

@@ -50,11 +50,14 @@ class PlantedBugsIT {
     assertThat(brokenBy(Bug.STALE_LATEST)).containsExactly(Promise.MONOTONIC);
   }
 
-  /** This one can also cost a version its kept input, after which the product rightly stops. */
+  /**
+   * The product's two checks for a replaced entry go too, or it would stop before a client saw any
+   * harm. The bug can also cost a version its kept input, after which the product rightly stops.
+   */
   @Test
   void aCommitWithoutItsFence() throws IOException {
-    Bug bug = Bug.COMMIT_WITHOUT_FENCE;
-    assertThat(brokenIn(runUnlessStuck(campaign -> {}, bug)))
+    Bug[] bugs = {Bug.COMMIT_WITHOUT_FENCE, Bug.REPLACED_ENTRY_UNNOTICED, Bug.SECOND_WITNESS_UNNOTICED};
+    assertThat(brokenIn(runUnlessStuck(campaign -> {}, bugs)))
         .containsAnyOf(Promise.ONCE, Promise.WHOLE);
   }
 
