@@ -56,7 +56,9 @@ class PlantedBugsIT {
    */
   @Test
   void aCommitWithoutItsFence() throws IOException {
-    Bug[] bugs = {Bug.COMMIT_WITHOUT_FENCE, Bug.REPLACED_ENTRY_UNNOTICED, Bug.SECOND_WITNESS_UNNOTICED};
+    Bug[] bugs = {
+      Bug.COMMIT_WITHOUT_FENCE, Bug.REPLACED_ENTRY_UNNOTICED, Bug.SECOND_WITNESS_UNNOTICED
+    };
     assertThat(brokenIn(runUnlessStuck(campaign -> {}, bugs)))
         .containsAnyOf(Promise.ONCE, Promise.WHOLE);
   }
@@ -198,7 +200,8 @@ class PlantedBugsIT {
     try (SharedFolder servers =
         new SharedFolder(Bug.plant(folder.resolve("product"), bugs), folder, 2)) {
       servers.start(Map.of());
-      try (Campaign campaign = Campaign.withoutWaiting(servers, 1, folder.resolve("history.jsonl"))) {
+      try (Campaign campaign =
+          Campaign.withoutWaiting(servers, 1, folder.resolve("history.jsonl"))) {
         try {
           campaign.load().awaitProgress();
           moreLoad.accept(campaign);
