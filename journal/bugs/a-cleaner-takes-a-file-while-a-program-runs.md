@@ -6,10 +6,9 @@
 
 **Cause.** During a task, a new file's loss was taken for the work of the job's program or native code. If only the program missed the file, no hook saw anything.
 
-**Fix.** Two kinds of evidence replace the guess.
+**Fix.** A canary file lies beside the job's folder, under one private parent. The job does not know of it, it is older than the job's files, and it is listed before them. Once it is gone, no result of a job with programs or native code is used.
 
-- A canary file lies beside the job's folder, under one private parent. The job does not know of it, it is older than the job's files, and it is listed before them. Once it is gone, no result of a job with programs or native code is used.
-- When the job has waited for its last running program, the guard looks at the files that it has changed since the last look. Until the next program starts, the loss of one is the machine's fault. Each change costs one look, so a job that leaves its files behind does not take quadratic time.
+A second rule, for files that outlast the last program, [was undone](a-background-program-that-takes-its-file-fails-every-run.md).
 
 | option that lost | why |
 | --- | --- |
@@ -19,6 +18,6 @@
 
 **What has no fix.** Something may delete a chosen file and spare the canary while a program or native code could have done the same. The guard then sees the same calls and the same folder as for a sound job whose program removes that file. Any rule that fails the one fails the other in every run.
 
-**Test.** `MachineFaultsTest.andACleanerThatComesWhileItsProgramRuns` and `aJobThatStartsProgramsNoticesALossDuringItsTask`. `andTheLossOfOneChosenFileWhileItsProgramRuns` is expected to fail.
+**Test.** `MachineFaultsTest.andACleanerThatComesWhileItsProgramRuns`. `aJobThatStartsProgramsNoticesALossDuringItsTask` and `andTheLossOfOneChosenFileWhileItsProgramRuns` are expected to fail.
 
-**Cost.** Such a job pays a `stat` for each task, costly call and checked line, and is loaded again after any cleaning, even a harmless one. If a program leaves a process behind that deletes a file later, and the job then asks for that file, the run fails.
+**Cost.** Such a job pays a `stat` for each task, costly call and checked line, and is loaded again after any cleaning, even a harmless one.

@@ -10,4 +10,4 @@
 
 **Test.** `SlowClockTest`.
 
-**Cost.** Three calls of the storage for each such refusal. A storage whose clock is fast lets such times in. A local disk has its machine's clock, and so is no second opinion.
+**Cost.** Three calls of the storage for each such refusal. A storage whose clock is fast lets such times in. A local disk has its machine's clock, and so is no second opinion: there the bug is open, and the script of this name in `qa/defects` shows it.

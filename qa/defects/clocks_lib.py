@@ -7,6 +7,7 @@ from common import WORK, broken
 SOURCE = """#include <fcntl.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -20,13 +21,21 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
   int result = syscall(SYS_clock_gettime, clock, time);
   if (clock == CLOCK_REALTIME && ahead) time->tv_sec += *ahead;
   return result;
+}
+int close(int file) {
+  struct stat status;
+  struct timespec times[2] = {{0, UTIME_OMIT}};
+  if (getenv("CLOCK_DATES_FILES") && !fstat(file, &status) && S_ISREG(status.st_mode)
+      && (fcntl(file, F_GETFL) & O_ACCMODE) != O_RDONLY && !clock_gettime(CLOCK_REALTIME, &times[1]))
+    futimens(file, times);
+  return syscall(SYS_close, file);
 }"""
 
 
 class Clock:
     """The wall clock of the processes that get `env`."""
 
-    def __init__(self, name, ahead=0):
+    def __init__(self, name, ahead=0, dates_files=False):
         library, self.file = f"{WORK}/clock.so", f"{WORK}/{name}.clock"
         command = ["gcc", "-shared", "-fPIC", "-o", library, "-x", "c", "-"]
         if not os.path.exists(library) and subprocess.run(command, input=SOURCE, text=True).returncode:
@@ -34,6 +43,8 @@ class Clock:
         open(self.file, "w").close()
         self.set(ahead)
         self.env = dict(os.environ, LD_PRELOAD=library, CLOCK_FILE=self.file)
+        if dates_files:
+            self.env["CLOCK_DATES_FILES"] = "1"
 
     def set(self, ahead):
         with open(self.file, "r+b") as out:

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -32,59 +31,27 @@ final class ExpectedFiles {
   private final NavigableMap<String, Long> files = new ConcurrentSkipListMap<>();
 
   private volatile boolean hasUnseenCode;
-  private boolean hasNativeCode;
   private final Set<Process> programs = ConcurrentHashMap.newKeySet();
 
   /** While the job has no task and no program, the new files that it had as that began. */
   private final Map<String, Long> unattended = new ConcurrentHashMap<>();
 
-  /** The threads that are starting a program, which is not among {@link #programs} yet. */
-  private final Set<Thread> starters = new HashSet<>();
-
-  /** The files that the job has changed since its programs were last all seen to have ended. */
-  private final Set<String> changed = ConcurrentHashMap.newKeySet();
-
-  /** The files that were there at that time, unless a program has started since. */
-  private final Set<String> survivors = ConcurrentHashMap.newKeySet();
-
-  /** Hears that the job runs native code, which may remove files at any time without a word. */
-  synchronized void noteNativeCode() {
+  /** Hears that the job runs native code or a program, which may remove files without a word. */
+  void noteUnseenCode() {
     hasUnseenCode = true;
-    hasNativeCode = true;
-    survivors.clear();
-  }
-
-  /** Hears that the job is about to start a program, which may do so for as long as it runs. */
-  synchronized void noteStart() {
-    hasUnseenCode = true;
-    starters.add(Thread.currentThread());
-    survivors.clear();
-  }
-
-  /** Hears that the job has waited for a program. */
-  synchronized void noteWait() {
-    if (!hasNativeCode && starters.isEmpty() && programs.stream().noneMatch(Process::isAlive)) {
-      for (String name : changed) {
-        if (changed.remove(name) && exists(Path.of(name))) {
-          survivors.add(name);
-        }
-      }
-    }
   }
 
   boolean hasUnseenCode() {
     return hasUnseenCode;
   }
 
-  synchronized void noteProgram(Process program) {
-    starters.remove(Thread.currentThread());
+  void noteProgram(Process program) {
     programs.removeIf(earlier -> !earlier.isAlive());
     programs.add(program);
   }
 
   /** Hears that the job's last task has ended. */
-  synchronized void noteIdle() {
-    starters.clear();
+  void noteIdle() {
     if (hasUnseenCode && programs.stream().noneMatch(Process::isAlive)) {
       files.forEach(
           (name, oldFrom) -> {
@@ -93,7 +60,6 @@ final class ExpectedFiles {
                 unattended.put(name, oldFrom);
               } else {
                 files.remove(name, oldFrom);
-                changed.remove(name);
               }
             }
           });
@@ -113,7 +79,6 @@ final class ExpectedFiles {
 
   /** Expects at a path what a call of the job has just left there. */
   void noteChange(Path path) {
-    changed.add(path.toString());
     update(path, System.nanoTime() + OLD_NANOS);
   }
 
@@ -130,12 +95,11 @@ final class ExpectedFiles {
 
   void forget(Path path) {
     files.remove(path.toString());
-    changed.remove(path.toString());
   }
 
   void forgetAll(Path top) {
     forget(top);
-    below(top).keySet().forEach(name -> forget(Path.of(name)));
+    below(top).clear();
   }
 
   boolean contains(Path path) {
@@ -164,9 +128,7 @@ final class ExpectedFiles {
   private boolean isLost(Path path) {
     Long oldFrom = files.get(path.toString());
     return oldFrom != null
-        && (!hasUnseenCode
-            || survivors.contains(path.toString())
-            || System.nanoTime() - oldFrom >= 0)
+        && (!hasUnseenCode || System.nanoTime() - oldFrom >= 0)
         && !exists(path)
         // Another thread of the job may have removed the file meanwhile.
         && oldFrom.equals(files.get(path.toString()));

@@ -276,8 +276,6 @@ final class Hooks {
     Rule started =
         forJob((guard, program, unused) -> guard.scratchFiles.afterStart((Process) program));
     afterwards("java.lang.ProcessImpl", "<init>", "(", started, 0);
-    Rule waited = forJob((guard, program, unused) -> guard.scratchFiles.afterWait());
-    afterwards("java.lang.ProcessImpl", "waitFor", "(", waited, 0);
   }
 
   private void defaults() {

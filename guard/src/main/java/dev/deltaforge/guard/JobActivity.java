@@ -42,7 +42,7 @@ public final class JobActivity {
 
   private synchronized void end() {
     if (--tasks == 0) {
-      guards.forEach(guard -> guard.expectedFiles().noteIdle());
+      guards.forEach(guard -> guard.scratchFiles.noteIdle());
     }
   }
 }

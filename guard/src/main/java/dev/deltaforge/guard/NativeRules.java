@@ -30,7 +30,7 @@ final class NativeRules {
   Object load(String library) {
     String name = nameOf(library);
     if (isAmong(policy.nativeLibraries(), library, name)) {
-      guard.scratchFiles.noteNativeCode();
+      guard.scratchFiles.noteUnseenCode();
       return new File(library).isAbsolute()
           ? ownCopyOf((String) guard.files.read(library))
           : library;
@@ -81,7 +81,7 @@ final class NativeRules {
     String program = command[0];
     String name = new File(program).getName();
     if (policy.costly() && isAmong(policy.nativeLibraries(), program, name)) {
-      guard.scratchFiles.beforeStart();
+      guard.scratchFiles.noteUnseenCode();
       String line = String.join(" ", command);
       guard.jars.paths().stream()
           .filter(jar -> line.contains(jar.toString()))

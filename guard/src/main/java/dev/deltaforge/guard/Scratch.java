@@ -5,8 +5,12 @@ import dev.deltaforge.errors.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.Cleaner;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +22,9 @@ public final class Scratch {
   private static final String PREFIX = "deltaforge-scratch-";
   private static final int MOST_CANARIES = 64;
 
+  /** A walk of the folder is followed by a pause of so many times its length. */
+  private static final int PAUSE_PER_WALK = 100;
+
   final ExpectedFiles expected = new ExpectedFiles();
 
   /**
@@ -27,6 +34,7 @@ public final class Scratch {
   private volatile Path canary;
 
   private volatile Path folder;
+  private volatile long nextWalkNanos = System.nanoTime();
 
   public synchronized Path folder() {
     if (folder == null) {
@@ -60,6 +68,46 @@ public final class Scratch {
       Files.createFile(top.resolve("canary" + n));
     }
     return oldest;
+  }
+
+  void ageCanaryIfDue() {
+    if (expected.hasUnseenCode() && System.nanoTime() - nextWalkNanos >= 0) {
+      ageCanary();
+    }
+  }
+
+  /** Keeps the canary as old as the oldest file, since unpacked files come with their own dates. */
+  void ageCanary() {
+    if (folder == null || !expected.hasUnseenCode()) {
+      return;
+    }
+    long start = System.nanoTime();
+    try {
+      Files.walkFileTree(
+          folder,
+          new SimpleFileVisitor<>() {
+            private FileTime oldest = Files.getLastModifiedTime(canary);
+
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+                throws IOException {
+              if (attributes.lastModifiedTime().compareTo(oldest) < 0) {
+                oldest = attributes.lastModifiedTime();
+                Files.setLastModifiedTime(canary, oldest);
+              }
+              return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException removedMeanwhile) {
+              return FileVisitResult.CONTINUE;
+            }
+          });
+    } catch (IOException ignored) {
+      // A lost canary speaks for itself, and after any other failure the next walk tries again.
+    }
+    long end = System.nanoTime();
+    nextWalkNanos = end + PAUSE_PER_WALK * (end - start);
   }
 
   /** Returns whether a cleaner has been at the folder. */

@@ -36,17 +36,8 @@ final class ScratchRules {
     scratch.expectContents();
   }
 
-  void noteNativeCode() {
-    expected.noteNativeCode();
-  }
-
-  void beforeStart() {
-    expected.noteStart();
-  }
-
-  Object afterWait() {
-    expected.noteWait();
-    return Hook.PROCEED;
+  void noteUnseenCode() {
+    expected.noteUnseenCode();
   }
 
   /** No hook sees native code or a program miss a file, so for them any cleaning is a fault. */
@@ -54,6 +45,13 @@ final class ScratchRules {
     if (expected.hasUnseenCode() && scratch.wasCleaned()) {
       guard.noteFault("Something else has deleted files in " + scratch.folder().getParent());
     }
+    scratch.ageCanaryIfDue();
+  }
+
+  /** Hears that the job's last task has ended. */
+  void noteIdle() {
+    expected.noteIdle();
+    scratch.ageCanary();
   }
 
   Object afterStart(Process program) {

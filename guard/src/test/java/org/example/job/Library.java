@@ -97,7 +97,6 @@ public enum Library implements Code {
           Files.probeContentType(Path.of("a.html")).equals("text/html")
               && Files.probeContentType(Path.of("a.deb"))
                   .equals("application/vnd.debian.binary-package")
-              // From the machine's own table, the JDK would give this in lower case.
               && Files.probeContentType(Path.of("a.a2l")).equals("application/a2l")),
   IMAGES(
       unused ->

@@ -73,7 +73,7 @@ record RecordCodec<T>(Class<T> type, Shape.Struct shape, MethodHandle writer, Me
       throw new UndeclaredThrowableException(e);
     }
     if (out.listener != null) {
-      out.listener.wrote(type, out, start);
+      out.listener.wrote(value, out, start);
     }
   }
 

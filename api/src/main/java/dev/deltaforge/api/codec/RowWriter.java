@@ -31,8 +31,8 @@ public final class RowWriter {
 
   /** Hears of each record that is written, also of one inside another. */
   public interface RecordListener {
-    /** Is called when the bytes of {@code out} from {@code start} on are one record of the type. */
-    void wrote(Class<?> type, RowWriter out, int start);
+    /** Is called when the bytes of {@code out} from {@code start} on are this record. */
+    void wrote(Object record, RowWriter out, int start);
   }
 
   /** Tells a listener of the records that are written from now on. Null stands for none. */

@@ -15,6 +15,7 @@ import dev.deltaforge.engine.operator.OperatorFailures;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.store.StorageClock;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.blob.BlobReader;
@@ -110,9 +111,12 @@ public final class DeclaredOrder {
       List<Part> parts = pending.allParts(name);
       var operations = pending.operations().getOrDefault(name, PendingOperations.EMPTY);
       var orders = new TreeMap<>(operations.orders());
+      Instant now = Instant.now();
+      if (schemas.of(input).current().names().contains(field)) {
+        now = now.plus(StorageClock.lagBehind(store.storage()));
+      }
       // As a new order, which takes the value of every record that lacks a stamp of its own.
-      orders.put(
-          parts.size(), new Order(field, parts.size(), Instant.now().plus(Stamp.MOST_AHEAD)));
+      orders.put(parts.size(), new Order(field, parts.size(), now.plus(Stamp.MOST_AHEAD)));
       return new Config(
           input,
           schemas,

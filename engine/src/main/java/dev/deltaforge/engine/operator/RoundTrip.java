@@ -4,6 +4,7 @@ import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.RowRefusedException;
+import dev.deltaforge.engine.watch.Uncharged;
 import java.util.Arrays;
 
 /**
@@ -14,8 +15,9 @@ public final class RoundTrip {
   private RoundTrip() {}
 
   /** Checks the record that {@code out} holds from {@code start} on. */
-  public static void check(Class<?> type, RowWriter out, int start) {
-    if (changes(Codec.of(type), out, start)) {
+  public static void check(Object record, RowWriter out, int start) {
+    Class<?> type = record.getClass();
+    if (Uncharged.test(() -> changes(Codec.of(type), record, out, start))) {
       throw new RowRefusedException(
           """
           A row of %s cannot be saved, since its constructor or accessors would change its values \
@@ -24,14 +26,17 @@ public final class RoundTrip {
     }
   }
 
-  private static <T> boolean changes(Codec<T> codec, RowWriter out, int start) {
+  private static <T> boolean changes(Codec<T> codec, Object record, RowWriter out, int start) {
     RowWriter again = new RowWriter();
+    T copy;
     try {
-      codec.write(again, codec.read(new RowReader().reset(out.bytes(), start)));
+      copy = codec.read(new RowReader().reset(out.bytes(), start));
+      codec.write(again, copy);
     } catch (RuntimeException ofItsOwnCode) {
       // It throws again if a step ever reads it back.
       return false;
     }
-    return !Arrays.equals(out.bytes(), start, out.length(), again.bytes(), 0, again.length());
+    return !Arrays.equals(out.bytes(), start, out.length(), again.bytes(), 0, again.length())
+        || ExposedFields.differ(record, copy);
   }
 }

@@ -112,8 +112,18 @@ final class ChannelSinks {
   /** Routes by key. */
   static <K, S> Sink.Factory<S> keyed(
       String step, Node.Grouped<K, S> groups, Value<S> value, int channel) {
+    return keyed(step, groups, value, channel, SavedRecords::check);
+  }
+
+  /** The same, with a listener that is null if the rows are never read back. */
+  static <K, S> Sink.Factory<S> keyed(
+      String step,
+      Node.Grouped<K, S> groups,
+      Value<S> value,
+      int channel,
+      RowWriter.RecordListener check) {
     return context -> {
-      RowWriter out = new RowWriter().telling(SavedRecords::check);
+      RowWriter out = new RowWriter().telling(check);
       return (row, weight) -> {
         groups.keys().write(OperatorContext.begin(out), keyOf(step, groups, row));
         context.route(out, out.length());

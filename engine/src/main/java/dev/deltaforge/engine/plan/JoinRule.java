@@ -9,6 +9,7 @@ import dev.deltaforge.engine.operator.join.Join;
 import dev.deltaforge.engine.operator.join.JoinTags;
 import dev.deltaforge.engine.operator.join.JoinType;
 import dev.deltaforge.engine.operator.skew.SkewedKeys;
+import java.util.List;
 
 /** Plans a join, always with the two operators that split a hot key into buckets. */
 final class JoinRule {
@@ -30,7 +31,10 @@ final class JoinRule {
   static <K, L, R> void planSemi(StepBuilder step, Node.SemiJoin<K, L, R> join) {
     Added added = addOperators(step, join.name(), JoinType.of(join));
     feedSide(step, join.left(), join.leftRows(), JoinTags.LEFT, added);
-    step.feed(join.right(), (out, row) -> out.writeLong(JoinTags.RIGHT), added.owner());
+    ChannelSinks.Value<R> tag = (out, row) -> out.writeLong(JoinTags.RIGHT);
+    // A join's key is only compared, and so needs no check.
+    var keys = ChannelSinks.keyed(added.name(), join.right(), tag, added.owner(), null);
+    step.inputs().add(new KeyedInput<>(join.right(), tag, keys, List.of(added.owner())));
     step.applied(
         "'%s' keeps the left rows that have %s partner, so it saves the left side by key, and of the right only a count for each key. If a key turns out hot, '%s' splits its left rows into buckets, and copies the count to each.",
         added.name(), join.keep() == Node.Keep.MATCHED ? "a" : "no", added.bucketJoinName());

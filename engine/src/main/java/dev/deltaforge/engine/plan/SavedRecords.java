@@ -20,10 +20,10 @@ final class SavedRecords {
 
   private SavedRecords() {}
 
-  static void check(Class<?> type, RowWriter out, int start) {
-    if (!KEEPS_FIELDS.get(type)) {
+  static void check(Object record, RowWriter out, int start) {
+    if (!KEEPS_FIELDS.get(record.getClass())) {
       try {
-        RoundTrip.check(type, out, start);
+        RoundTrip.check(record, out, start);
       } catch (RowRefusedException e) {
         throw OperatorFailures.refused(e);
       }

@@ -156,7 +156,7 @@ final class Watchdog implements Runnable {
       if (ClassInitializers.areIn(stack)) {
         charges = new Charges(position, allocatedBytes());
         return;
-      } else if (RowCopier.isAtWorkIn(stack)) {
+      } else if (RowCopier.isAtWorkIn(stack) || Uncharged.isIn(stack)) {
         charges.refundSample();
         alarm = charges.alarm();
       }

@@ -78,9 +78,9 @@ public final class Columns {
     return this;
   }
 
-  /** Says whether the file repeats an accepted batch, whose input may have been trusted then. */
-  public Columns asRepeat(boolean isRepeat) {
-    isTrusted |= isRepeat;
+  /** Says whether the file is trusted even if the input's record is not marked so. */
+  public Columns trusted(boolean isVouchedFor) {
+    isTrusted |= isVouchedFor;
     return this;
   }
 

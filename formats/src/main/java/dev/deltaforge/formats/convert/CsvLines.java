@@ -69,6 +69,7 @@ public final class CsvLines extends Conversion {
       return false;
     }
     rows++;
+    quoting.noticeLineEndsIn(row);
     if (rows <= header.rowsAbove()) {
       above.add(row);
     } else if (layout == null) {
@@ -127,7 +128,9 @@ public final class CsvLines extends Conversion {
               @Override
               public int read(char[] into, int offset, int length) throws IOException {
                 charge((long) CHAR_BYTES * length);
-                return super.read(into, offset, length);
+                int count = super.read(into, offset, length);
+                quoting.noticeText(into, offset, offset + count);
+                return count;
               }
             });
   }
@@ -174,6 +177,7 @@ public final class CsvLines extends Conversion {
         boolean isAbsent =
             cell.isEmpty() && quoting.isAbsent(cell, row.quoted().get(column.position()));
         out.writeString(isAbsent ? null : TextCells.forAnyType(cell, column.name()));
+        totals.add(column.position(), cell);
       } else if (column.isNumber()) {
         String number = numbers.read(cell, column.name(), shape);
         totals.add(column.position(), number);

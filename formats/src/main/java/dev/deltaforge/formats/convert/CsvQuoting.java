@@ -40,6 +40,14 @@ final class CsvQuoting {
   /** The first row that may be several, counted from 1; or 0. */
   private long joinedRow;
 
+  /** The same for lines that end in a bare LF, in a file whose first line does not. */
+  private long rowJoinedByLf;
+
+  /** The bare LFs that have been read, but for those in cells. In the end, each has ended a row. */
+  private long bareLfs;
+
+  private char lastRead;
+
   /** The first row with what may be an escape in an unquoted cell that is read; or 0. */
   private long escapedRow;
 
@@ -66,6 +74,23 @@ final class CsvQuoting {
     return true;
   }
 
+  /** Takes all of the file's text, in order. */
+  void noticeText(char[] text, int from, int to) {
+    for (int i = from; i < to; i++) {
+      bareLfs += text[i] == '\n' && lastRead != '\r' ? 1 : 0;
+      lastRead = text[i];
+    }
+  }
+
+  /** Takes every row, also one that is no record. */
+  void noticeLineEndsIn(CsvRow row) {
+    for (String cell : row.cells()) {
+      for (int at = cell.indexOf('\n'); at >= 0; at = cell.indexOf('\n', at + 1)) {
+        bareLfs -= cell.startsWith("\r", at - 1) ? 0 : 1;
+      }
+    }
+  }
+
   void noticeHeader(CsvRow row) {
     isQuoting = !row.quoted().isEmpty();
   }
@@ -78,11 +103,12 @@ final class CsvQuoting {
         hasBackslashNull |= cell.equals(NULL);
       } else if (!isQuoting) {
         boolean spansLines = cell.contains("\n") || cell.contains("\r");
-        // Between rows that end in CR LF, a bare LF ends none.
-        if ((hasCrLf ? cell.contains("\r") : spansLines) && mayBeSeveral(cells, layout)) {
-          joinedRow = joinedRow == 0 ? number : joinedRow;
-        } else {
+        if (!spansLines || !mayBeSeveral(cells, layout)) {
           isQuoting = spansLines || cell.contains(separator) || cell.contains("\"");
+        } else if (hasCrLf && !cell.contains("\r")) {
+          rowJoinedByLf = rowJoinedByLf == 0 ? number : rowJoinedByLf;
+        } else {
+          joinedRow = joinedRow == 0 ? number : joinedRow;
         }
       }
     }
@@ -121,6 +147,9 @@ final class CsvQuoting {
 
   /** Throws if the whole file has left open what its quotes or backslashes mean. */
   void checkEnd(Columns columns) throws IOException {
+    // Between rows that all end in CR LF, a bare LF ends none.
+    isQuoting |= rowJoinedByLf > 0 && bareLfs == 0;
+    joinedRow = joinedRow == 0 ? rowJoinedByLf : joinedRow;
     boolean mayEscape =
         !hasPlainBackslash && (hasBackslashNull || (separator.equals("\t") && !isQuoting));
     if (joinedRow > 0 && !isQuoting) {

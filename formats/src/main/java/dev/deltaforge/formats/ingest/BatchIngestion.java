@@ -1,6 +1,7 @@
 package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.schema.InputSchema;
@@ -20,6 +21,7 @@ import dev.deltaforge.formats.source.Reading;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Kind;
+import dev.deltaforge.store.StorageClock;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.metadata.Attempt;
@@ -27,6 +29,7 @@ import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentWriter.Layout;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -222,7 +225,19 @@ record BatchIngestion(
     }
     // Before any file leaves the inbox.
     upload.checkNotRefused();
-    return () -> batch(lines, parts, checkSchemas(files, check));
+    Duration lag = clockLagFor(lines);
+    return () -> batch(lines, parts, checkSchemas(files, check), lag);
+  }
+
+  /**
+   * Returns what to add to this machine's time to date a batch. A run ignores the time in a record
+   * that is far ahead of that date, so a slow clock would let older lines win.
+   */
+  Duration clockLagFor(ParsedFile lines) {
+    return input.orderField().filter(schema.current().names()::contains).isPresent()
+            && !lines.orderKinds().contains(Stamp.Kind.NUMBER)
+        ? StorageClock.lagBehind(store.storage())
+        : Duration.ZERO;
   }
 
   RefetchLists refetchLists() {
@@ -236,7 +251,7 @@ record BatchIngestion(
         : lines.parts();
   }
 
-  private Batch batch(ParsedFile lines, List<Part> parts, int version) {
+  private Batch batch(ParsedFile lines, List<Part> parts, int version, Duration lag) {
     if (!SchemaRetirement.claim(store, input.name(), version, upload.number())) {
       throw retired(version);
     }
@@ -245,7 +260,7 @@ record BatchIngestion(
         input.name(),
         Repeat.contentOf(lines, input, submission.kind(), version),
         isSnapshot(),
-        Instant.now(),
+        Instant.now().plus(lag),
         parts);
   }
 

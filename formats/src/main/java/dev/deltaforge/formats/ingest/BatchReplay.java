@@ -55,7 +55,7 @@ record BatchReplay(Ingest ingest, Store store) {
         original.input(),
         original.content(),
         isSnapshot,
-        Instant.now(),
+        Instant.now().plus(ingestion.clockLagFor(lines)),
         isSnapshot ? lines.parts() : ingestion.partsOf(lines));
   }
 }

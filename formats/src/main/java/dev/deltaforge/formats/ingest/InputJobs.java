@@ -1,6 +1,7 @@
 package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.input.TrustedCsv;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.schema.BatchSchema;
@@ -34,7 +35,10 @@ public record InputJobs(String name, JobCode reader, Optional<JobCode> other, Jo
 
   Optional<OtherJob> otherForParser() {
     return other.map(
-        job -> new OtherJob(InputChecks.existFor(inputOf(job)) ? JobName.of(job) : null));
+        job ->
+            new OtherJob(
+                InputChecks.existFor(inputOf(job)) ? JobName.of(job) : null,
+                inputOf(job).type().isAnnotationPresent(TrustedCsv.class)));
   }
 
   void requireKnownChecks() {

@@ -184,8 +184,9 @@ public final class Parser {
    * A second job that lines must suit.
    *
    * @param checker null if it has no check, and so need not be loaded
+   * @param trustsCsv whether it marks the input's record {@code TrustedCsv}
    */
-  public record OtherJob(JobName checker) implements Serializable {}
+  public record OtherJob(JobName checker, boolean trustsCsv) implements Serializable {}
 
   /**
    * All that a process must know to parse files of one batch.
@@ -279,6 +280,9 @@ public final class Parser {
           keeper
               .filter(kept -> source.compression() != StreamCompression.UNSTATED)
               .map(kept -> new PartWriter(file, config, kept, marking, times, threads));
+      if (config.other() != null && config.other().trustsCsv()) {
+        reader.trustCsv();
+      }
       return reader.chunks(
           config.schema(), input, this::add, warnings::add, buffers, config.reading());
     }

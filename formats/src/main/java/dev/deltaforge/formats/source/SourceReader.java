@@ -27,6 +27,7 @@ public final class SourceReader implements Closeable {
   private final FileStart bytes;
   private final SourceFormat format;
   private Columns columns;
+  private boolean isTrusted;
 
   public SourceReader(Source source) throws IOException {
     this.source = source;
@@ -37,6 +38,11 @@ public final class SourceReader implements Closeable {
     } else {
       format = named.isText() && bytes.isJsonLines() ? SourceFormat.JSON_LINES : named;
     }
+  }
+
+  /** Has it read CSV as if the input's record were marked {@code TrustedCsv}. */
+  public void trustCsv() {
+    isTrusted = true;
   }
 
   public SourceFormat format() {
@@ -64,7 +70,8 @@ public final class SourceReader implements Closeable {
     columns =
         new Columns(input, schema, source.folders(), warnings)
             .ofEarlierRelease(reading.isOfEarlierRelease())
-            .asRepeat(reading.isRepeat());
+            // The input of a repeat may have been trusted when the batch was accepted.
+            .trusted(isTrusted || reading.isRepeat());
     if (bytes.isBlank() && SourceFormat.needsHeader(source.name())) {
       if (reading == Reading.NEW_SNAPSHOT) {
         throw new IOException(

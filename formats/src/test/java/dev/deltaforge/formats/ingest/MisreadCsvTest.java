@@ -56,6 +56,7 @@ class MisreadCsvTest extends SiteTest {
           id,note~a,"x~y,z"~                       | @TrustedCsv
           id>note~a>CORP\\tom~                   | @TrustedCsv
           id>note^~a>two\\nlines^~               | backslash in row 2
+          id,note^~a,red~b,"~c,"~d,blue~           | quotes in row 3 join lines
           id,note^~a,"x^~y,z"^~                    | quotes in row 2 join lines
           id,note~--,----~a,x~                     | rule of dashes
           id,note~a,x~Note,ID~y,b~                 | repeats the header

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,15 +32,8 @@ class SlowClockTest {
   @ValueSource(booleans = {false, true})
   void aTimeIsRefusedOnlyIfItIsAheadOfBothClocks(boolean inTasks, @TempDir Path folder)
       throws IOException {
-    Storage local = new LocalStorage(folder.resolve("store"));
-    Storage right =
-        Intercepted.storage(
-            (proxy, method, arguments) ->
-                method.getName().equals("status")
-                    ? local.status((String) arguments[0]).map(SlowClockTest::byTheRightClock)
-                    : method.invoke(local, arguments));
     Input<Item> input = Input.of("items", Item.class, "id").orderedBy("at");
-    try (Site site = new Site(folder, Store.create(right, 1), input, "id")) {
+    try (Site site = new Site(folder, Store.create(rightStorage(folder), 1), input, "id")) {
       submit(site, BEHIND, inTasks);
 
       assertThatThrownBy(() -> submit(site, BEHIND.plusHours(30), inTasks))
@@ -48,6 +42,33 @@ class SlowClockTest {
       assertThat(site.store.accepted()).isEqualTo(1);
       assertThat(site.records()).hasSize(1);
     }
+  }
+
+  @Test
+  void aRecordFromBeforeTheOrderStillBeatsAnOlderLine(@TempDir Path folder) throws IOException {
+    record Dated(String id, String text, Instant at) {}
+    Input<Dated> input = Input.of("items", Dated.class, "id");
+    Store store = Store.create(rightStorage(folder), 1);
+    String line = "{\"id\":\"a\",\"text\":\"%s\",\"at\":\"%s\"}\n";
+    Instant now = Instant.now().plus(BEHIND);
+    try (Site before = new Site(folder, store, input, "id");
+        Site after = new Site(folder, store, input.orderedBy("at"), "id")) {
+      before.file("newer.jsonl", line.formatted("newer", now));
+      before.submit("newer.jsonl");
+      after.file("older.jsonl", line.formatted("older", now.minusSeconds(1)));
+      after.submit("older.jsonl");
+
+      assertThat(after.records()).singleElement().asString().contains("newer");
+    }
+  }
+
+  private static Storage rightStorage(Path folder) {
+    Storage local = new LocalStorage(folder.resolve("store"));
+    return Intercepted.storage(
+        (proxy, method, arguments) ->
+            method.getName().equals("status")
+                ? local.status((String) arguments[0]).map(SlowClockTest::byTheRightClock)
+                : method.invoke(local, arguments));
   }
 
   private static FileStatus byTheRightClock(FileStatus it) {

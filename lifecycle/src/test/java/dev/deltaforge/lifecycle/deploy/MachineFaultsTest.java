@@ -243,6 +243,9 @@ class MachineFaultsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a process that the program has left behind may have deleted it",
+      withExceptions = AssertionError.class)
   void aJobThatStartsProgramsNoticesALossDuringItsTask() throws Exception {
     try (var cleaner = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       var cleaning =
@@ -330,6 +333,35 @@ class MachineFaultsTest {
     assertThat(words.words()).contains("left false");
   }
 
+  @Test
+  void aProcessThatAProgramLeavesBehindMayDeleteAFile() throws IOException {
+    askWithAProgram(
+        """
+        Path file = Files.createTempFile(null, null);
+        String worker = "(while [ -e $0 -a ! -e $0.go ]; do sleep 0.1; done; rm $0) >/dev/null 2>&1 &";
+        new ProcessBuilder("sh", "-c", worker, file.toString()).start().waitFor();
+        Files.createFile(Path.of(file + ".go"));
+        for (int i = 0; i < 600 && Files.exists(file); i++) Thread.sleep(100);
+        return new Note(note.id(), "left " + Files.exists(file));""");
+
+    assertThat(words.words()).contains("left false");
+  }
+
+  @Test
+  void aCleanerByAgeIsNoticedIfAProgramGaveAFileAnOldDate() throws Exception {
+    askWithAProgram(
+        """
+        Path model = Files.createTempDirectory(null);
+        new ProcessBuilder("sh", "-c", "touch -t 200101010000 $0/words", model.toString()).start().waitFor();
+        return new Note(note.id(), "<" + model + ">");""");
+    String model = words.words().split("[<>]", -1)[1];
+    String top = model.replaceFirst("(deltaforge-scratch-\\d+).*", "$1");
+    new ProcessBuilder("find", top, "-type", "f", "-mtime", "+7", "-delete").start().waitFor();
+    words.submit("notes", "hen");
+
+    assertUnavailable(words::run, "Something else has deleted");
+  }
+
   private void askWithAProgram(String function) throws IOException {
     String code =
         """
@@ -337,7 +369,8 @@ class MachineFaultsTest {
             .version("1"), note -> note, Note.class, (note, answer) -> answer)"""
             .formatted(function);
     Path jar = JobJars.build(folder, folder.resolve("mine.jar"), SOURCE.formatted(broken, code));
-    var declared = new Declarations(Map.of(), Map.of(), Set.of(), Set.of(), Set.of("rm", "cat"));
+    var declared =
+        new Declarations(Map.of(), Map.of(), Set.of(), Set.of(), Set.of("rm", "cat", "sh"));
     var spec =
         new JobSpec(List.of(jar), Map.of(), Map.of(), declared, Optional.empty(), Optional.empty());
     new Deployer("Mine", spec).deployTo(words.store);

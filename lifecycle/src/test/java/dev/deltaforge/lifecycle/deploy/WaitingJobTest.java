@@ -62,6 +62,25 @@ class WaitingJobTest {
   }
 
   @Test
+  void aWaitingJobMayVouchForCsv() {
+    start("record Row(String id, long n) {}", "{'id':'used','n':5}");
+    site.deployUnchecked(
+        "@dev.deltaforge.api.input.TrustedCsv record Row(String id, long n) {}", "");
+    site.submitCsv("id,n", "used,1", "free,2", "total,3");
+
+    assertThat(liveTable()).contains("{'id':'total','n':3}");
+  }
+
+  @Test
+  void totalsAreRefusedInAColumnThatTheJobsReadInTwoTypes() {
+    start("record Row(String id, long n) {}", "{'id':'a','n':1}");
+    site.deploy("record Row(String id, Optional<Double> N) {}");
+
+    assertThatThrownBy(() -> site.submitCsv("id,n", "a,10", "b,20", "Total,30"))
+        .hasMessageContaining("row of totals");
+  }
+
+  @Test
   void aNewFieldDoesNotHideTheLiveJobsMarker() {
     start("record Row(String id) {}", "{'id':'a'}", "{'id':'b'}");
     site.deploy("record Row(String id, Optional<Boolean> Deleted) {}");

@@ -1016,6 +1016,93 @@ class SharedRowsTest {
         .containsExactly("met");
   }
 
+  @Test
+  void soMayThatOfASemiOrAntiJoin() {
+    assertThat(
+            lines(
+                texts -> {
+                  var groups = texts.groupBy(Gross.class, it -> new Gross(2));
+                  return groups
+                      .semiJoin("semi", groups)
+                      .map(Line.class, it -> new Line("met"))
+                      .union(
+                          groups.antiJoin("anti", groups).map(Line.class, it -> new Line("alone")));
+                }))
+        .containsExactly("met");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"join", "semiJoin", "key", "min", "value"})
+  void aFieldThatIsReadPastItsAccessorMustComeBackToo(String where) {
+    record Sale(long cents, List<byte[]> codes) {
+      @Override
+      public long cents() {
+        return Math.abs(cents);
+      }
+
+      @Override
+      public List<byte[]> codes() {
+        return List.copyOf(codes);
+      }
+
+      @Override
+      public String toString() {
+        return (cents < 0 ? "refund of " : "sale of ") + codes.size();
+      }
+    }
+
+    assertNotSaved(() -> saved(Sale.class, text -> new Sale(-5, List.of()), where), "Sale");
+    assertThat(saved(Sale.class, text -> new Sale(5, List.of(new byte[1])), where))
+        .singleElement()
+        .asString()
+        .contains("sale of 1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing shows whether a job calls a generated method",
+      withExceptions = AssertionError.class)
+  void andSoMustOneThatOnlyItsGeneratedMethodsRead() {
+    record Sale(long cents) {
+      @Override
+      public long cents() {
+        return Math.abs(cents);
+      }
+    }
+
+    assertNotSaved(() -> saved(Sale.class, text -> new Sale(-5), "semiJoin"), "Sale");
+  }
+
+  /** Is slow when it is first made from its bytes, which is as it is checked. */
+  record SlowToCheck(List<String> words) {
+    static final AtomicInteger READS = new AtomicInteger();
+
+    SlowToCheck {
+      if (!(words instanceof LinkedList) && READS.getAndIncrement() == 0) {
+        var unused = new SlowToCopy(new ArrayList<>());
+      }
+    }
+  }
+
+  @Test
+  @SuppressWarnings("JdkObsolete") // No codec makes this class.
+  void theTimeOfTheCheckIsNotChargedToItsRecord(@TempDir Path folder) {
+    Job job =
+        pipeline ->
+            pipeline.output(
+                "lines",
+                saved(
+                    pipeline
+                        .input(Input.of("texts", Text.class, "id"))
+                        .map(SlowToCheck.class, text -> new SlowToCheck(new LinkedList<>())),
+                    SlowToCheck.class,
+                    "key"),
+                "text");
+    SlowToCheck.READS.set(0);
+
+    assertThat(linesUnderABudget(job, folder)).hasSize(1);
+  }
+
   /** Only the copier calls its constructor with an {@code ArrayList}. */
   record SlowToCopy(List<String> words) {
     SlowToCopy {
@@ -1039,6 +1126,11 @@ class SharedRowsTest {
                         .map(SlowToCopy.class, text -> new SlowToCopy(Arrays.asList("a"))),
                     row -> row.words().get(0)),
                 "text");
+
+    assertThat(linesUnderABudget(job, folder)).hasSize(2);
+  }
+
+  private static List<Line> linesUnderABudget(Job job, Path folder) {
     Store store = Drivers.newStore(folder, 1);
     try (JobDriver driver =
         new JobDriver(
@@ -1047,8 +1139,7 @@ class SharedRowsTest {
             new ThreadRunner(store.storage(), 1).withRecordBudget(Duration.ofMillis(1500)))) {
       driver.submit("texts", List.of(Change.upsert(new Text(1, List.of()))));
       driver.run();
-
-      assertThat(driver.rows("lines", Line.class)).hasSize(2);
+      return driver.rows("lines", Line.class);
     }
   }
 
