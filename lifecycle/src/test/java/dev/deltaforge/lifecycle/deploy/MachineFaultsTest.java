@@ -351,15 +351,19 @@ class MachineFaultsTest {
   void aCleanerByAgeIsNoticedIfAProgramGaveAFileAnOldDate() throws Exception {
     askWithAProgram(
         """
-        Path model = Files.createTempDirectory(null);
-        new ProcessBuilder("sh", "-c", "touch -t 200101010000 $0/words", model.toString()).start().waitFor();
-        return new Note(note.id(), "<" + model + ">");""");
+        class Kept { static Path model; }
+        if (Kept.model == null) {
+          Kept.model = Files.createTempDirectory(null).resolve("words");
+          new ProcessBuilder("sh", "-c", "touch -t 200101010000 $0", Kept.model.toString()).start().waitFor();
+        }
+        return new Note(note.id(), Files.exists(Kept.model) ? "<" + Kept.model + ">" : "guess");""");
     String model = words.words().split("[<>]", -1)[1];
     String top = model.replaceFirst("(deltaforge-scratch-\\d+).*", "$1");
     new ProcessBuilder("find", top, "-type", "f", "-mtime", "+7", "-delete").start().waitFor();
-    words.submit("notes", "hen");
 
-    assertUnavailable(words::run, "Something else has deleted");
+    words.tick("hen");
+
+    assertThat(words.words()).doesNotContain("guess");
   }
 
   private void askWithAProgram(String function) throws IOException {
