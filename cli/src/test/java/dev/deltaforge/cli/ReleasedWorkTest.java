@@ -9,13 +9,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Finishes the work that a release left undone in a store. */
 class ReleasedWorkTest extends UpgradeChecks {
-  @Test
-  void aHoldIsApprovedByItsIdAndPublishesItsMarkers() throws IOException {
-    ReleasedStore released = ReleasedStore.unpack(6, "held", folder);
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void aHoldIsApprovedByItsIdAndPublishesItsMarkers(int format) throws IOException {
+    ReleasedStore released = ReleasedStore.unpack(format, "held", folder);
     Path store = released.path();
     String hold = json("status", store).at("/holds/0/id").asText();
 
@@ -28,9 +30,10 @@ class ReleasedWorkTest extends UpgradeChecks {
     run("verify", store).succeeded();
   }
 
-  @Test
-  void orderValuesOfRecordsAndOfDeletesStillBeatOlderLines() throws IOException {
-    ReleasedStore released = ReleasedStore.unpack(6, "held", folder);
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void orderValuesOfRecordsAndOfDeletesStillBeatOlderLines(int format) throws IOException {
+    ReleasedStore released = ReleasedStore.unpack(format, "held", folder);
     Path store = released.path();
     String late =
         """
@@ -45,9 +48,10 @@ class ReleasedWorkTest extends UpgradeChecks {
     assertThat(latest(store)).isEqualTo(tablesIn(released.exports().resolve("2")).get("latest"));
   }
 
-  @Test
-  void aConsumerKeepsItsVersion() throws IOException {
-    ReleasedStore released = ReleasedStore.unpack(6, "held", folder);
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void aConsumerKeepsItsVersion(int format) throws IOException {
+    ReleasedStore released = ReleasedStore.unpack(format, "held", folder);
 
     json("clean", released.path(), "--keep", 1);
     assertKeptVersionsReadTheSame(released, released.path());
@@ -56,9 +60,10 @@ class ReleasedWorkTest extends UpgradeChecks {
     assertThat(json("clean", released.path(), "--keep", 1).get("oldest_kept").asInt()).isEqualTo(2);
   }
 
-  @Test
-  void aSlicedBuildThatWasKilledIsFinished() throws IOException {
-    Path store = ReleasedStore.unpack(6, "sliced", folder).path();
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void aSlicedBuildThatWasKilledIsFinished(int format) throws IOException {
+    Path store = ReleasedStore.unpack(format, "sliced", folder).path();
 
     json("run", store);
 

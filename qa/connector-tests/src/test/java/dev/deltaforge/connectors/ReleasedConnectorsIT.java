@@ -12,13 +12,15 @@ import dev.deltaforge.faults.product.Shell;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Upgrades a release's store beside the topics and targets that the release read and wrote. */
 @Timeout(value = 900, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -28,12 +30,15 @@ class ReleasedConnectorsIT {
   private FileChannel lock;
 
   @BeforeEach
-  void unpack() throws Exception {
+  void lock() throws Exception {
     lock = FileChannel.open(Path.of(HOME + ".lock"), CREATE, WRITE);
     lock.lock();
+  }
+
+  private static void unpack(int format) throws Exception {
+    String archive = "src/test/resources/connectors-" + format + ".tar.gz";
     Shell.run("rm", "-rf", HOME);
-    Shell.run(
-        "tar", "xzf", "src/test/resources/connectors-6.tar.gz", "-C", Files.createDirectory(HOME));
+    Shell.run("tar", "xzf", archive, "-C", Files.createDirectory(HOME));
     // Without their marks, the stores count as the originals and not as copies.
     Shell.run("find", HOME, "-path", "*/logs/original-*", "-delete");
   }
@@ -44,13 +49,16 @@ class ReleasedConnectorsIT {
     lock.close();
   }
 
-  @Test
-  void everySourceAndSinkGoesOnWithoutAPauseOrAReload() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void everySourceAndSinkGoesOnWithoutAPauseOrAReload(int format) throws Exception {
+    unpack(format);
     try (var lake = new PyIceberg(Map.of());
         var database = new PostgresServer(Files.createDirectory(HOME.resolve("database")));
         var broker = new KafkaBroker(HOME.resolve("kafka"));
         var search = new OpenSearchServer(HOME.resolve("search"))) {
       database.client("psql", "-v", "ON_ERROR_STOP=1", "-f", HOME.resolve("database.sql"));
+      followToNewFiles(database);
       // Only a reload would undo this.
       database.sql("INSERT INTO files VALUES (99, 'stray')");
       List<String> indexes = search.tables("files");
@@ -79,6 +87,18 @@ class ReleasedConnectorsIT {
         assertThat(lake.rows(inLake, "main")).containsExactlyInAnyOrderElementsOf(expected);
         assertThat(lake.rows(inLake, "v1")).containsExactly(TargetServer.parse(line(1, "offered")));
       }
+    }
+  }
+
+  /** From format 7 on, a stamp names its table's file, so a dump would count as a restore. */
+  private static void followToNewFiles(PostgresServer database) throws SQLException {
+    String comments =
+        """
+        SELECT format('COMMENT ON CONSTRAINT %I ON %I IS %L', conname, relname,
+          regexp_replace(obj_description(k.oid, 'pg_constraint'), 'in file [0-9]+', 'in file ' || relfilenode))
+        FROM pg_constraint k JOIN pg_class c ON c.oid = conrelid WHERE conname = 'deltaforge_version'""";
+    for (String comment : database.sql(comments)) {
+      database.sql(comment);
     }
   }
 
