@@ -59,25 +59,25 @@ final class FaultyFolders extends FaultyStorage implements FolderStorage {
 
   @Override
   public boolean putIfAbsent(String path, byte[] content, String known, long stamp) {
-    return put(
-        path,
-        content,
-        () -> Optional.ofNullable(disk.root.find(known)).filter(it -> it.id == stamp).isPresent());
+    Node file = stage(content);
+    return step(() -> Optional.ofNullable(disk.root.find(known)).filter(it -> it.id == stamp).isPresent())
+        && commit(path, () -> link(path, file));
   }
 
   @Override
   public boolean putIfAbsent(String path, byte[] content) {
-    return put(path, content, () -> true);
+    Node file = stage(content);
+    return commit(path, () -> link(path, file));
   }
 
-  private boolean put(String path, byte[] content, BooleanSupplier condition) {
+  private Node stage(byte[] content) {
     Node file = step(disk::newFile);
     act(
         () -> {
           disk.write(file, content, 0, content.length);
           file.sync();
         });
-    return commit(path, () -> condition.getAsBoolean() && link(path, file));
+    return file;
   }
 
   @Override
