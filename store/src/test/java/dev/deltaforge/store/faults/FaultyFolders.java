@@ -60,7 +60,9 @@ final class FaultyFolders extends FaultyStorage implements FolderStorage {
   @Override
   public boolean putIfAbsent(String path, byte[] content, String known, long stamp) {
     Node file = stage(content);
-    return step(() -> Optional.ofNullable(disk.root.find(known)).filter(it -> it.id == stamp).isPresent())
+    return step(
+            () ->
+                Optional.ofNullable(disk.root.find(known)).filter(it -> it.id == stamp).isPresent())
         && commit(path, () -> link(path, file));
   }
 
