@@ -41,6 +41,7 @@ import org.apache.spark.SparkConf;
 import org.brotli.dec.BrotliInputStream;
 import org.netpreserve.jwarc.WarcReader;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.tree.ClassNode;
 
 /**
  * Spark's settings: ours, then the shuffle plug-in's, then those in {@code spark-defaults.conf},
@@ -211,6 +212,7 @@ final class Settings {
             Settings.class,
             Hashing.class,
             ClassReader.class,
+            ClassNode.class,
             Caffeine.class,
             WarcReader.class,
             BrotliInputStream.class);
