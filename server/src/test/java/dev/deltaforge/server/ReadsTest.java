@@ -325,7 +325,7 @@ class ReadsTest extends ServerCase {
   void latestIsNeverGoneThoughItExpiresDuringTheRead() {
     Client reader = Rig.client(rig.start());
     reader.status();
-    overtakeAtTheNextOpen(1);
+    overtakeAtTheNextOpen("org.eclipse.jetty.", 1);
 
     assertThat(reader.rows(Query.of("words", "b")).version()).isEqualTo(2);
   }
@@ -335,7 +335,7 @@ class ReadsTest extends ServerCase {
     Client reader = Rig.client(rig.start());
     reader.status();
     submit(client, "2", "d");
-    overtakeAtTheNextOpen(32);
+    overtakeAtTheNextOpen("HeadReader.readPosition", 32);
 
     assertThat(reader.status().version()).isEqualTo(2);
   }
@@ -390,16 +390,22 @@ class ReadsTest extends ServerCase {
   }
 
   /** Has whoever next opens a file sleep through so many batches, a run and a clean-up. */
-  private void overtakeAtTheNextOpen(int batches) {
+  private void overtakeAtTheNextOpen(String reader, int batches) {
     var overtaken = new AtomicBoolean();
     rig.onStorage =
         method -> {
-          if (method.equals("open") && !overtaken.getAndSet(true)) {
+          if (method.equals("open") && isWithin(reader) && !overtaken.getAndSet(true)) {
             IntStream.range(0, batches).forEach(i -> submit(client, "3", "e" + i));
             client.run("full");
             client.clean(1, Optional.empty());
           }
         };
+  }
+
+  /** Clean-up and connectors open files too, and would let the read end before it is overtaken. */
+  private static boolean isWithin(String caller) {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(it -> it.toString().contains(caller)));
   }
 
   private void publish(String id, String text) {
