@@ -636,3 +636,8 @@ Short repeats disproved it: in 5 of 11 runs that stopped, neither `ONCE` nor `WH
 The test is about the checker, so it now plants the loss of those two checks as well, and asserts what it did before. In six runs of six, `ONCE` then broke over 300 times.
 
 **`YarnIT`** got no container on a disk with about 21 of 252 GB free. A NodeManager shuns a disk that is over 90% full at its start, even with its health checker off. The tests' YARN now has that threshold at 100%.
+
+A review found that a stop alone can break `ONCE`, by leaving a place without a known owner. The test of the fence now also demands two answers that contradict each other.
+
+**`ReadsTest`** overtook a read at the next file that any thread opened. On a busy machine that was the clean-up's, a second after the first run, and the status rightly said version 1.
+A pause of two seconds repeated it. Now only the read itself sets off the overtaking, and the test passes with that pause too.

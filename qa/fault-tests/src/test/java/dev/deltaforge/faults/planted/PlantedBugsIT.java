@@ -59,8 +59,16 @@ class PlantedBugsIT {
     Bug[] bugs = {
       Bug.COMMIT_WITHOUT_FENCE, Bug.REPLACED_ENTRY_UNNOTICED, Bug.SECOND_WITNESS_UNNOTICED
     };
-    assertThat(brokenIn(runUnlessStuck(campaign -> {}, bugs)))
-        .containsAnyOf(Promise.ONCE, Promise.WHOLE);
+    Report report = runUnlessStuck(campaign -> {}, bugs);
+
+    assertThat(brokenIn(report)).containsAnyOf(Promise.ONCE, Promise.WHOLE);
+    // A mere stop can leave a place without a known owner, which also counts against ONCE.
+    assertThat(report.findings().breaches().stream().map(Breach::what).distinct())
+        .containsAnyOf(
+            "Two batches have one place",
+            "A batch has two places",
+            "One number names two versions",
+            "One version has two inputs or ids");
   }
 
   @Test
