@@ -4,6 +4,7 @@ import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.deltaforge.errors.DeltaForgeException;
@@ -202,6 +203,20 @@ class TakeoverTest {
     shop.catchUp().succeeded();
 
     assertThat(run("source", "list", shop.restored).out()).contains("files");
+  }
+
+  @Test
+  void theLauncherWaitsForANewSourceAlsoAfterARehearsal() {
+    shop.catchUp().succeeded();
+    shop.rehearse();
+    shop.catchUp().succeeded();
+    json("source", "add", shop.old, "files", "--from", shop.batches);
+
+    LeftBehind.find(shop.restored.toString(), shop.old.toString(), lacking -> shop.catchUp());
+
+    assertThat(run("source", "list", shop.restored).out()).contains("files");
+    json("source", "remove", shop.restored, "files");
+    LeftBehind.find(shop.restored.toString(), shop.old.toString(), lacking -> fail(lacking));
   }
 
   @Test

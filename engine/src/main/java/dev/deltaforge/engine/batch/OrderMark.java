@@ -35,7 +35,7 @@ public final class OrderMark {
   }
 
   /** Returns false for a rollback's own lines, and for batches from before there were orders. */
-  static boolean tellsOrder(String content) {
+  public static boolean tellsOrder(String content) {
     return content.contains(SINCE_FORMAT_6);
   }
 

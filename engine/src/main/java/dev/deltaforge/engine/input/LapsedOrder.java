@@ -208,7 +208,8 @@ public record LapsedOrder(String field, boolean isDue, List<String> earlier) {
         .toList();
   }
 
-  static List<LapsedOrder> in(String input, State state) {
+  /** Returns those of an input that no applied batch has followed. */
+  public static List<LapsedOrder> in(String input, State state) {
     return noteOf(input).readFrom(state).map(Lapses::all).orElse(List.of());
   }
 

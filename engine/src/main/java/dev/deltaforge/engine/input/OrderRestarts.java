@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.LongFunction;
 
 /**
@@ -42,11 +41,8 @@ public record OrderRestarts(
   public static OrderRestarts of(State head, LongFunction<State> stateOf, List<Batch> pending) {
     State base = LapsedOrder.baseOf(head, stateOf, pending);
     OrderRestarts all = new OrderRestarts(new HashMap<>(), new TreeSet<>(), new TreeMap<>());
-    for (State state : List.of(head, base)) {
-      for (String input : Note.lastingUnder(NOTES, state)) {
-        appliedTo(state, input).forEach(id -> all.add(id, input));
-      }
-    }
+    all.addApplied(head);
+    all.addApplied(base);
     for (String input : LapsedOrder.inputsIn(base)) {
       List<Batch> lines = LapsedOrder.linesOf(input, PendingRollback.of(pending).later());
       for (int place : LapsedOrder.placesAmong(lines, input, base)) {
@@ -75,15 +71,21 @@ public record OrderRestarts(
             .allMatch(it -> left.getOrDefault(it.getKey(), Set.of()).containsAll(it.getValue()));
   }
 
-  /**
-   * Has another batch drop the values in place of one that is left out.
-   *
-   * @param nextOf returns the id of an input's next batch
-   */
-  public void skip(String id, Function<String, Optional<String>> nextOf) {
-    for (String input : inputsByBatch.getOrDefault(id, Set.of())) {
-      nextOf.apply(input).ifPresentOrElse(next -> add(next, input), () -> afterAll.add(input));
+  /** Returns the field of an input's saved values. */
+  public static Optional<String> savedField(String input, State state) {
+    return OrderSweep.savedField(input, state);
+  }
+
+  /** Adds the batches that have dropped values on the way to a state. */
+  public void addApplied(State state) {
+    for (String input : Note.lastingUnder(NOTES, state)) {
+      appliedTo(state, input).forEach(id -> add(id, input));
     }
+  }
+
+  /** Returns whether a batch drops an input's values. */
+  public boolean has(String id, String input) {
+    return inputsByBatch.getOrDefault(id, Set.of()).contains(input);
   }
 
   /** As {@link #notedIn}, and also with the lapses that a run would note by itself. */
@@ -151,7 +153,8 @@ public record OrderRestarts(
         : noteOf(input).savedIn(state, new Applied(ids));
   }
 
-  private void add(String id, String input) {
+  /** Has a batch drop an input's values. */
+  public void add(String id, String input) {
     inputsByBatch.computeIfAbsent(id, none -> new TreeSet<>()).add(input);
   }
 

@@ -82,9 +82,8 @@ record Replay(
         if (step.way() == ReplayPlan.Way.ROLLED_BACK) {
           publishEach(targets.headSet(step.receipt().number()), deployments, lapses);
         }
-        take(
-            step.withContent(restarts.marked(step.receipt().id(), step.receipt().content())),
-            ingest);
+        String marked = restarts.marked(step.receipt().id(), step.receipt().content());
+        take(step.hasEffect() ? step.withContent(marked) : step, ingest);
       }
     }
     var unused = repeatPoints(ends);
@@ -99,17 +98,16 @@ record Replay(
 
   private OrderRestarts restartsAmong(List<ReplayPlan.Step> steps) {
     OrderRestarts restarts = published.orderRestarts();
-    for (int i = 0; i < steps.size(); i++) {
-      List<ReplayPlan.Step> later = steps.subList(i + 1, steps.size());
-      if (steps.get(i).way() == ReplayPlan.Way.SKIPPED) {
-        restarts.skip(
-            steps.get(i).receipt().id(),
-            input ->
-                later.stream()
-                    .filter(it -> it.bringsLinesTo(input))
-                    .map(it -> it.receipt().id())
-                    .findFirst());
-      }
+    Set<String> skipped = new TreeSet<>();
+    steps.stream()
+        .filter(it -> it.way() == ReplayPlan.Way.SKIPPED)
+        .forEach(it -> skipped.add(it.receipt().id()));
+    restored.history().notSharedWith(backup).stream()
+        .filter(Divergence::isSkipped)
+        .forEach(it -> skipped.add(it.id()));
+    if (!skipped.isEmpty()) {
+      SkippedLapses lapses = new SkippedLapses(backup, old, skipped);
+      new Deployments(old).inputs().forEach(input -> lapses.addTo(restarts, input));
     }
     return restarts;
   }

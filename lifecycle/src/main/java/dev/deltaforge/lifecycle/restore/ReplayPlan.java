@@ -74,12 +74,6 @@ final class ReplayPlan {
                   logged.operation()));
     }
 
-    boolean bringsLinesTo(String input) {
-      return (way == Way.COPIED || way == Way.RESENT)
-          && (logged == null || !logged.parts().isEmpty())
-          && receipt.byInput().stream().anyMatch(it -> it.input().equals(input));
-    }
-
     boolean hasEffect() {
       return way != Way.EMPTY && way != Way.SKIPPED;
     }

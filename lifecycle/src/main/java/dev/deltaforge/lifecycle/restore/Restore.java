@@ -81,11 +81,10 @@ public record Restore(Store backup, String location) {
     } finally {
       new DeploymentCatchUp(old, restored).missing().ifPresent(lacking);
     }
-    if (restored.succession().followed().isPresent()) {
-      restored
-          .consumers()
-          .registry()
-          .changedSinceCatchUp(old.consumers().registry(), restored.identity())
+    Registry own = restored.consumers().registry();
+    // A store that was opened once, as for a rehearsal, catches up without following.
+    if (restored.succession().followed().isPresent() || own.hasCaughtUp(restored.identity())) {
+      own.changedSinceCatchUp(old.consumers().registry(), restored.identity())
           .forEach(key -> lacking.accept("a change to the connector " + key));
     }
   }

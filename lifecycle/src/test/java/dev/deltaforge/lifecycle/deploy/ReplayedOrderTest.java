@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore's replay drops order values where the old store's deployments did. */
 class ReplayedOrderTest {
@@ -204,6 +205,43 @@ class ReplayedOrderTest {
     "backup leave return skip send, lower"
   })
   void aReplayEndsWithTheLapsesOfTheOldStore(String steps, String winner) throws IOException {
+    assertWinnerAfter(steps, winner);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "backup leave skip return, lower",
+    "backup leave skip return send, lower",
+    "backup send leave skip return, lower",
+    "backup leave skip return good send rollback, lower",
+    "good backup leave return send skipped-rollback, lower",
+    "good backup leave return skipped-rollback, lower",
+    "good backup leave return skipped-rollback send, lower",
+    "backup leave return skip good catch-up send rollback, lower",
+    "backup skip, first",
+    "backup skip send, first",
+    "good backup send skipped-rollback, first",
+    "good backup leave skip return catch-up rollback, first",
+    "backup leave skip return catch-up higher catch-up, higher",
+    "good backup leave return higher skipped-rollback, higher"
+  })
+  void aSkipLeavesOutNoChangeOfOrder(String steps, String winner) throws IOException {
+    assertWinnerAfter(steps, winner);
+  }
+
+  @Test
+  @ExpectedToFail(value = "clean-up has taken the notes", withExceptions = AssertionError.class)
+  void aSkippedRollbackUndoesNoLapseOfAnExpiredVersion() throws IOException {
+    assertWinnerAfter("good backup leave return send skipped-rollback clean other", "lower");
+  }
+
+  @Test
+  @ExpectedToFail(value = "it looks like a new lapse", withExceptions = AssertionError.class)
+  void aSkippedRollbackRestoresNoLapse() throws IOException {
+    assertWinnerAfter("backup leave return good higher skipped-rollback", "higher");
+  }
+
+  private void assertWinnerAfter(String steps, String winner) throws IOException {
     long good = 0;
     for (String step :
         (steps.contains("take-over") ? steps : steps + " take-over").split(" ", -1)) {
@@ -217,6 +255,12 @@ class ReplayedOrderTest {
         case "leave" -> site.deploy(ROW);
         case "return" -> site.deployOrdered(ROW, "at");
         case "rollback" -> site.store.rollBack("undo", good, true);
+        case "skipped-rollback" -> {
+          site.store.rollBack(step, good, true);
+          skipped = Set.of(step);
+        }
+        case "higher" -> send(step, 15);
+        case "clean" -> site.store.clean(1);
         case "catch-up" -> catchUp();
         case "take-over" -> replay();
         default -> {

@@ -81,8 +81,7 @@ public record Registry(
    * step.
    */
   public Registry withConnectorsChanged(Registry backup, Registry after, StoreIdentity store) {
-    Map<String, ConnectorSpec> before =
-        caughtUp != null && caughtUp.store.equals(store) ? caughtUp.specs : backup.specs();
+    Map<String, ConnectorSpec> before = hasCaughtUp(store) ? caughtUp.specs : backup.specs();
     Set<String> keys = new TreeSet<>(before.keySet());
     keys.addAll(after.connectors.keySet());
     Registry next = this;
@@ -101,6 +100,11 @@ public record Registry(
     }
     return new Registry(
         next.consumers, next.connectors, revisions, new CaughtUp(store, after.specs()));
+  }
+
+  /** Returns whether this very store has taken another's connectors. */
+  public boolean hasCaughtUp(StoreIdentity store) {
+    return caughtUp != null && caughtUp.store.equals(store);
   }
 
   /** Returns the keys of the connectors that a further catch-up would add, replace or remove. */
