@@ -158,6 +158,11 @@ public record OrderRestarts(
     inputsByBatch.computeIfAbsent(id, none -> new TreeSet<>()).add(input);
   }
 
+  /** Has a batch keep an input's values. */
+  public void remove(String id, String input) {
+    inputsByBatch.getOrDefault(id, new TreeSet<>()).remove(input);
+  }
+
   private static Note<Applied> noteOf(String input) {
     return Note.lasting(NOTES + input, Codec.of(Applied.class));
   }

@@ -12,6 +12,7 @@ import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.ReplayNotes;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -64,6 +65,20 @@ record Published(
   /** Returns the newest version that ends at an input version. */
   Optional<Version> versionAt(long input) {
     return versions.stream().filter(it -> it.inputVersion() == input).findFirst();
+  }
+
+  /** Returns whether kept versions show one job from before a batch until a later one was applied. */
+  boolean surelyKeptItsJob(long first, long last) {
+    Set<String> jobs = new HashSet<>();
+    for (Version version : versions) {
+      if (version.inputVersionBefore() < last) {
+        jobs.add(version.job());
+      }
+      if (version.inputVersion() < first) {
+        return jobs.size() == 1 && version.number() >= old.kept().oldest();
+      }
+    }
+    return false;
   }
 
   /** The newest version's state knows them. Its notes have a copy, which lags after a crash. */

@@ -106,8 +106,8 @@ record Replay(
         .filter(Divergence::isSkipped)
         .forEach(it -> skipped.add(it.id()));
     if (!skipped.isEmpty()) {
-      SkippedLapses lapses = new SkippedLapses(backup, old, skipped);
-      new Deployments(old).inputs().forEach(input -> lapses.addTo(restarts, input));
+      SkippedLapses lapses = new SkippedLapses(backup, published, skipped);
+      new Deployments(old).inputs().forEach(input -> lapses.correct(restarts, input));
     }
     return restarts;
   }

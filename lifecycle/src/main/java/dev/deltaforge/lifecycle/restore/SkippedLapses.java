@@ -24,22 +24,25 @@ import java.util.TreeSet;
  *
  * <p>A skip leaves out a batch or a rollback, but no deployment. So each lapse that the skipped
  * batch showed, or the skipped rollback undid, holds until a replayed batch drops the values or a
- * replayed rollback returns to before the lapse.
+ * replayed rollback returns to before the lapse. A lapse that a skipped rollback restored does not hold.
  */
 final class SkippedLapses {
   /** The field of an input's values, and whether a lapse still awaits a replayed batch. */
   private record Order(String field, boolean hasLapsed) {}
 
   private final Store backup;
+  private final Published published;
   private final Set<String> skipped;
   private final List<Receipt> receipts = new ArrayList<>();
   private final Set<String> withoutLines = new HashSet<>();
   private final List<ReplayNotes.Change> beforeSkippedRollbacks = new ArrayList<>();
 
   /** {@code skipped} includes the ids that earlier replays have skipped. */
-  SkippedLapses(Store backup, Store old, Set<String> skipped) {
+  SkippedLapses(Store backup, Published published, Set<String> skipped) {
     this.backup = backup;
+    this.published = published;
     this.skipped = skipped;
+    Store old = published.old();
     backup
         .batches(backup.head().inputVersion(), backup.accepted())
         .forEach(it -> receipts.add(backup.receiptOf(it.id()).orElseThrow()));
@@ -48,17 +51,32 @@ final class SkippedLapses {
     old.history().logged().stream()
         .filter(it -> it.parts().isEmpty())
         .forEach(it -> withoutLines.add(it.id()));
+    ReplayNotes notes = old.history().replayNotes();
     for (Receipt receipt : receipts) {
       if (skipped.contains(receipt.id()) && RollbackTarget.of(receipt).isPresent()) {
-        old.history().replayNotes().changes().stream()
+        notes.changes().stream()
             .filter(it -> it.inputVersion() < receipt.number())
             .reduce((earlier, later) -> later)
+            .ifPresent(last -> addNotesBefore(receipt, last, notes));
+      }
+    }
+  }
+
+  /** A rollback that was still pending as the skipped one came has the notes of its target. */
+  private void addNotesBefore(Receipt rollback, ReplayNotes.Change last, ReplayNotes notes) {
+    beforeSkippedRollbacks.add(last);
+    for (Receipt receipt : receipts) {
+      long number = receipt.number();
+      if (last.inputVersion() < number && number < rollback.number() && !skipped.contains(receipt.id())) {
+        RollbackTarget.of(receipt)
+            .map(it -> new ReplayNotes.Change(it.version(), number, notes.at(it.version()).notes()))
             .ifPresent(beforeSkippedRollbacks::add);
       }
     }
   }
 
-  void addTo(OrderRestarts restarts, String input) {
+  void correct(OrderRestarts restarts, String input) {
+    removeRestored(restarts, input);
     beforeSkippedRollbacks.forEach(it -> restarts.addApplied(it.state()));
     NavigableSet<Long> undone = undoneLapsesOf(input);
     NavigableMap<Long, Order> byInputVersion = new TreeMap<>();
@@ -88,6 +106,24 @@ final class SkippedLapses {
     }
     if (order.hasLapsed || !undone.isEmpty()) {
       restarts.afterAll().add(input);
+    }
+  }
+
+  /** If no job has changed, only the skipped rollback can have brought a lapse that follows it. */
+  private void removeRestored(OrderRestarts restarts, String input) {
+    long rollback = 0;
+    for (Receipt receipt : receipts) {
+      if (RollbackTarget.of(receipt).isPresent()) {
+        rollback = skipped.contains(receipt.id()) ? receipt.number() : 0;
+      } else if (rollback > 0 && fieldOf(receipt, input).isPresent()) {
+        if (published.surelyKeptItsJob(rollback, receipt.number())) {
+          restarts.remove(receipt.id(), input);
+        }
+        rollback = 0;
+      }
+    }
+    if (rollback > 0 && published.surelyKeptItsJob(rollback, Long.MAX_VALUE)) {
+      restarts.afterAll().remove(input);
     }
   }
 

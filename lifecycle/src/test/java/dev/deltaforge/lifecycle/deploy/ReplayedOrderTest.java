@@ -218,6 +218,9 @@ class ReplayedOrderTest {
     "good backup leave return skipped-rollback, lower",
     "good backup leave return skipped-rollback send, lower",
     "backup leave return skip good catch-up send rollback, lower",
+    "backup leave return good higher skipped-rollback, higher",
+    "backup leave return good higher skipped-rollback send, higher",
+    "backup leave return good higher skipped-rollback leave return, lower",
     "backup skip, first",
     "backup skip send, first",
     "good backup send skipped-rollback, first",
@@ -237,8 +240,8 @@ class ReplayedOrderTest {
 
   @Test
   @ExpectedToFail(value = "it looks like a new lapse", withExceptions = AssertionError.class)
-  void aSkippedRollbackRestoresNoLapse() throws IOException {
-    assertWinnerAfter("backup leave return good higher skipped-rollback", "higher");
+  void aSkippedRollbackRestoresNoLapseThoughADeploymentFollows() throws IOException {
+    assertWinnerAfter("backup leave return good higher skipped-rollback return", "higher");
   }
 
   private void assertWinnerAfter(String steps, String winner) throws IOException {
