@@ -111,16 +111,20 @@ final class SkippedLapses {
 
   /** If no job has changed, only the skipped rollback can have brought a lapse that follows it. */
   private void removeRestored(OrderRestarts restarts, String input) {
+    NavigableMap<Long, Long> byInputVersion = new TreeMap<>(Map.of(0L, 0L));
     long rollback = 0;
     for (Receipt receipt : receipts) {
-      if (RollbackTarget.of(receipt).isPresent()) {
-        rollback = skipped.contains(receipt.id()) ? receipt.number() : 0;
+      Optional<Long> target = RollbackTarget.of(receipt).map(RollbackTarget::inputVersion);
+      if (target.isPresent()) {
+        rollback =
+            skipped.contains(receipt.id()) ? receipt.number() : byInputVersion.floorEntry(target.get()).getValue();
       } else if (rollback > 0 && fieldOf(receipt, input).isPresent()) {
         if (published.surelyKeptItsJob(rollback, receipt.number())) {
           restarts.remove(receipt.id(), input);
         }
         rollback = 0;
       }
+      byInputVersion.put(receipt.number(), rollback);
     }
     if (rollback > 0 && published.surelyKeptItsJob(rollback, Long.MAX_VALUE)) {
       restarts.afterAll().remove(input);

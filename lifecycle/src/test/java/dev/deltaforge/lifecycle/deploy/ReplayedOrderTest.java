@@ -221,6 +221,7 @@ class ReplayedOrderTest {
     "backup leave return good higher skipped-rollback, higher",
     "backup leave return good higher skipped-rollback send, higher",
     "backup leave return good higher skipped-rollback leave return, lower",
+    "backup leave return good higher skipped-rollback good send rollback, higher",
     "backup skip, first",
     "backup skip send, first",
     "good backup send skipped-rollback, first",
