@@ -67,7 +67,9 @@ record Published(
     return versions.stream().filter(it -> it.inputVersion() == input).findFirst();
   }
 
-  /** Returns whether kept versions show one job from before a batch until a later one was applied. */
+  /**
+   * Returns whether kept versions show one job from before a batch until a later one was applied.
+   */
   boolean surelyKeptItsJob(long first, long last) {
     Set<String> jobs = new HashSet<>();
     for (Version version : versions) {

@@ -24,7 +24,8 @@ import java.util.TreeSet;
  *
  * <p>A skip leaves out a batch or a rollback, but no deployment. So each lapse that the skipped
  * batch showed, or the skipped rollback undid, holds until a replayed batch drops the values or a
- * replayed rollback returns to before the lapse. A lapse that a skipped rollback restored does not hold.
+ * replayed rollback returns to before the lapse. A lapse that a skipped rollback restored does not
+ * hold.
  */
 final class SkippedLapses {
   /** The field of an input's values, and whether a lapse still awaits a replayed batch. */
@@ -67,7 +68,9 @@ final class SkippedLapses {
     beforeSkippedRollbacks.add(last);
     for (Receipt receipt : receipts) {
       long number = receipt.number();
-      if (last.inputVersion() < number && number < rollback.number() && !skipped.contains(receipt.id())) {
+      if (last.inputVersion() < number
+          && number < rollback.number()
+          && !skipped.contains(receipt.id())) {
         RollbackTarget.of(receipt)
             .map(it -> new ReplayNotes.Change(it.version(), number, notes.at(it.version()).notes()))
             .ifPresent(beforeSkippedRollbacks::add);
@@ -117,7 +120,9 @@ final class SkippedLapses {
       Optional<Long> target = RollbackTarget.of(receipt).map(RollbackTarget::inputVersion);
       if (target.isPresent()) {
         rollback =
-            skipped.contains(receipt.id()) ? receipt.number() : byInputVersion.floorEntry(target.get()).getValue();
+            skipped.contains(receipt.id())
+                ? receipt.number()
+                : byInputVersion.floorEntry(target.get()).getValue();
       } else if (rollback > 0 && fieldOf(receipt, input).isPresent()) {
         if (published.surelyKeptItsJob(rollback, receipt.number())) {
           restarts.remove(receipt.id(), input);
