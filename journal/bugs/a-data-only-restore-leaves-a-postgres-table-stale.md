@@ -6,7 +6,7 @@
 
 **Cause.** Such a restore leaves the stamp alone.
 
-**Fix.** The stamp names the table's file, which `TRUNCATE` replaces. We first thought that only a trigger could see a restore after `DELETE`. But it leaves no row whose `xmin` is as old as the stamp's, so a table that had rows must still have one of them. If a step commits between the `DELETE` and the end of its transaction, or only some rows are restored, that is an edit, and needs `--reload`.
+**Fix.** The stamp names the table's file, which `TRUNCATE` replaces. We first thought that only a trigger could see a restore after `DELETE`. But it leaves no row whose `xmin` is as old as the stamp's, so a table that had rows must still have one of them. If only some rows are restored, that is an edit, and needs `--reload`.
 
 **Test.** `PostgresSinkIT.aTableWhoseRowsAloneAreRestoredIsLoadedAgain`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** A tombstone that carries its row's fields went through the default pipeline, which took its flag.
 
-**Fix.** It skips that pipeline, unless the final one then refuses it. A default pipeline that must run has to keep the flag, as a final one does.
+**Fix.** The sink stops at such a pipeline. We first skipped it, which [mapped fields wrongly](a-tombstone-mapped-an-opensearch-field-wrongly.md).
 
-**Test.** `OpenSearchSinkIT.aLateTombstoneStaysHiddenThoughTheDefaultPipelineDropsUnknownFields`.
+**Test.** `OpenSearchSinkIT.noTombstonePassesADefaultPipelineThatDropsItsFlag`.
 
-**Cost.** One more refused request for each bulk, if the final pipeline needs the default one.
+**Cost.** The pipeline must be changed to keep the flag.

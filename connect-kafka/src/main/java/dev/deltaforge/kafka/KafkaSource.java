@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,6 +26,7 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
@@ -109,6 +111,14 @@ final class KafkaSource implements Source {
     }
     boolean lacksStart = checkStart(intake, topic);
     Supplier<Notes> notes = () -> tombstones.notes(lacksStart);
+    // A reload that ended among these messages would leave old values in place of newer ones.
+    Offsets reflected =
+        to.reachedBy(
+            intake
+                .rewind()
+                .filter(it -> intake.reloads())
+                .map(Intake.Rewind::reflected)
+                .orElse(Map.of()));
     Offsets from = startOf(intake, topic, notes.get());
     for (int i = 0; i < ends.size(); i++) {
       long offset = from.next().get(i).offset();
@@ -133,7 +143,7 @@ final class KafkaSource implements Source {
           new MessageConverter(intake.input(), intake.fields(), format, intake.choice());
       held.update(
           to, topic.highWatermarks(), new RecordHashes(intake.input().keyShape(), converter));
-      take(intake, from, ends, tombstones, notes);
+      take(intake, from, reflected, ends, tombstones, notes);
       lastEnds = ends;
     }
     intake.waiting(waiting);
@@ -262,23 +272,16 @@ final class KafkaSource implements Source {
   private void take(
       Intake intake,
       Offsets from,
+      Offsets reflected,
       List<OffsetAndMetadata> ends,
       Tombstones tombstones,
       Supplier<Notes> notes)
       throws IOException, InterruptedException, ExecutionException {
-    // A reload that waited among these messages would leave old values in place of newer ones.
-    Offsets reflected =
-        from.reachedBy(
-            intake
-                .rewind()
-                .filter(it -> intake.reloads())
-                .map(Intake.Rewind::reflected)
-                .orElse(Map.of()));
     Offsets at = from;
     reader.begin(from, ends);
     for (boolean isLast = false; !isLast; ) {
       TopicReader.Fetched batch =
-          reader.next(it -> it.offset() >= reflected.offsetOf(it.partition()) && held.holdsUp(it));
+          reader.next(held::holdsUp, reflected);
       // A consumer follows a topic's name, and would go on in a new topic at the old offsets.
       if (!Topic.describe(admin, settings.topic()).id().equals(from.topicId())) {
         throw intake.mismatch("the topic was made anew while it was read");
@@ -288,11 +291,29 @@ final class KafkaSource implements Source {
       if (!intake.position().entrySet().containsAll(batch.to().position().entrySet())) {
         Map<String, String> position =
             notes.get().addedTo(Witnesses.positionAfter(intake.position(), batch));
-        MessageLines.accept(intake, format, batch.messages(), position, tombstones.marksOf(batch));
+        MessageLines.accept(intake, format, batch.messages(), position, tombstones.marksOf(batch), visitor -> visitTaken(intake, visitor));
       }
       at = batch.to();
       isLast = batch.isLast();
       waiting = Stream.ofNullable(batch.heldUp()).map(KafkaSource::whyItWaits).toList();
+    }
+  }
+
+  /** Visits the messages before the position that the topic still has. */
+  private void visitTaken(Intake intake, Consumer<Change> visitor) {
+    var converter = new MessageConverter(intake.input(), intake.fields(), format, intake.choice());
+    try (var again = new TopicReader(settings)) {
+      Offsets earliest = Topic.describe(admin, settings.topic()).earliest();
+      again.begin(earliest, earliest.reachedBy(intake.position()).notBefore(earliest).next());
+      for (boolean isLast = false; !isLast; ) {
+        TopicReader.Fetched batch = again.next();
+        batch.messages().forEach(it -> visitor.accept(converter.convert(it)));
+        isLast = batch.isLast();
+      }
+    } catch (ExecutionException e) {
+      throw explained(e.getCause());
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
     }
   }
 

@@ -39,10 +39,11 @@ final class MessageLines implements FileSource {
       MessageFormat format,
       List<ConsumerRecord<byte[], byte[]>> messages,
       Map<String, String> position,
-      Map<String, String> moreMarks)
+      Map<String, String> moreMarks,
+      TopicHistory.Taken taken)
       throws IOException {
     var marks = new Marks(intake::mark);
-    var history = new TopicHistory(format, marks, Offsets.hasBegun(intake.position()));
+    var history = new TopicHistory(format, marks, Offsets.hasBegun(intake.position()), taken);
     read(
         format,
         convert(intake, format, messages),

@@ -2,6 +2,7 @@ package dev.deltaforge.kafka;
 
 import dev.deltaforge.connect.source.Intake;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,9 +15,12 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * with its tombstone. An input that may have keys from elsewhere cannot show that, so for it a lag
  * of less than the topic's {@link Retention} is proof too, if none of the {@link TakenKeys} has
  * vanished. Compaction works by partition, so a topic whose keys may have moved between partitions
- * always needs that short a lag.
+ * needs that short a lag after its first read.
  */
 final class Tombstones {
+  /** Marks that a tombstone was stray, which the topic no longer shows once that has expired. */
+  private static final String STRAY = "/stray tombstone";
+
   private final Intake intake;
   private final Topic topic;
   private final Tools tools;
@@ -32,6 +36,12 @@ final class Tombstones {
   private boolean hasProved;
 
   private boolean isFirst = true;
+
+  /**
+   * Whether this read began with an empty input, or with the operator's word. A moved key's old
+   * value that outlasts its tombstone would then be taken by a later try as well.
+   */
+  private boolean isFresh;
 
   /** What outlasts a read. */
   record Tools(ClientSettings settings, MessageFormat format, Gaps gaps, Retention retention) {}
@@ -54,6 +64,7 @@ final class Tombstones {
             && tools.format.skipped().isEmpty()
             && areWanted();
     if (intake.position().isEmpty()) {
+      isFresh = !intake.mayHaveRecords();
       beginHere();
     }
   }
@@ -85,6 +96,7 @@ final class Tombstones {
                 .formatted(doubt.get()));
         isMirror = false;
         era = intake.nextStep();
+        isFresh = true;
         beginHere();
         return;
       }
@@ -114,8 +126,14 @@ final class Tombstones {
 
   /** Returns the marks that must be saved with a batch. */
   Map<String, String> marksOf(TopicReader.Fetched batch) {
-    return new TakenKeys(intake, era, TakenKeys.NEWEST)
-        .changesBy(batch.messages(), areWanted() && leastRetentionMillis != Retention.FOREVER);
+    Map<String, String> marks = new HashMap<>(new TakenKeys(intake, era, TakenKeys.NEWEST)
+        .changesBy(batch.messages(), areWanted() && leastRetentionMillis != Retention.FOREVER));
+    if (batch.messages().stream()
+            .anyMatch(it -> it.value() == null && TopicCensus.isStray(it, topic.partitions()))
+        && intake.mark(STRAY).isEmpty()) {
+      marks.put(STRAY, "yes");
+    }
+    return marks;
   }
 
   /** Says that the source has all that the topic had when this read began. */
@@ -152,7 +170,7 @@ final class Tombstones {
       // Messages may have expired meanwhile.
       if (unmentioned > 0 && (!isRecent || mustMentionAllKeys(known.isMirror()))) {
         finding = "the topic does not mention %d of the input's keys".formatted(unmentioned);
-      } else if (!isRecent && census.mayHaveMovedKeys()) {
+      } else if (!isRecent && !isFresh && (census.mayHaveMovedKeys() || intake.markAfter(step, STRAY).isPresent())) {
         finding = "a deleted key's old value may remain in another partition";
       } else if (census.countVanished(taken, topic.earliest()) > 0) {
         finding = "so are keys that the source has taken";

@@ -32,12 +32,17 @@ final class TopicCensus implements Closeable {
     census = intake.census();
   }
 
+  /** Returns whether Kafka's own partitioner would send the message's key elsewhere. */
+  static boolean isStray(ConsumerRecord<byte[], byte[]> message, int partitions) {
+    return message.key() != null
+        && BuiltInPartitioner.partitionForKey(message.key(), partitions) != message.partition();
+  }
+
   void add(List<ConsumerRecord<byte[], byte[]>> messages) {
     for (var message : messages) {
       if (message.key() != null) {
         inPartitions.add(TakenKeys.hashOf(message));
-        mayHaveMovedKeys |=
-            BuiltInPartitioner.partitionForKey(message.key(), partitions) != message.partition();
+        mayHaveMovedKeys |= isStray(message, partitions);
       }
     }
     mention(messages.stream().flatMap(it -> converter.linesOfKey(it).stream()).toList());

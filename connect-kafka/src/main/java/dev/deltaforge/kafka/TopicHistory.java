@@ -4,6 +4,7 @@ import static dev.deltaforge.kafka.Stops.addAgainWith;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Judges one batch's messages, in their order, by what the topic has shown before them. That is
@@ -21,10 +22,21 @@ final class TopicHistory {
   private final MessageFormat format;
   private final Marks marks;
   private final SharedKeys sharedKeys;
+  private final Taken taken;
   private boolean hasBegun;
+
+  /** The messages of earlier batches, which may take long to read again. */
+  interface Taken {
+    void forEach(Consumer<Change> visitor);
+  }
 
   /** {@code hasBegun} says whether any message came before the batch. */
   TopicHistory(MessageFormat format, Marks marks, boolean hasBegun) {
+    this(format, marks, hasBegun, visitor -> {});
+  }
+
+  TopicHistory(MessageFormat format, Marks marks, boolean hasBegun, Taken taken) {
+    this.taken = taken;
     this.format = format;
     this.marks = marks;
     this.hasBegun = hasBegun;
@@ -62,6 +74,10 @@ final class TopicHistory {
   }
 
   private byte[] lineOfTombstone(Change change) {
+    if (change.lineIfJson != null && !marks.has(TEXT_KEYS) && !marks.has(JSON_KEYS)) {
+      // Format 6 kept no marks of the keys that it took.
+      taken.forEach(this::noteKey);
+    }
     if (format.tombstones() != MessageFormat.Tombstones.DELETE && marks.has(OTHER_KEY)) {
       throw Stops.at(
           change.message,

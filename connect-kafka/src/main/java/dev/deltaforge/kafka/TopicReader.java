@@ -86,11 +86,15 @@ final class TopicReader implements AutoCloseable {
 
   /** Returns the next batch. It has what was fetched meanwhile, so a slow store gets large ones. */
   Fetched next() throws InterruptedException, ExecutionException {
-    return next(message -> false);
+    return next(message -> false, position());
   }
 
-  /** As the other {@code next}, but ends the read at the first message that must wait. */
-  Fetched next(Predicate<ConsumerRecord<byte[], byte[]>> mustWait)
+  /**
+   * As the other {@code next}, but ends the read at the first message that must wait.
+   *
+   * @param owed the messages before these offsets never wait, and are all returned before that end
+   */
+  Fetched next(Predicate<ConsumerRecord<byte[], byte[]>> mustWait, Offsets owed)
       throws InterruptedException, ExecutionException {
     var byAge =
         new PriorityQueue<>(
@@ -103,13 +107,17 @@ final class TopicReader implements AutoCloseable {
     }
     List<ConsumerRecord<byte[], byte[]>> messages = new ArrayList<>();
     long largestBytes = memory.bytes();
+    ConsumerRecord<byte[], byte[]> heldUp = null;
     for (long bytes = 0; !byAge.isEmpty(); ) {
       PartitionQueue oldest = byAge.remove();
-      if (oldest.head() == null) {
+      boolean isOwed = oldest.position().offset() < owed.offsetOf(oldest.id.partition());
+      if (heldUp != null && !isOwed) {
+        continue;
+      } else if (oldest.head() == null) {
         oldest.demand();
-      } else if (mustWait.test(oldest.head())) {
-        close();
-        return new Fetched(messages, position(), /* isLast= */ true, oldest.head());
+      } else if (!isOwed && mustWait.test(oldest.head())) {
+        heldUp = oldest.head();
+        continue;
       } else {
         bytes += PartitionQueue.sizeOf(oldest.head());
         messages.add(oldest.take());
@@ -120,8 +128,12 @@ final class TopicReader implements AutoCloseable {
         byAge.add(oldest);
       }
     }
-    releaseMemory();
-    return new Fetched(messages, position(), /* isLast= */ true, null);
+    if (heldUp == null) {
+      releaseMemory();
+    } else {
+      close();
+    }
+    return new Fetched(messages, position(), /* isLast= */ true, heldUp);
   }
 
   @Override

@@ -3,11 +3,13 @@ package dev.deltaforge.opensearch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -21,6 +23,7 @@ record Documents(SearchCluster cluster, String alias) {
   private static final byte[] TOMBSTONE =
       "{\"%s\":true}".formatted(Mappings.TOMBSTONE).getBytes(UTF_8);
   private static final byte[] NO_CHANGE = "{\"doc\":{}}".getBytes(UTF_8);
+  private static final int FORBIDDEN = 403;
   private static final int SWEPT_AT_ONCE = 1000;
 
   /** One write of a document. No later write has the same numbers. */
@@ -43,9 +46,7 @@ record Documents(SearchCluster cluster, String alias) {
     for (String id : sources.keySet()) {
       add(lines, Map.of("create", Map.of("_id", id, "pipeline", "_none")), TOMBSTONE);
     }
-    List<JsonNode> items = reserveWithFields(send(lines), sources, Map.of("pipeline", "_none"));
-    // The default pipeline may drop the flag, so it runs only if the final one needs its work.
-    items = checked(reserveWithFields(items, sources, Map.of()));
+    List<JsonNode> items = checked(reserveWithFields(send(lines), sources));
     List<Revision> revisions = new ArrayList<>();
     List<String> taken = new ArrayList<>();
     for (JsonNode item : items) {
@@ -97,13 +98,14 @@ record Documents(SearchCluster cluster, String alias) {
 
   /**
    * No request can skip a final pipeline, which may refuse a bare tombstone. Then the tombstone
-   * gets its row's fields. A deleted key has no row, so an empty update asks for its revision.
+   * gets its row's fields, and passes the default pipeline too, so that it maps them as its row does. A deleted key has no row, so an empty update asks for its revision.
    */
   private List<JsonNode> reserveWithFields(
-      List<JsonNode> answers, Map<String, byte[]> sources, Map<String, String> options)
+      List<JsonNode> answers, Map<String, byte[]> sources)
       throws IOException {
     var lines = new ByteArrayOutputStream();
     List<JsonNode> items = new ArrayList<>();
+    byte[] sample = null;
     for (JsonNode item : answers) {
       String id = item.required("_id").asText();
       if (!hasFailed(item)) {
@@ -111,10 +113,12 @@ record Documents(SearchCluster cluster, String alias) {
       } else if (sources.get(id) == null) {
         add(lines, Map.of("update", Map.of("_id", id)), NO_CHANGE);
       } else {
-        Map<String, String> target = new HashMap<>(options);
-        target.put("_id", id);
-        add(lines, Map.of("create", target), tombstoneWith(sources.get(id)));
+        sample = tombstoneWith(sources.get(id));
+        add(lines, Map.of("create", Map.of("_id", id)), sample);
       }
+    }
+    if (sample != null) {
+      refuseIfFlagIsDropped(sample);
     }
     for (JsonNode item : send(lines)) {
       if (item.at("/error/type").asText().equals("document_missing_exception")) {
@@ -124,6 +128,30 @@ record Documents(SearchCluster cluster, String alias) {
       }
     }
     return items;
+  }
+
+  /** A late tombstone without its flag would be a row. A user who may not ask is trusted. */
+  private void refuseIfFlagIsDropped(byte[] tombstone) throws IOException {
+    String pipeline =
+        unlessForbidden(cluster.send("GET", "/" + alias + "/_settings", null))
+            .findPath("default_pipeline")
+            .asText();
+    if (pipeline.isEmpty() || pipeline.equals("_none")) {
+      return;
+    }
+    String path = "/_ingest/pipeline/%s/_simulate".formatted(URLEncoder.encode(pipeline, UTF_8).replace("+", "%20"));
+    Object trial = Map.of("docs", List.of(Map.of("_source", SearchCluster.JSON.readTree(tombstone))));
+    JsonNode result = unlessForbidden(cluster.send("POST", path, trial)).at("/docs/0/doc/_source");
+    if (result.isObject() && !result.path(Mappings.TOMBSTONE).asBoolean()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The default pipeline '%s' of '%s' drops the field %s, so a deleted row could come back. Have it keep that field. The sink then goes on."
+              .formatted(pipeline, alias, Mappings.TOMBSTONE));
+    }
+  }
+
+  private JsonNode unlessForbidden(SearchCluster.Answer answer) throws IOException {
+    return answer.status() == FORBIDDEN ? SearchCluster.JSON.missingNode() : cluster.bodyOf(answer);
   }
 
   /** Joins the two JSON objects. */

@@ -16,9 +16,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Writers copy their rows into a staging table for each step and table. One transaction then
@@ -96,32 +98,51 @@ final class PostgresSink implements Sink {
   @Override
   public boolean has(SinkTable table) {
     Map<String, Marked> tables = ownTables();
+    return hasStamp(table, tables) && !hasOtherRows(table, tables, "");
+  }
+
+  private boolean hasStamp(SinkTable table, Map<String, Marked> tables) {
     return fits(table, tables)
         && tables.containsKey(checkpointTable)
-        && Objects.equals(tables.get(nameOf(table)).proof(), tables.get(checkpointTable).stamp())
-        && !hasLostAllRows(nameOf(table), tables.get(nameOf(table)));
+        && Objects.equals(tables.get(nameOf(table)).proof(), tables.get(checkpointTable).stamp());
   }
 
   /**
-   * A lock may be a frozen step's, which only the next step ends. That step asks again before it
-   * commits.
+   * Returns whether the table has or had rows, and none is as old as its stamp. A lock may be a
+   * frozen step's, which only the next step ends. That step asks again before it commits.
    */
-  private boolean hasLostAllRows(String name, Marked table) {
+  private boolean hasOtherRows(SinkTable table, Map<String, Marked> tables, String rowLock) {
     String lock =
         """
         SELECT 1 FROM pg_locks JOIN pg_database d ON d.oid = database AND datname = current_database()
-        WHERE relation = to_regclass(?) AND mode = 'AccessExclusiveLock' AND granted""";
-    String oldRow =
+        WHERE relation = to_regclass(?) AND mode = 'AccessExclusiveLock' AND granted
+          AND pid IS DISTINCT FROM pg_backend_pid()""";
+    String noOldRow =
         """
-        SELECT 1 FROM ONLY %s WHERE age(xmin) NOT BETWEEN 0 AND (
-          SELECT age(d.xmin) - 1::bigint FROM pg_constraint k
-          JOIN pg_description d ON objoid = k.oid AND classoid = k.tableoid
-          WHERE conrelid = to_regclass(?) AND conname = ?) LIMIT 1""";
-    String live = database.table(name);
-    return table.stamp() != null
-        && table.stamp().endsWith(WITH_ROWS)
+        SELECT 1 WHERE (%2$s OR EXISTS (SELECT FROM ONLY %1$s)) AND NOT EXISTS (
+          SELECT FROM ONLY %1$s WHERE age(xmin) NOT BETWEEN 0 AND (
+            SELECT age(d.xmin) - 1::bigint FROM pg_constraint k
+            JOIN pg_description d ON objoid = k.oid AND classoid = k.tableoid
+            WHERE conrelid = to_regclass(?) AND conname = ?) LIMIT 1 %3$s)""";
+    String live = database.table(nameOf(table));
+    String stamp = tables.get(nameOf(table)).stamp();
+    return stamp != null
         && database.value(lock, live).isEmpty()
-        && database.value(oldRow.formatted(live), live, STAMP).isEmpty();
+        && database
+            .value(noOldRow.formatted(live, stamp.endsWith(WITH_ROWS), rowLock), live, STAMP)
+            .isPresent();
+  }
+
+  /** Also counts an open transaction that holds every old row, since it may have deleted them. */
+  private boolean mayGetOtherRows(SinkTable table, Map<String, Marked> tables) {
+    // A policy may show rows that it lets nobody lock.
+    boolean mayLock =
+        database
+            .value("SELECT 1 WHERE NOT row_security_active(to_regclass(?)); SAVEPOINT look", database.table(nameOf(table)))
+            .isPresent();
+    boolean found = hasOtherRows(table, tables, mayLock ? "FOR KEY SHARE SKIP LOCKED" : "");
+    database.run("ROLLBACK TO look; RELEASE look");
+    return found;
   }
 
   @Override
@@ -175,7 +196,16 @@ final class PostgresSink implements Sink {
               "SET LOCAL jit = off; SET LOCAL extra_float_digits = 3; SET LOCAL idle_in_transaction_session_timeout = '60s'");
           replaceCheckpoint(step, step.begun(), step.after());
           endSessionsBefore(step.number() + 1);
-          holdKeptTables(step);
+          Map<String, Marked> before = holdKeptTables(step);
+          var policies = ForcedPolicies.lift(database, writtenBy(step, before));
+          List<String> stamped = namesOf(step);
+          // A table whose rows were restored keeps its old stamp, so the next step loads it.
+          Consumer<SinkTable> checkRows =
+              table -> {
+                if (!step.loads(table) && mayGetOtherRows(table, before)) {
+                  stamped.remove(nameOf(table));
+                }
+              };
           List<SinkTable> swapped = new ArrayList<>();
           List<SinkTable> reshaped = new ArrayList<>();
           for (SinkTable table : step.changedTables()) {
@@ -184,6 +214,7 @@ final class PostgresSink implements Sink {
                 receipts.stream().filter(it -> it.table().equals(table.name())).toList());
             staged.refuseKeysThatMerge(step.loads(table));
             if (fits(table, ownTables())) {
+              checkRows.accept(table);
               staged.merge(step.loads(table));
               drop(stagingOf(step, table));
             } else if (ownTables().containsKey(nameOf(table))) {
@@ -195,7 +226,9 @@ final class PostgresSink implements Sink {
           }
           reshape(step, reshaped);
           swap(step, swapped);
-          stamp(step);
+          policies.restore();
+          step.tables().stream().filter(it -> !step.changedTables().contains(it)).forEach(checkRows);
+          stamp(step, stamped);
         });
   }
 
@@ -294,11 +327,11 @@ final class PostgresSink implements Sink {
   }
 
   /** A table that was restored since the step was planned must not get the step's stamp. */
-  private void holdKeptTables(Step step) {
+  private Map<String, Marked> holdKeptTables(Step step) {
     for (SinkTable table : step.tables()) {
       if (!step.loads(table)) {
         database.run("LOCK TABLE %s IN ACCESS SHARE MODE".formatted(database.table(nameOf(table))));
-        if (!has(table)) {
+        if (!hasStamp(table, ownTables())) {
           throw new DeltaForgeException(
               ErrorCode.UNAVAILABLE,
               "The table %s was replaced while the sink wrote to it. The next try loads it again."
@@ -306,16 +339,26 @@ final class PostgresSink implements Sink {
         }
       }
     }
+    return ownTables();
   }
 
-  private void stamp(Step step) {
+  /** Returns the tables that a step changes or retires. */
+  private List<String> writtenBy(Step step, Map<String, Marked> tables) {
+    return Stream.concat(
+            step.changedTables().stream().map(this::nameOf),
+            tables.keySet().stream()
+                .filter(it -> !namesOf(step).contains(it) && !tables.get(it).role().equals(EMPTIED)))
+        .toList();
+  }
+
+  private void stamp(Step step, List<String> names) {
     String stamp =
         "%s, step %d: version %d, %s"
             .formatted(checkpointTable, step.number(), step.version(), step.versionId());
     Map<String, Marked> tables = ownTables();
     // Rows are merged under savepoints, so only a later savepoint is newer than all of them.
     database.run(
-        namesOf(step).stream()
+        names.stream()
             .map(
                 it ->
                     database.comment(

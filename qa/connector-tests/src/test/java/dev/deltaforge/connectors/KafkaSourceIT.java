@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.faults.product.Shell;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Mode;
@@ -16,6 +17,7 @@ import dev.deltaforge.store.model.SourcePosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -610,6 +612,88 @@ class KafkaSourceIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReloadPassesAllThatItHadTakenBeforeItWaits(boolean isLost) throws Exception {
+    topic += "-wide";
+    url = kafka.create(topic, 3);
+    add(Map.of());
+    long now = System.currentTimeMillis();
+    try (var producer = kafka.producer(Map.of())) {
+      put(1, "a", "old");
+      producer.send(new ProducerRecord<>(topic, 1, now + 900_000, "a", book("a", "new"))).get();
+      assertThat(synced(Resume.NONE)).isEqualTo("a=new");
+      producer.send(new ProducerRecord<>(topic, 2, now + 600_000, "t", book("t", "2"))).get();
+    }
+    if (isLost) {
+      expire(2, 1);
+      stops("lost its position");
+    }
+    try (var producer = openTransaction(0)) {
+      producer.send(new ProducerRecord<>(topic, 0, "a", book("a", "aborted"))).get();
+      assertThat(synced(Resume.RELOAD)).isEqualTo("a=new");
+      producer.abortTransaction();
+    }
+    kafka.awaitEnd(topic, 0, 3);
+    assertThat(synced(Resume.NONE)).isEqualTo(isLost ? "a=new" : "a=new t=2");
+  }
+
+  @Test
+  void aTombstoneOfAnotherPartitionerIsRememberedAfterItHasExpired() throws Exception {
+    followCompacted(604800000, 2);
+    int other = 1 - send(null, "gone", book("gone", "1")).partition();
+    send(other, "gone", null);
+    send(null, "gone", book("gone", "2"));
+    assertThat(synced(Resume.NONE)).isEqualTo("gone=2");
+    kafka.configure(topic, "delete.retention.ms", "100");
+    send(other, "gone", null);
+    int count = 0;
+    do {
+      String id = "k" + count++ % 8;
+      send(null, id, book(id, "1"));
+    } while (count < 8 || kafka.firstOffset(topic, other, 0) < 2);
+    stops("lost its position", "another partition");
+  }
+
+  @Test
+  void aFirstReadOfAnotherPartitionersTopicMayOutlastTheRetention() throws Exception {
+    followCompacted(1, 2);
+    overwriteUntilCompacted(0, "a", book("a", "1"));
+    try (var producer = kafka.producer(Map.of())) {
+      for (int i = 0; i < 160; i++) {
+        String padded = book("k" + i, "1") + " ".repeat(900_000);
+        producer.send(new ProducerRecord<>(topic, 1, "k" + i, padded)).get();
+      }
+    }
+    assertThat(synced(Resume.NONE).split(" ", -1)).hasSize(161);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUpgradedSourceLearnsWhatQuotesMeanFromMessagesThatItHadTaken(boolean isJson)
+      throws Exception {
+    library.publish("a", "1", "\"a\"", "1");
+    send(0, "\"a\"", book(isJson ? "a" : "\\\"a\\\"", "1"));
+    leavePositionOfFormat6("1 0", "0 0");
+    send(0, "\"a\"", null);
+    assertThat(synced(Resume.NONE)).isEqualTo(isJson ? "\"a\"=1" : "a=1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a position of format 6 does not say when its source had caught up",
+      withExceptions = DeltaForgeException.class)
+  void anUpgradedSourceWithAnExpiredKeyOutlastsACompaction() throws Exception {
+    library.publish("old", "1");
+    followCompacted(604800000);
+    kafka.configure(topic, "cleanup.policy", "compact,delete");
+    put(0, "old", "1");
+    leavePositionOfFormat6("1", "0");
+    expire(0, 1);
+    overwriteUntilCompacted(0, "a", book("a", "1"));
+    assertThat(synced(Resume.NONE)).isEqualTo("a=1 old=1");
+  }
+
   @Test
   void largeMessagesBehindAnOpenTransactionFitASmallHeap() throws Exception {
     topic += "-wide";
@@ -939,6 +1023,19 @@ class KafkaSourceIT {
     library.service.addConnector(
         new ConnectorSpec(ConnectorSpec.Kind.SOURCE, "in", url, List.of(), Map.of(), options),
         null);
+  }
+
+  /** Such a position has no notes and no marks. */
+  private void leavePositionOfFormat6(String offsets, String epochs) throws Exception {
+    var id = kafka.admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).topicId();
+    var position = Map.of("topic_id", "" + id, "offsets", offsets, "epochs", epochs);
+    var point = new SourcePoint(1, position, false, null, List.of());
+    String batch = SourceMove.idPrefixOf("in") + Folders.uniqueName(1);
+    var to =
+        new SourcePosition(batch, Instant.now(), "kafka:", "books", point, List.of(), null, null);
+    try (Upload upload = library.store.upload()) {
+      upload.accept(new SourceMove("in", null, to).alone(batch));
+    }
   }
 
   private KafkaProducer<String, String> openTransaction(int... partitions) throws Exception {

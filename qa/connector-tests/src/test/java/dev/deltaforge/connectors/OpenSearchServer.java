@@ -35,12 +35,17 @@ final class OpenSearchServer extends TargetServer {
     start();
   }
 
-  /** Has two processors, since Maven Central lacks OpenSearch's own. */
+  /** Has some processors, since Maven Central lacks OpenSearch's own. */
   public static final class Ingest extends Plugin implements IngestPlugin {
     @Override
     public Map<String, Processor.Factory> getProcessors(Processor.Parameters parameters) {
       return Map.ofEntries(
           processor("needs_text", it -> it.getFieldValue("text", String.class)),
+          processor(
+              "parses_text",
+              it -> it.setFieldValue("text", Long.valueOf(it.getFieldValue("text", String.class)))),
+          processor(
+              "copies_text", it -> it.setFieldValue("price", it.getFieldValue("text", Object.class))),
           processor("drops_flag", it -> it.getSourceAndMetadata().remove("deltaforge_deleted")));
     }
 

@@ -80,7 +80,7 @@ class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
   }
 
   @Test
-  void aLateTombstoneStaysHiddenThoughTheDefaultPipelineDropsUnknownFields() throws Exception {
+  void noTombstonePassesADefaultPipelineThatDropsItsFlag() throws Exception {
     server.ask("PUT", "/_ingest/pipeline/first", "{\"processors\": [{\"drops_flag\": {}}]}");
     server.ask("PUT", "/_ingest/pipeline/last", "{\"processors\": [{\"needs_text\": {}}]}");
     add();
@@ -91,12 +91,39 @@ class OpenSearchSinkIT extends SinkContract<OpenSearchServer> {
         "/" + name + "books/_settings",
         "{\"default_pipeline\": \"first\", \"final_pipeline\": \"last\"}");
 
+    library.publish("c", "new");
+
+    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("'first'", "deltaforge_deleted");
+    assertThat(server.rows(name + "books")).hasSize(2);
+
+    server.ask("PUT", "/_ingest/pipeline/first", "{\"processors\": [{\"needs_text\": {}}]}");
+    library.publish("c", null);
+    syncAndCompare();
     int message = 0;
     while (overtakeAt(message, /* reloads= */ false, /* wakes= */ true)) {
       message++;
     }
 
     assertThat(message).isGreaterThan(8);
+  }
+
+  @Test
+  void aTombstoneMapsNoFieldOtherwiseThanItsRow() throws Exception {
+    server.ask("PUT", "/_ingest/pipeline/parse", "{\"processors\": [{\"parses_text\": {}}]}");
+    server.ask("PUT", "/_ingest/pipeline/copy", "{\"processors\": [{\"copies_text\": {}}]}");
+    server.ask(
+        "PUT",
+        "/_template/prices",
+        """
+        {"index_patterns": ["%sbooks.*"],
+         "settings": {"default_pipeline": "parse", "final_pipeline": "copy"}}"""
+            .formatted(name));
+    add();
+    library.publish("a", "9");
+    sync(false);
+
+    assertThat(server.ask("GET", "/" + name + "books/_mapping", "").findPath("price").toString())
+        .isEqualTo("{\"type\":\"long\"}");
   }
 
   @Test

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PostgresSinkIT extends SinkContract<PostgresServer> {
   @Override
@@ -678,6 +679,118 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     server.client("psql", "-f", folder.resolve("dump"));
 
     syncAndCompare();
+  }
+
+  @Test
+  void rowsThatAreRestoredToAnEmptyTableGoAgain() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    server.client("pg_dump", "--data-only", "-t", name + "books", "-f", folder.resolve("dump"));
+    library.publish("a", null);
+    sync(false);
+
+    server.client("psql", "-f", folder.resolve("dump"));
+
+    syncAndCompare();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rowsThatAreRestoredWhileAnotherTableIsMergedAreLoadedAgain(boolean commitsFirst)
+      throws Exception {
+    duringTheMergeOf("books", restoreOf("words") + (commitsFirst ? "; COMMIT" : ""));
+    syncAndCompare();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the restored rows are older than the stamp",
+      withExceptions = AssertionError.class)
+  void rowsThatAreRestoredBetweenTheirMergeAndItsCommitAreLoadedAgain() throws Exception {
+    duringTheMergeOf("words", restoreOf("books") + "; COMMIT");
+    syncAndCompare();
+  }
+
+  @Test
+  void aUsersUpdateOfAllRowsFailsNoStep() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    server.sql("ALTER TABLE %sbooks ADD note text".formatted(name));
+    library.publish("a", "grey");
+    Gate.Hold hold = gate.holdAt(List.of("COPY "));
+    CompletableFuture<?> step = CompletableFuture.runAsync(() -> sync(false));
+    hold.reached().join();
+
+    server.sql("UPDATE %sbooks SET note = 'mine'".formatted(name));
+    hold.isDelivered().complete(true);
+    step.join();
+    sync(false);
+
+    assertThat(server.sql("SELECT text || note FROM %sbooks".formatted(name)))
+        .containsExactly("greymine");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"text <> 'draft'", "false", "true"})
+  void aForcedPolicyHidesNoRowFromTheSink(String rule) throws Exception {
+    server.sql(
+        "CREATE ROLE %1$s LOGIN PASSWORD '%2$s'; GRANT ALL ON SCHEMA public TO %1$s"
+            .formatted(name, PostgresServer.PASSWORD));
+    String url = server.url(gate.port()).replace("user=test", "user=" + name);
+    library.service.addConnector(
+        new ConnectorSpec(
+            ConnectorSpec.Kind.SINK, name, url, List.of(), Map.of(), Map.of("prefix", name)),
+        null);
+    library.publish("a", "public", "b", "draft", "c", "draft");
+    sync(false);
+    server.sql(
+        """
+        ALTER TABLE %1$sbooks ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE POLICY p ON %1$sbooks USING (%2$s)"""
+            .formatted(name, rule));
+
+    library.publish("b", null);
+    try (Connection reader = server.connect()) {
+      // Under a policy that hides nothing, the sink waits for no reader.
+      PostgresServer.sql(reader, rule.equals("true") ? "BEGIN; TABLE " + name + "books" : "BEGIN");
+      syncAndCompare();
+    }
+    library.publish("a", "draft", "c", "public");
+    syncAndCompare();
+    assertThat(server.sql("SELECT relname FROM pg_class WHERE relforcerowsecurity"))
+        .contains(name + "books");
+  }
+
+  private String restoreOf(String table) {
+    return "BEGIN; DELETE FROM %1$s; INSERT INTO %1$s TABLE old_%2$s".formatted(name + table, table);
+  }
+
+  /** A transaction that the statements leave open ends after the step. */
+  private void duringTheMergeOf(String table, String statements) throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    try (Connection user = server.connect();
+        Connection holder = server.connect()) {
+      PostgresServer.sql(
+          user,
+          "CREATE TEMP TABLE old_books AS TABLE %1$sbooks; CREATE TEMP TABLE old_words AS TABLE %1$swords"
+              .formatted(name));
+      library.publish("a", "grey");
+      sync(false);
+      library.publish("b", "hen");
+      PostgresServer.sql(holder, "BEGIN; LOCK %s IN SHARE MODE".formatted(name + table));
+      CompletableFuture<?> step = CompletableFuture.runAsync(() -> sync(false));
+      while (!step.isDone() && server.sql("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty()) {
+        Thread.sleep(20);
+      }
+      PostgresServer.sql(user, statements);
+      PostgresServer.sql(holder, "COMMIT");
+      step.join();
+      PostgresServer.sql(user, "COMMIT");
+    }
   }
 
   @Test
