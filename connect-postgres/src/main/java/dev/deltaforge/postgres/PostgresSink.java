@@ -120,7 +120,8 @@ final class PostgresSink implements Sink {
     String noOldRow =
         """
         SELECT 1 WHERE (%2$s OR EXISTS (SELECT FROM ONLY %1$s)) AND NOT EXISTS (
-          SELECT FROM ONLY %1$s WHERE age(xmin) NOT BETWEEN 0 AND (
+          SELECT FROM ONLY %1$s
+          WHERE age(xmin) NOT BETWEEN age(pg_snapshot_xmax(pg_current_snapshot())::xid) AND (
             SELECT age(d.xmin) - 1::bigint FROM pg_constraint k
             JOIN pg_description d ON objoid = k.oid AND classoid = k.tableoid
             WHERE conrelid = to_regclass(?) AND conname = ?) LIMIT 1 %3$s)""";
