@@ -280,8 +280,7 @@ final class KafkaSource implements Source {
     Offsets at = from;
     reader.begin(from, ends);
     for (boolean isLast = false; !isLast; ) {
-      TopicReader.Fetched batch =
-          reader.next(held::holdsUp, reflected);
+      TopicReader.Fetched batch = reader.next(held::holdsUp, reflected);
       // A consumer follows a topic's name, and would go on in a new topic at the old offsets.
       if (!Topic.describe(admin, settings.topic()).id().equals(from.topicId())) {
         throw intake.mismatch("the topic was made anew while it was read");
@@ -291,7 +290,13 @@ final class KafkaSource implements Source {
       if (!intake.position().entrySet().containsAll(batch.to().position().entrySet())) {
         Map<String, String> position =
             notes.get().addedTo(Witnesses.positionAfter(intake.position(), batch));
-        MessageLines.accept(intake, format, batch.messages(), position, tombstones.marksOf(batch), visitor -> visitTaken(intake, visitor));
+        MessageLines.accept(
+            intake,
+            format,
+            batch.messages(),
+            position,
+            tombstones.marksOf(batch),
+            visitor -> visitTaken(intake, visitor));
       }
       at = batch.to();
       isLast = batch.isLast();

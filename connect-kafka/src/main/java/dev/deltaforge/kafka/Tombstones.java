@@ -126,8 +126,11 @@ final class Tombstones {
 
   /** Returns the marks that must be saved with a batch. */
   Map<String, String> marksOf(TopicReader.Fetched batch) {
-    Map<String, String> marks = new HashMap<>(new TakenKeys(intake, era, TakenKeys.NEWEST)
-        .changesBy(batch.messages(), areWanted() && leastRetentionMillis != Retention.FOREVER));
+    Map<String, String> marks =
+        new HashMap<>(
+            new TakenKeys(intake, era, TakenKeys.NEWEST)
+                .changesBy(
+                    batch.messages(), areWanted() && leastRetentionMillis != Retention.FOREVER));
     if (batch.messages().stream()
             .anyMatch(it -> it.value() == null && TopicCensus.isStray(it, topic.partitions()))
         && intake.mark(STRAY).isEmpty()) {
@@ -170,7 +173,9 @@ final class Tombstones {
       // Messages may have expired meanwhile.
       if (unmentioned > 0 && (!isRecent || mustMentionAllKeys(known.isMirror()))) {
         finding = "the topic does not mention %d of the input's keys".formatted(unmentioned);
-      } else if (!isRecent && !isFresh && (census.mayHaveMovedKeys() || intake.markAfter(step, STRAY).isPresent())) {
+      } else if (!isRecent
+          && !isFresh
+          && (census.mayHaveMovedKeys() || intake.markAfter(step, STRAY).isPresent())) {
         finding = "a deleted key's old value may remain in another partition";
       } else if (census.countVanished(taken, topic.earliest()) > 0) {
         finding = "so are keys that the source has taken";

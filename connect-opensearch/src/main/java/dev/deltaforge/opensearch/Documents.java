@@ -98,10 +98,10 @@ record Documents(SearchCluster cluster, String alias) {
 
   /**
    * No request can skip a final pipeline, which may refuse a bare tombstone. Then the tombstone
-   * gets its row's fields, and passes the default pipeline too, so that it maps them as its row does. A deleted key has no row, so an empty update asks for its revision.
+   * gets its row's fields, and passes the default pipeline too, so that it maps them as its row
+   * does. A deleted key has no row, so an empty update asks for its revision.
    */
-  private List<JsonNode> reserveWithFields(
-      List<JsonNode> answers, Map<String, byte[]> sources)
+  private List<JsonNode> reserveWithFields(List<JsonNode> answers, Map<String, byte[]> sources)
       throws IOException {
     var lines = new ByteArrayOutputStream();
     List<JsonNode> items = new ArrayList<>();
@@ -139,8 +139,11 @@ record Documents(SearchCluster cluster, String alias) {
     if (pipeline.isEmpty() || pipeline.equals("_none")) {
       return;
     }
-    String path = "/_ingest/pipeline/%s/_simulate".formatted(URLEncoder.encode(pipeline, UTF_8).replace("+", "%20"));
-    Object trial = Map.of("docs", List.of(Map.of("_source", SearchCluster.JSON.readTree(tombstone))));
+    String path =
+        "/_ingest/pipeline/%s/_simulate"
+            .formatted(URLEncoder.encode(pipeline, UTF_8).replace("+", "%20"));
+    Object trial =
+        Map.of("docs", List.of(Map.of("_source", SearchCluster.JSON.readTree(tombstone))));
     JsonNode result = unlessForbidden(cluster.send("POST", path, trial)).at("/docs/0/doc/_source");
     if (result.isObject() && !result.path(Mappings.TOMBSTONE).asBoolean()) {
       throw new DeltaForgeException(

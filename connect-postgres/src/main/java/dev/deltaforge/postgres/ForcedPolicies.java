@@ -31,6 +31,8 @@ record ForcedPolicies(Database database, List<String> tables) {
   void restore() {
     // A table cannot be altered while it has deferred checks.
     tables.forEach(
-        it -> database.run("SET CONSTRAINTS ALL IMMEDIATE; ALTER TABLE " + it + " FORCE ROW LEVEL SECURITY"));
+        it ->
+            database.run(
+                "SET CONSTRAINTS ALL IMMEDIATE; ALTER TABLE " + it + " FORCE ROW LEVEL SECURITY"));
   }
 }

@@ -139,7 +139,9 @@ final class PostgresSink implements Sink {
     // A policy may show rows that it lets nobody lock.
     boolean mayLock =
         database
-            .value("SELECT 1 WHERE NOT row_security_active(to_regclass(?)); SAVEPOINT look", database.table(nameOf(table)))
+            .value(
+                "SELECT 1 WHERE NOT row_security_active(to_regclass(?)); SAVEPOINT look",
+                database.table(nameOf(table)))
             .isPresent();
     boolean found = hasOtherRows(table, tables, mayLock ? "FOR KEY SHARE SKIP LOCKED" : "");
     database.run("ROLLBACK TO look; RELEASE look");
@@ -228,7 +230,9 @@ final class PostgresSink implements Sink {
           reshape(step, reshaped);
           swap(step, swapped);
           policies.restore();
-          step.tables().stream().filter(it -> !step.changedTables().contains(it)).forEach(checkRows);
+          step.tables().stream()
+              .filter(it -> !step.changedTables().contains(it))
+              .forEach(checkRows);
           stamp(step, stamped);
         });
   }
@@ -348,7 +352,8 @@ final class PostgresSink implements Sink {
     return Stream.concat(
             step.changedTables().stream().map(this::nameOf),
             tables.keySet().stream()
-                .filter(it -> !namesOf(step).contains(it) && !tables.get(it).role().equals(EMPTIED)))
+                .filter(
+                    it -> !namesOf(step).contains(it) && !tables.get(it).role().equals(EMPTIED)))
         .toList();
   }
 

@@ -45,7 +45,8 @@ final class OpenSearchServer extends TargetServer {
               "parses_text",
               it -> it.setFieldValue("text", Long.valueOf(it.getFieldValue("text", String.class)))),
           processor(
-              "copies_text", it -> it.setFieldValue("price", it.getFieldValue("text", Object.class))),
+              "copies_text",
+              it -> it.setFieldValue("price", it.getFieldValue("text", Object.class))),
           processor("drops_flag", it -> it.getSourceAndMetadata().remove("deltaforge_deleted")));
     }
 

@@ -764,7 +764,8 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   private String restoreOf(String table) {
-    return "BEGIN; DELETE FROM %1$s; INSERT INTO %1$s TABLE old_%2$s".formatted(name + table, table);
+    return "BEGIN; DELETE FROM %1$s; INSERT INTO %1$s TABLE old_%2$s"
+        .formatted(name + table, table);
   }
 
   /** A transaction that the statements leave open ends after the step. */
