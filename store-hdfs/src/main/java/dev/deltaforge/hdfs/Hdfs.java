@@ -123,6 +123,13 @@ record Hdfs(
         : new Path(root + "/" + Folders.checkInside(path).replace(':', COLON));
   }
 
+  /** Returns the directory, if it exists, under a path that follows it when it is renamed. */
+  Optional<Hdfs> byInode() {
+    return call("look for", "", Optional.<Long>empty(), () -> Optional.of(status("").getFileId()))
+        .map(id -> client.makeQualified(new Path("/.reserved/.inodes/" + id)))
+        .map(held -> new Hdfs(client, held, failoversAtBarrier, router, owner));
+  }
+
   /** Returns the name by which {@link #resolve} knows a file. */
   static String nameOf(Path file) {
     return file.getName().replace(COLON, ':');

@@ -297,7 +297,19 @@ final class HdfsStorage implements FolderStorage {
   public void delete(Collection<String> paths) {
     // A deposed NameNode would say that there is nothing to delete.
     if (!paths.isEmpty()) {
-      confirm(() -> calls.each(List.copyOf(paths), this::delete));
+      confirm(() -> calls.each(List.copyOf(paths), path -> deleteIn(hdfs, path)));
+    }
+  }
+
+  @Override
+  public void delete(Collection<String> paths, Runnable check) {
+    if (!paths.isEmpty()) {
+      confirm(
+          () -> {
+            Optional<Hdfs> held = hdfs.byInode();
+            check.run();
+            return held.map(it -> calls.each(List.copyOf(paths), path -> deleteIn(it, path)));
+          });
     }
   }
 
@@ -370,7 +382,7 @@ final class HdfsStorage implements FolderStorage {
         .collect(Collectors.toSet());
   }
 
-  private boolean delete(String path) {
-    return hdfs.call("delete", path, false, () -> hdfs.client().delete(hdfs.resolve(path), true));
+  private boolean deleteIn(Hdfs place, String path) {
+    return hdfs.call("delete", path, false, () -> hdfs.client().delete(place.resolve(path), true));
   }
 }

@@ -77,6 +77,22 @@ class HdfsStorageIT extends FolderStorageContract {
   }
 
   @Test
+  void aCheckedDeleteSparesTheDirectoryThatTakesThePathAfterTheCheck() {
+    try (FolderStorage parent = hdfs.connect(directory);
+        FolderStorage store = hdfs.connect(directory + "/store")) {
+      parent.makeRoot();
+      List.of("store/state/1", "copy/state/1").forEach(parent::prepare);
+
+      store.delete(List.of("state/1", "state/missing/1"), () -> {
+        if (parent.move("store", "old")) { parent.move("copy", "store"); } });
+
+      assertThat(parent.list("store/state")).containsExactly("1");
+      assertThat(parent.list("old")).containsExactly("state");
+      assertThat(parent.list("old/state")).isEmpty();
+    }
+  }
+
+  @Test
   void anErasureCodedFileIsNotTakenForAReplicatedOne() throws IOException {
     var files = hdfs.cluster.getFileSystem(0);
     var coded = new org.apache.hadoop.fs.Path("/" + directory + "/coded");

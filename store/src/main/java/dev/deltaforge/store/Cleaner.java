@@ -286,11 +286,8 @@ final class Cleaner {
   }
 
   private void delete(List<String> garbage) {
-    if (!garbage.isEmpty()) {
-      // The listing must have been of the store whose logs have judged it.
-      logs.identityGuard().check();
-    }
-    storage.delete(garbage);
+    // The listing and the deletes must be in the store whose logs have judged the files.
+    storage.delete(garbage, logs.identityGuard()::check);
     deleted += garbage.size();
   }
 }

@@ -11,7 +11,13 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +66,52 @@ class TakenPathTest {
         .filteredOn(it -> !it.startsWith(".32-"))
         .as("all but an empty staged epoch")
         .containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"state/", "logs/versions/"})
+  @EnabledOnOs(OS.LINUX)
+  void aCleanUpThatSleptDeletesNothingInTheStoreThatTookItsPath(String where, @TempDir Path folder) {
+    var parent = new LocalStorage(folder);
+    var disk = new LocalStorage(folder.resolve("store"));
+    List<Path> victims = new ArrayList<>();
+    FolderStorage sleeping =
+        Intercepted.storage(
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("delete") && arguments[0].toString().startsWith("[" + where)) {
+                Runnable sleep =
+                    () -> {
+                      if (Files.exists(folder.resolve("copy"))) {
+                        parent.move("store", "old");
+                        parent.move("copy", "store");
+                        ((Collection<?>) arguments[0]).stream().map(it -> folder.resolve("store/" + it))
+                            .filter(Files::exists).forEach(victims::add);
+                      }
+                    };
+                // It sleeps after its last check.
+                if (arguments[arguments.length - 1] instanceof Runnable check) {
+                  arguments[1] = (Runnable) () -> { check.run(); sleep.run(); };
+                } else {
+                  sleep.run();
+                }
+              }
+              try {
+                return method.invoke(disk, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+    try (Store store = Store.create(disk, 2)) {
+      Fixtures.advance(store, "b", 40);
+      store.restoreTo(new LocalStorage(folder.resolve("copy")), store, copy -> {});
+    }
+
+    try (Store sleeper = Store.open(sleeping)) {
+      assertThatThrownBy(() -> { sleeper.clean(1); sleeper.identityGuard().check(); })
+          .isInstanceOf(DeltaForgeException.class);
+    }
+
+    assertThat(victims).isNotEmpty().allMatch(Files::exists);
   }
 
   @Test

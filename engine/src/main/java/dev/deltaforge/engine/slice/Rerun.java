@@ -33,12 +33,14 @@ public record Rerun(Run run, State state) {
       // A branch would shut the earlier release out of its store.
       return inOnePiece();
     }
+    RunSize size = new RunSize(run.store(), run.runner());
     // A mere estimate is no reason to write to a backup.
     long room =
         run.store().mayBeUnusedCopy()
             ? Long.MAX_VALUE
-            : new RunSize(run.store(), run.runner()).bytesForScratch();
-    return new SliceSizes(CostModel.inputBytesIn(state), room, /* isFull= */ true)
+            : size.bytesForScratch();
+    long whole = CostModel.inputBytesIn(state);
+    return new SliceSizes(whole, room, size.fits(whole) ? whole : size.bytes(), /* isFull= */ true)
         .search(this::inOnePiece, this::inSlicesOf);
   }
 

@@ -88,7 +88,8 @@ public final class SlicedRun {
     long pending = start.batches().stream().mapToLong(Batch::recordBytes).sum();
     long whole = pending + (isFull ? keptBytes(start) : 0);
     RunSize size = new RunSize(start.store(), start.run().runner());
-    return new SliceSizes(whole, size.fits(whole) ? whole : size.bytes(), isFull);
+    long first = size.fits(whole) ? whole : size.bytes();
+    return new SliceSizes(whole, first, first, isFull);
   }
 
   /**

@@ -380,9 +380,14 @@ public final class LocalStorage implements FolderStorage {
 
   @Override
   public void delete(Collection<String> paths) {
+    delete(paths, () -> {});
+  }
+
+  @Override
+  public void delete(Collection<String> paths, Runnable check) {
     ownership.claim();
     try {
-      trash.delete(paths.stream().map(this::resolve).toList());
+      trash.delete(paths.stream().map(this::resolve).toList(), check);
     } catch (IOException e) {
       throw failure("delete files in", root, e);
     }

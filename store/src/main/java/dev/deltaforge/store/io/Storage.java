@@ -7,6 +7,7 @@ import dev.deltaforge.protocol.BatchFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -84,6 +85,17 @@ public interface Storage extends ObjectStore {
    */
   default boolean putIfWanted(String path, byte[] content, BooleanSupplier isWanted) {
     return isWanted.getAsBoolean() && putIfAbsent(path, content);
+  }
+
+  /**
+   * As {@link #delete(Collection)}, unless {@code check} throws. A file system takes hold of its
+   * folders before the check, so nothing goes from a directory that takes this one's path later.
+   */
+  default void delete(Collection<String> paths, Runnable check) {
+    if (!paths.isEmpty()) {
+      check.run();
+    }
+    delete(paths);
   }
 
   /**

@@ -28,8 +28,12 @@ record Trash(Path folder) {
 
   private static final String ASIDE = ".trash-";
 
-  /** Deletes those that exist. The folders among them stay gone after a loss of power. */
-  void delete(List<Path> paths) throws IOException {
+  /**
+   * Deletes those that exist. The folders among them stay gone after a loss of power.
+   *
+   * @param check runs each time that a parent is open, before anything in it goes
+   */
+  void delete(List<Path> paths, Runnable check) throws IOException {
     Map<Path, List<Path>> byParent = new LinkedHashMap<>();
     paths.forEach(
         path ->
@@ -39,6 +43,7 @@ record Trash(Path folder) {
     boolean hadFolders = false;
     for (Map.Entry<Path, List<Path>> entry : byParent.entrySet()) {
       try (OpenFolder parent = reach(entry.getKey())) {
+        check.run();
         hadFolders |= parent != null && delete(parent, entry.getValue());
       }
     }
@@ -125,7 +130,9 @@ record Trash(Path folder) {
       throw new IOException(folder + " is a link, which clean-up does not follow; remove it");
     }
     String name = UUID.randomUUID().toString();
-    try (OpenFolder trash = reach(Files.createDirectories(folder))) {
+    // Without its parents, since the path of a store that has been moved away must stay free.
+    var unused = folder.toFile().mkdir();
+    try (OpenFolder trash = reach(folder)) {
       if (trash != null) {
         parent.move(doomed, trash, Path.of(name));
         return Optional.empty();

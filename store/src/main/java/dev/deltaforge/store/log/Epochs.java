@@ -153,13 +153,9 @@ public record Epochs(ObjectStore objects, String log) {
     return name.startsWith(WITNESS) ? Folders.numberIn(name.substring(WITNESS.length())) : -1;
   }
 
-  /** Deletes the epochs that lie wholly before {@code slot}, oldest first. */
-  void deleteBefore(long slot) {
-    for (long epoch : numbersIn(log)) {
-      if (epoch < epochOf(slot)) {
-        objects.delete(List.of(prefixOf(epoch)));
-      }
-    }
+  /** Returns the prefixes of the epochs that lie wholly before {@code slot}, oldest first. */
+  List<String> before(long slot) {
+    return numbersIn(log).stream().filter(it -> it < epochOf(slot)).map(this::prefixOf).toList();
   }
 
   DamagedFileException noEntries() {

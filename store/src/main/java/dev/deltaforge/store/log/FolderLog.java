@@ -61,7 +61,7 @@ final class FolderLog extends SlotLog {
   @Override
   public void dropBefore(long number) {
     checkSameLog();
-    epochs.deleteBefore(number);
+    epochs.before(number).forEach(epoch -> storage.delete(List.of(epoch), guard::checkCheaply));
   }
 
   @Override

@@ -29,7 +29,7 @@ class TrashTest {
     swap();
 
     new Trash(folder.resolve("store/.trash"))
-        .delete(List.of(draft.resolve("a/b"), draft.resolve("a")));
+        .delete(List.of(draft.resolve("a/b"), draft.resolve("a")), () -> {});
 
     assertThat(victim).exists();
   }

@@ -98,6 +98,19 @@ class SliceSizesTest {
   }
 
   @Test
+  void verifyTriesSlicesAsSmallAsThoseOfARun() {
+    start(totals(), Drivers.slicedAt(4000, folder));
+    driver.submit("items", items(ITEMS));
+    driver.run();
+    // The whole, a 4th, a 16th and a 64th are all too much.
+    atEachWorkflow = () -> scratchRows = faults.get() < 4 ? -1 : Integer.MAX_VALUE;
+
+    assertThat(driver.engine().verify(driver.job(), 1).ok()).isTrue();
+
+    assertThat(faults).hasValue(4);
+  }
+
+  @Test
   void verifyDoesNotBlameAJobThatFailsOnlyOnAPartOfItsInput() {
     Job job =
         pipeline -> {
