@@ -304,12 +304,9 @@ final class HdfsStorage implements FolderStorage {
   @Override
   public void delete(Collection<String> paths, Runnable check) {
     if (!paths.isEmpty()) {
-      confirm(
-          () -> {
-            Optional<Hdfs> held = hdfs.byInode();
-            check.run();
-            return held.map(it -> calls.each(List.copyOf(paths), path -> deleteIn(it, path)));
-          });
+      Optional<Hdfs> held = hdfs.byInode().or(() -> confirm(hdfs::byInode));
+      check.run();
+      held.ifPresent(it -> confirm(() -> calls.each(List.copyOf(paths), path -> deleteIn(it, path))));
     }
   }
 

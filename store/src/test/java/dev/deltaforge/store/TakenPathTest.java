@@ -8,6 +8,8 @@ import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,13 +74,23 @@ class TakenPathTest {
   @ValueSource(strings = {"state/", "logs/versions/"})
   @EnabledOnOs(OS.LINUX)
   void aCleanUpThatSleptDeletesNothingInTheStoreThatTookItsPath(String where, @TempDir Path folder) {
+    cleanUpAndSleep(where, folder, /* holdsFolders= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a bucket deletes by path", withExceptions = AssertionError.class)
+  void norDoesOneThatCannotHoldAFolder(@TempDir Path folder) {
+    cleanUpAndSleep("state/", folder, /* holdsFolders= */ false);
+  }
+
+  private static void cleanUpAndSleep(String where, Path folder, boolean holdsFolders) {
     var parent = new LocalStorage(folder);
     var disk = new LocalStorage(folder.resolve("store"));
     List<Path> victims = new ArrayList<>();
     FolderStorage sleeping =
         Intercepted.storage(
             (proxy, method, arguments) -> {
-              if (method.getName().equals("delete") && arguments[0].toString().startsWith("[" + where)) {
+              if (method.getName().equals("delete") && arguments[0].toString().contains(where)) {
                 Runnable sleep =
                     () -> {
                       if (Files.exists(folder.resolve("copy"))) {
@@ -93,6 +105,9 @@ class TakenPathTest {
                   arguments[1] = (Runnable) () -> { check.run(); sleep.run(); };
                 } else {
                   sleep.run();
+                }
+                if (!holdsFolders && method.isDefault()) {
+                  return InvocationHandler.invokeDefault(proxy, method, arguments);
                 }
               }
               try {

@@ -18,12 +18,9 @@ final class RestoredParts implements InputDifference.Lines {
   private static final long PART_BYTES = 16 << 20;
 
   private final SegmentFile file;
-  private final List<Part> parts = new ArrayList<>();
   private final RowWriter line = new RowWriter();
-  private SegmentWriter index;
-  private SegmentWriter bodies;
-  private int lines;
-  private long rawBytes;
+  final Series sound = new Series();
+  final Series damaged = new Series();
 
   RestoredParts(SegmentFile file) {
     this.file = file;
@@ -36,7 +33,7 @@ final class RestoredParts implements InputDifference.Lines {
     if (record.length() > 0) {
       line.writeBytes(record.bytes(), Partitions.PREFIX, record.length());
     }
-    addLine(routedKey);
+    sound.addLine(routedKey);
   }
 
   /** The run fails only if it reads this line's body, so a later batch can replace the record. */
@@ -44,16 +41,24 @@ final class RestoredParts implements InputDifference.Lines {
   public void addDamaged(
       RowWriter routedKey, RowWriter head, int bytes, DamagedFileException damage) {
     PartLayout.start(line, lines);
-    beginLine();
+    damaged.beginLine();
     line.writeString(damage.path());
     line.writeString(
         damage.getMessage() + " A pending rollback needs that record, until you send it again.");
-    bodies.add(line.bytes(), line.length(), PartLayout.DAMAGED);
+    damaged.bodies.add(line.bytes(), line.length(), PartLayout.DAMAGED);
     line.truncate(PartLayout.HEADER)
         .writeBytes(head.bytes(), Partitions.PREFIX, routedKey.length() + PartLayout.FINGERPRINT);
-    index.add(line.bytes(), line.length(), PartLayout.DAMAGED);
-    endLine(bytes);
+    damaged.index.add(line.bytes(), line.length(), PartLayout.DAMAGED);
+    damaged.endLine(bytes);
   }
+
+  /** Parts that are filled one after another. */
+  final class Series {
+  private final List<Part> parts = new ArrayList<>();
+  private SegmentWriter index;
+  private SegmentWriter bodies;
+  private int lines;
+  private long rawBytes;
 
   List<Part> finish() {
     if (lines > 0) {
@@ -90,4 +95,5 @@ final class RestoredParts implements InputDifference.Lines {
       finish();
     }
   }
+}
 }

@@ -76,6 +76,7 @@ public record RollbackPhase(Store store, Runner runner, JobCode job, ProgressTra
     Restored restored = write(differences, version, destination);
     StateEdit edit = new StateEdit(OrderSweep.rolledBack(state, to, start.batches()));
     List<Batch> batches = new ArrayList<>();
+    List<Batch> damaged = new ArrayList<>();
     Map<String, Digest> expected = new HashMap<>();
     for (InputDifference difference : differences) {
       String set = difference.set();
@@ -83,8 +84,12 @@ public record RollbackPhase(Store store, Runner runner, JobCode job, ProgressTra
       check(set, to.contentDigest(set), from.contentDigest(set).plus(all.read()));
       all.copy().applyTo(edit);
       if (difference.input() != null) {
-        String content = to.contentDigest(set).hex();
+        // Other damage puts other keys in each part, so an earlier try's slices must not count.
+        String content = all.damaged().stream().map(part -> part.index().digest()).reduce(to.contentDigest(set), Digest::plus).hex();
         batches.add(new Batch("", difference.input(), content, false, Instant.EPOCH, all.parts()));
+        if (!all.damaged().isEmpty()) {
+          damaged.add(new Batch("", difference.input(), content, false, Instant.EPOCH, all.damaged()));
+        }
       }
       if (SetNames.isInput(set)
           && Batch.byInput(rollback.later()).stream()
@@ -93,6 +98,8 @@ public record RollbackPhase(Store store, Runner runner, JobCode job, ProgressTra
       }
     }
     dropFingerprintsOfUndeclaredInputs(state, edit);
+    // They come last, since they must share a slice with the later batches that replace them.
+    batches.addAll(damaged);
     batches.addAll(rollback.later());
     RunResult outcome = rest.apply(start.with(edit.finish()).with(batches));
     expected.forEach((set, digest) -> check(set, digest, outcome.state().contentDigest(set)));

@@ -360,6 +360,25 @@ class BlobsTest {
   }
 
   @Test
+  void aRollbackWithReplacedDamagedBodiesStillGoesInSlices() throws IOException {
+    driver.close();
+    folder = Drivers.slicedAt(4000, folder);
+    start();
+    publish(0, 20, 1, 0);
+    overwriteBodies();
+    submit(20, PAGES, 1, 0);
+    driver.run(Mode.INCREMENTAL);
+    publish(0, PAGES, 2, 1);
+    driver.rollBack(2);
+    submit(1, 20, 1, 0);
+    assertThatThrownBy(() -> driver.run(Mode.INCREMENTAL)).hasMessageContaining("key 0 ");
+    submit(0, 1, 1, 0);
+
+    assertThat(driver.run(Mode.INCREMENTAL).reason()).endsWith(" slices");
+    assertExact();
+  }
+
+  @Test
   void aSnapshotGetsPastARollbackThatWouldFillAnEmptyInputWithDamagedBodies() throws IOException {
     publish(0, 20, 1, 0);
     overwriteBodies();
