@@ -117,6 +117,8 @@ class TakenPathTest {
               }
             });
     try (Store store = Store.create(disk, 2)) {
+      Fixtures.submit(store, "first");
+      Fixtures.runWithTable(store);
       Fixtures.advance(store, "b", 40);
       store.restoreTo(new LocalStorage(folder.resolve("copy")), store, copy -> {});
     }

@@ -29,7 +29,7 @@ final class RestoredParts implements InputDifference.Lines {
   /** Adds an upsert of the record, or a delete of the key if the record is empty. */
   @Override
   public void add(RowWriter routedKey, RowWriter record) {
-    PartLayout.start(line, lines);
+    PartLayout.start(line, sound.lines);
     if (record.length() > 0) {
       line.writeBytes(record.bytes(), Partitions.PREFIX, record.length());
     }
@@ -40,7 +40,7 @@ final class RestoredParts implements InputDifference.Lines {
   @Override
   public void addDamaged(
       RowWriter routedKey, RowWriter head, int bytes, DamagedFileException damage) {
-    PartLayout.start(line, lines);
+    PartLayout.start(line, damaged.lines);
     damaged.beginLine();
     line.writeString(damage.path());
     line.writeString(
