@@ -306,7 +306,8 @@ final class HdfsStorage implements FolderStorage {
     if (!paths.isEmpty()) {
       Optional<Hdfs> held = hdfs.byInode().or(() -> confirm(hdfs::byInode));
       check.run();
-      held.ifPresent(it -> confirm(() -> calls.each(List.copyOf(paths), path -> deleteIn(it, path))));
+      held.ifPresent(
+          it -> confirm(() -> calls.each(List.copyOf(paths), path -> deleteIn(it, path))));
     }
   }
 

@@ -83,8 +83,13 @@ class HdfsStorageIT extends FolderStorageContract {
       parent.makeRoot();
       List.of("store/state/1", "copy/state/1").forEach(parent::prepare);
 
-      store.delete(List.of("state/1", "state/missing/1"), () -> {
-        if (parent.move("store", "old")) { parent.move("copy", "store"); } });
+      store.delete(
+          List.of("state/1", "state/missing/1"),
+          () -> {
+            if (parent.move("store", "old")) {
+              parent.move("copy", "store");
+            }
+          });
 
       assertThat(parent.list("store/state")).containsExactly("1");
       assertThat(parent.list("old")).containsExactly("state");

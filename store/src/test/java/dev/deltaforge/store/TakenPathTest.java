@@ -8,7 +8,6 @@ import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
@@ -19,10 +18,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TakenPathTest {
   /** After 31 entries, the next one begins an epoch. */
@@ -73,7 +73,8 @@ class TakenPathTest {
   @ParameterizedTest
   @ValueSource(strings = {"state/", "logs/versions/"})
   @EnabledOnOs(OS.LINUX)
-  void aCleanUpThatSleptDeletesNothingInTheStoreThatTookItsPath(String where, @TempDir Path folder) {
+  void aCleanUpThatSleptDeletesNothingInTheStoreThatTookItsPath(
+      String where, @TempDir Path folder) {
     cleanUpAndSleep(where, folder, /* holdsFolders= */ true);
   }
 
@@ -96,13 +97,21 @@ class TakenPathTest {
                       if (Files.exists(folder.resolve("copy"))) {
                         parent.move("store", "old");
                         parent.move("copy", "store");
-                        ((Collection<?>) arguments[0]).stream().map(it -> folder.resolve("store/" + it))
-                            .filter(Files::exists).forEach(victims::add);
+                        ((Collection<?>) arguments[0])
+                            .stream()
+                                .map(it -> folder.resolve("store/" + it))
+                                .filter(Files::exists)
+                                .forEach(victims::add);
                       }
                     };
                 // It sleeps after its last check.
                 if (arguments[arguments.length - 1] instanceof Runnable check) {
-                  arguments[1] = (Runnable) () -> { check.run(); sleep.run(); };
+                  arguments[1] =
+                      (Runnable)
+                          () -> {
+                            check.run();
+                            sleep.run();
+                          };
                 } else {
                   sleep.run();
                 }
@@ -124,7 +133,11 @@ class TakenPathTest {
     }
 
     try (Store sleeper = Store.open(sleeping)) {
-      assertThatThrownBy(() -> { sleeper.clean(1); sleeper.identityGuard().check(); })
+      assertThatThrownBy(
+              () -> {
+                sleeper.clean(1);
+                sleeper.identityGuard().check();
+              })
           .isInstanceOf(DeltaForgeException.class);
     }
 

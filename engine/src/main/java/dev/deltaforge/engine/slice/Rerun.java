@@ -35,10 +35,7 @@ public record Rerun(Run run, State state) {
     }
     RunSize size = new RunSize(run.store(), run.runner());
     // A mere estimate is no reason to write to a backup.
-    long room =
-        run.store().mayBeUnusedCopy()
-            ? Long.MAX_VALUE
-            : size.bytesForScratch();
+    long room = run.store().mayBeUnusedCopy() ? Long.MAX_VALUE : size.bytesForScratch();
     long whole = CostModel.inputBytesIn(state);
     return new SliceSizes(whole, room, size.fits(whole) ? whole : size.bytes(), /* isFull= */ true)
         .search(this::inOnePiece, this::inSlicesOf);

@@ -34,11 +34,14 @@ record RestoreTask(
    * @param read the content digest of the difference that it stands for
    * @param damaged the parts with the lines whose bodies could not be read
    */
-  record Written(String set, Digest read, List<Part> parts, List<Part> damaged, InputDifference.Copy copy)
+  record Written(
+      String set, Digest read, List<Part> parts, List<Part> damaged, InputDifference.Copy copy)
       implements Serializable {
     long bytes() {
       return copy.bytes()
-          + Stream.concat(parts.stream(), damaged.stream()).mapToLong(part -> part.index().bytes() + part.bodies().bytes()).sum();
+          + Stream.concat(parts.stream(), damaged.stream())
+              .mapToLong(part -> part.index().bytes() + part.bodies().bytes())
+              .sum();
     }
 
     static Written sum(String set, List<Written> all) {
@@ -87,7 +90,13 @@ record RestoreTask(
         } else {
           RestoredParts lines = new RestoredParts(parts);
           Digest read = difference.read(reader, context, lines);
-          written.add(new Written(set, read, lines.sound.finish(), lines.damaged.finish(), new InputDifference.Copy(set)));
+          written.add(
+              new Written(
+                  set,
+                  read,
+                  lines.sound.finish(),
+                  lines.damaged.finish(),
+                  new InputDifference.Copy(set)));
         }
       }
       kept.finish();

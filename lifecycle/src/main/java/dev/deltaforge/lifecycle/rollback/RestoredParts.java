@@ -54,46 +54,46 @@ final class RestoredParts implements InputDifference.Lines {
 
   /** Parts that are filled one after another. */
   final class Series {
-  private final List<Part> parts = new ArrayList<>();
-  private SegmentWriter index;
-  private SegmentWriter bodies;
-  private int lines;
-  private long rawBytes;
+    private final List<Part> parts = new ArrayList<>();
+    private SegmentWriter index;
+    private SegmentWriter bodies;
+    private int lines;
+    private long rawBytes;
 
-  List<Part> finish() {
-    if (lines > 0) {
-      parts.add(new Part(index.finish().orElseThrow(), bodies.finish().orElseThrow(), rawBytes));
-      lines = 0;
-      rawBytes = 0;
+    List<Part> finish() {
+      if (lines > 0) {
+        parts.add(new Part(index.finish().orElseThrow(), bodies.finish().orElseThrow(), rawBytes));
+        lines = 0;
+        rawBytes = 0;
+      }
+      return parts;
     }
-    return parts;
-  }
 
-  private void beginLine() {
-    if (lines++ == 0) {
-      index = file.segment(Layout.PASSING);
-      bodies = file.segment(Layout.BULKY);
+    private void beginLine() {
+      if (lines++ == 0) {
+        index = file.segment(Layout.PASSING);
+        bodies = file.segment(Layout.BULKY);
+      }
     }
-  }
 
-  private void addLine(RowWriter routedKey) {
-    beginLine();
-    bodies.add(line.bytes(), line.length(), 1);
-    if (line.length() == PartLayout.HEADER) {
-      line.writeBytes(routedKey.bytes(), Partitions.PREFIX, routedKey.length());
-      index.add(line.bytes(), line.length(), 1);
-    } else {
-      int keyEnd = PartLayout.HEADER + routedKey.length() - Partitions.PREFIX;
-      index.add(line.bytes(), keyEnd + PartLayout.FINGERPRINT, 1);
+    private void addLine(RowWriter routedKey) {
+      beginLine();
+      bodies.add(line.bytes(), line.length(), 1);
+      if (line.length() == PartLayout.HEADER) {
+        line.writeBytes(routedKey.bytes(), Partitions.PREFIX, routedKey.length());
+        index.add(line.bytes(), line.length(), 1);
+      } else {
+        int keyEnd = PartLayout.HEADER + routedKey.length() - Partitions.PREFIX;
+        index.add(line.bytes(), keyEnd + PartLayout.FINGERPRINT, 1);
+      }
+      endLine(line.length() - PartLayout.HEADER);
     }
-    endLine(line.length() - PartLayout.HEADER);
-  }
 
-  private void endLine(int recordBytes) {
-    rawBytes += recordBytes;
-    if (rawBytes >= PART_BYTES) {
-      finish();
+    private void endLine(int recordBytes) {
+      rawBytes += recordBytes;
+      if (rawBytes >= PART_BYTES) {
+        finish();
+      }
     }
   }
-}
 }

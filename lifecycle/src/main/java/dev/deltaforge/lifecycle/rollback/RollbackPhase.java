@@ -85,10 +85,15 @@ public record RollbackPhase(Store store, Runner runner, JobCode job, ProgressTra
       all.copy().applyTo(edit);
       if (difference.input() != null) {
         // Other damage puts other keys in each part, so an earlier try's slices must not count.
-        String content = all.damaged().stream().map(part -> part.index().digest()).reduce(to.contentDigest(set), Digest::plus).hex();
+        String content =
+            all.damaged().stream()
+                .map(part -> part.index().digest())
+                .reduce(to.contentDigest(set), Digest::plus)
+                .hex();
         batches.add(new Batch("", difference.input(), content, false, Instant.EPOCH, all.parts()));
         if (!all.damaged().isEmpty()) {
-          damaged.add(new Batch("", difference.input(), content, false, Instant.EPOCH, all.damaged()));
+          damaged.add(
+              new Batch("", difference.input(), content, false, Instant.EPOCH, all.damaged()));
         }
       }
       if (SetNames.isInput(set)
