@@ -334,6 +334,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A reload left repeated rows in PostgreSQL](a-reload-leaves-repeated-rows-in-postgres.md)
 - [A reload of a new folder took the old folder's order](a-reload-of-a-new-folder-takes-the-old-folders-order.md)
 - [A reload published a change that was skipped](a-reload-publishes-a-change-that-was-skipped.md)
+- [A reload that an earlier release refused replaced the input](a-reload-that-an-earlier-release-refused-replaces-the-input.md)
 - [A reload that stopped half-way published old values](a-reload-that-stops-half-way-publishes-old-values.md)
 - [A renamed store left its late batches behind](a-renamed-store-leaves-its-late-batches-behind.md)
 - [A repeat after the upgrade was refused](a-repeat-after-the-upgrade-is-refused.md)

@@ -60,6 +60,59 @@ class UpgradedSourcesTest extends SourceCase {
     assertThat(run("get", store, "large").out()).contains("red");
   }
 
+  @Test
+  void aTablesRefusedReloadWaitsForANewOrder() throws IOException {
+    followATable();
+    addOther();
+    json("submit", store, Files.write(folder.resolve("manual.jsonl"), lines("manual=2")));
+    orderAReloadInFormat6();
+    json("source", "remove", store, "other");
+
+    sync(store).failed(2, "earlier release", "--reload");
+    assertThat(published(store)).isEqualTo("a=1 manual=2");
+    assertThat(synced(store, "--reload")).isEqualTo("a=1");
+    publishUpstream("c=3");
+    assertThat(synced(store)).isEqualTo("a=1 c=3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--skip, 2", "--replay, 3"})
+  void theAnswerToARollbackIsNoSuchOrder(String answer, int version) throws IOException {
+    followATable();
+    json("submit", store, Files.write(folder.resolve("manual.jsonl"), lines("manual=2")));
+    json("run", store);
+    for (int again = 0; again < 2; again++) {
+      orderAReloadInFormat6();
+      json("run", store);
+    }
+    json("rollback", store, "--to", version, "--confirm");
+
+    sync(store, answer).failed(2, "earlier release");
+    // A refused replay leaves the source paused.
+    sync(store, "--skip").failed(2, "earlier release");
+    sync(store).failed(2, "earlier release");
+    assertThat(published(store)).isEqualTo("a=1 manual=2");
+
+    publishUpstream("c=3");
+    json("source", "remove", store, "in");
+    json("source", "add", store, "other", "--from", "deltaforge:" + upstream + "#large");
+    syncOther().succeeded();
+    assertThat(published(store)).isEqualTo("a=1 c=3 manual=2");
+  }
+
+  @Test
+  void aNewOrderHoldsUntilTheTableHasAVersion() throws IOException {
+    followATable();
+    orderAReloadInFormat6();
+    upstream = init("empty");
+    json("source", "remove", store, "in");
+    json("source", "add", store, "in", "--from", "deltaforge:" + upstream + "#large");
+    assertThat(synced(store, "--reload")).isEqualTo("a=1");
+
+    publishUpstream("c=3");
+    assertThat(synced(store)).isEqualTo("c=3");
+  }
+
   @ParameterizedTest
   @CsvSource({"--skip-changed, a=2 b=3", "--replay-changed, a=1 b=3"})
   void anIgnoredFileThatMissedItsTurnNeedsAChoice(String choice, String rows) throws IOException {
@@ -170,14 +223,23 @@ class UpgradedSourcesTest extends SourceCase {
     json("rollback", store, "--to", 1, "--confirm");
   }
 
+  /** That format erased the position before it tried to reload. */
+  private void orderAReloadInFormat6() {
+    moveInFormat6(/* reloads= */ true);
+  }
+
   /** Skips as format 6 did, just after the last file, and leaves only what that format saved. */
   private void moveInFormat6() {
+    moveInFormat6(/* reloads= */ false);
+  }
+
+  private void moveInFormat6(boolean reloads) {
     try (Store opened = Store.open(Storage.at(store.toString()));
         Upload upload = opened.upload()) {
       SourcePosition at = opened.sources().of("in").orElseThrow();
       Map<String, String> position = new TreeMap<>(at.point().position());
       position.remove("schema");
-      var point = new SourcePoint(at.point().step() + 1, position, false, null, null);
+      var point = new SourcePoint(at.point().step() + 1, reloads ? Map.of() : position, reloads, null, null);
       String id = SourceMove.idPrefixOf("in") + uniqueName(point.step());
       var to =
           new SourcePosition(

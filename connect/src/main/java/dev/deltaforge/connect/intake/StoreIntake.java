@@ -481,6 +481,14 @@ final class StoreIntake implements Intake, AutoCloseable {
     if (!batch.snapshot()) {
       return kindOfChanges();
     }
+    Sources.require(
+        !hasUnconfirmedReload(),
+        """
+        The source '%s' has no position, since an earlier release did not finish its reload. \
+        Nothing was taken. `source sync --reload` replaces the whole input '%s' by the table. To \
+        keep other records, remove the source and add it under a new name, which also keeps \
+        rows that the table has deleted meanwhile."""
+            .formatted(spec.name(), input.name()));
     for (Registry.Entry entry : store.consumers().registry().connectors().values()) {
       ConnectorSpec other = entry.spec();
       if (other.kind() == spec.kind()
@@ -495,6 +503,11 @@ final class StoreIntake implements Intake, AutoCloseable {
       }
     }
     return reloads() ? Submission.Kind.CONFIRMED_SNAPSHOT : Submission.Kind.SNAPSHOT;
+  }
+
+  /** Format 6, whose points have no subject, kept the order even if it refused the reload. */
+  private boolean hasUnconfirmedReload() {
+    return reloads() && start.of() == null && subject.prefix().equals(TableSource.PREFIX);
   }
 
   private void replay() {
@@ -588,12 +601,14 @@ final class StoreIntake implements Intake, AutoCloseable {
       boolean reloads,
       Map<String, String> newMarks,
       String lost) {
+    // A skip or replay must not confirm the reload.
+    SourcePoint.Subject of = hasUnconfirmedReload() ? null : subject;
     return new SourcePosition(
         id,
         Instant.now().truncatedTo(ChronoUnit.MILLIS),
         subject.prefix(),
         subject.input(),
-        new SourcePoint(nextStep(), new TreeMap<>(position), reloads, subject, List.of()),
+        new SourcePoint(nextStep(), new TreeMap<>(position), reloads, of, List.of()),
         readingMarks(() -> marks.plus(spec.name(), nextStep(), newMarks)),
         null,
         lost);
