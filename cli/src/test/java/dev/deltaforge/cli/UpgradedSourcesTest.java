@@ -239,7 +239,9 @@ class UpgradedSourcesTest extends SourceCase {
       SourcePosition at = opened.sources().of("in").orElseThrow();
       Map<String, String> position = new TreeMap<>(at.point().position());
       position.remove("schema");
-      var point = new SourcePoint(at.point().step() + 1, reloads ? Map.of() : position, reloads, null, null);
+      var point =
+          new SourcePoint(
+              at.point().step() + 1, reloads ? Map.of() : position, reloads, null, null);
       String id = SourceMove.idPrefixOf("in") + uniqueName(point.step());
       var to =
           new SourcePosition(
