@@ -11,7 +11,7 @@
 
 **Cause.** A replay read the lapses from the old store's newest state, which reflects all that is skipped. It only moved the mark of a batch that this very replay skipped.
 
-**Fix.** One rule, in `SkippedLapses`: a skip leaves out no deployment. It walks the receipts since the backup, with the skips of earlier replays too. A lapse begins at a skipped batch that dropped values or changed the field, and where the notes before a skipped rollback have one. It ends at the next replayed batch, or at a rollback to before it. A lapse just after a skipped rollback is dropped if the job did not change there.
+**Fix.** One rule, in `SkippedLapses`: a skip leaves out no deployment. It walks the receipts since the backup, with the skips of earlier replays too. A lapse begins at a skipped batch that dropped values or changed the field, and where the notes before a skipped rollback have one. It ends at the next replayed batch, or at a rollback to before it. A lapse just after a skipped rollback is dropped if the job did not change there. That first lost a lapse which came while the skipped rollback was pending, if a later rollback returned to it. One of 237 random histories showed that.
 
 **Still open.** Clean-up deletes a version's notes with the version, and a store remembers no places of deployments, so nothing shows what an expired version had. Refusing that skip was rejected: it would also stop a repeat, or a takeover, of a sound replay. And a state records no new lapse while a restored one is due, so after a deployment the two look alike, and the lapse is kept.
 

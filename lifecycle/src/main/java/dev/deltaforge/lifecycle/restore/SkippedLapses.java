@@ -81,7 +81,7 @@ final class SkippedLapses {
   void correct(OrderRestarts restarts, String input) {
     removeRestored(restarts, input);
     beforeSkippedRollbacks.forEach(it -> restarts.addApplied(it.state()));
-    NavigableSet<Long> undone = undoneLapsesOf(input);
+    NavigableSet<Long> undone = undoneLapsesOf(input, Long.MAX_VALUE);
     NavigableMap<Long, Order> byInputVersion = new TreeMap<>();
     Order order = inBackup(input, Long.MAX_VALUE);
     for (Receipt receipt : receipts) {
@@ -94,6 +94,10 @@ final class SkippedLapses {
       if (target.isPresent() && !isSkipped) {
         Map.Entry<Long, Order> earlier = byInputVersion.floorEntry(target.get());
         order = earlier == null ? inBackup(input, target.get()) : earlier.getValue();
+        // A lapse may lie between the target's last batch and the target itself.
+        long version = RollbackTarget.of(receipt).orElseThrow().version();
+        boolean isInTarget = undoneLapsesOf(input, version).contains(target.get());
+        order = new Order(order.field, order.hasLapsed || isInTarget);
       } else if (field.isPresent() && isSkipped) {
         boolean dropsValues =
             restarts.has(receipt.id(), input)
@@ -137,9 +141,12 @@ final class SkippedLapses {
   }
 
   /** Returns the input versions after which lapses awaited a batch as a skipped rollback came. */
-  private NavigableSet<Long> undoneLapsesOf(String input) {
+  private NavigableSet<Long> undoneLapsesOf(String input, long lastVersion) {
     NavigableSet<Long> places = new TreeSet<>();
     for (ReplayNotes.Change notes : beforeSkippedRollbacks) {
+      if (notes.version() > lastVersion) {
+        continue;
+      }
       for (LapsedOrder lapse : LapsedOrder.in(input, notes.state())) {
         places.add(
             receipts.stream()

@@ -234,6 +234,18 @@ class ReplayedOrderTest {
   }
 
   @Test
+  void aRollbackReturnsToALapseThatCameWhileASkippedOneWasPending() throws IOException {
+    backUp();
+    site.store.rollBack("skipped", site.store.head().number(), true);
+    skipped = Set.of("skipped");
+    site.deploy(ROW);
+    site.deployOrdered(ROW, "at");
+    site.run();
+
+    assertWinnerAfter("good rollback", "lower");
+  }
+
+  @Test
   @ExpectedToFail(value = "clean-up has taken the notes", withExceptions = AssertionError.class)
   void aSkippedRollbackUndoesNoLapseOfAnExpiredVersion() throws IOException {
     assertWinnerAfter("good backup leave return send skipped-rollback clean other", "lower");
