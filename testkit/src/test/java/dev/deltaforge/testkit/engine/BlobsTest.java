@@ -374,7 +374,8 @@ class BlobsTest {
     assertThatThrownBy(() -> driver.run(Mode.INCREMENTAL)).hasMessageContaining("key 0 ");
     submit(0, 1, 1, 0);
 
-    assertThat(driver.run(Mode.INCREMENTAL).reason()).endsWith(" slices");
+    // The sound lines make one, and the damaged ones with their replacements the other.
+    assertThat(driver.run(Mode.INCREMENTAL).reason()).endsWith("in 2 slices");
     assertExact();
   }
 
