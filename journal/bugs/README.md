@@ -4,6 +4,7 @@ One page for each bug: who found it, how it showed, its cause, its fix, its test
 and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier ones.
 
 - [A 304 of a page that the store lacked was accepted in silence](a-304-of-a-page-that-the-store-lacks-is-accepted.md)
+- [A CSV header of 0.3.0 stopped a replay](a-csv-header-of-0.3.0-stops-a-replay.md)
 - [A Hive-style folder was missed from inside, or with a long line](hive-folder-is-missed-from-inside-or-with-a-long-line.md)
 - [A Hudi partition brought back deleted rows](a-hudi-partition-brings-back-deleted-rows.md)
 - [A Parquet MAP for a record became nulls](parquet-map-into-a-record-becomes-nulls.md)
@@ -27,6 +28,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A `deploy` that cannot load the live job asks again for unlabelled answers](a-deploy-that-cannot-load-the-live-job-asks-again-for-unlabelled-answers.md)
 - [A `serve` that failed changed what is kept](a-serve-that-fails-changes-what-is-kept.md)
 - [A backfill hid a clock from the sampled check](a-backfill-hides-a-clock-from-the-sampled-check.md)
+- [A background program that took its file failed every run](a-background-program-that-takes-its-file-fails-every-run.md)
 - [A backlog of large Kafka messages exhausted the heap](a-backlog-of-large-kafka-messages-exhausts-the-heap.md)
 - [A backlog, or many tiny runs, stopped all runs with "Too many open files"](a-backlog-of-batches-is-never-published.md)
 - [A backup at the same path on another machine joined its original's election](a-copy-at-the-same-path-joins-its-originals-election.md)
@@ -41,6 +43,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A backup took a failed `stat` for an empty file](a-backup-takes-a-failed-stat-for-an-empty-file.md)
 - [A backup without its newest log entries passed `verify`](a-backup-without-its-newest-log-entries-passes-verify.md)
 - [A bad escape in a path got 500](a-bad-escape-in-a-path-gets-500.md)
+- [A bad key after a compaction lost the position](a-bad-key-after-a-compaction-lost-the-position.md)
 - [A bare `approve` published a result that nobody saw](a-bare-approve-publishes-a-result-that-nobody-saw.md)
 - [A batch after a lost, published entry was never published](a-batch-after-a-lost-published-entry-is-never-published.md)
 - [A batch of 0.1 with trailing zeros was refused when it was repeated](a-decimal-batch-of-0-1-is-refused-when-repeated.md)
@@ -51,6 +54,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A batch without --input went to a job that never went live](batch-without-input-goes-to-a-job-that-never-goes-live.md)
 - [A block that vanished on Spark got the job blamed](a-vanished-block-gets-the-job-blamed.md)
 - [A build that lost its jump kept folders far ahead](a-branch-that-lost-its-jump-keeps-folders-far-ahead.md)
+- [A busy server committed to the store that took its path](a-busy-server-commits-to-the-store-that-took-its-path.md)
 - [A busy server never accepted a large recrawl](a-large-recrawl-with-revisits-is-never-accepted-by-a-busy-server.md)
 - [A busy server never quarantined a record that exhausted the heap](a-busy-server-never-quarantines-a-record-that-exhausts-the-heap.md)
 - [A cache below a listed folder hid a new file](a-cache-below-a-listed-folder-hides-a-new-file.md)
@@ -79,6 +83,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A clean-up just after a cancellation deleted the build's answers](a-clean-up-just-after-a-cancellation-deletes-the-builds-answers.md)
 - [A cleaned file that a job unpacked on first use loses rows](a-cleaned-file-that-a-job-unpacked-on-first-use-loses-rows.md)
 - [A cleaned scratch folder turns sound records into failures](a-cleaned-scratch-folder-turns-sound-records-into-failures.md)
+- [A cleaner by age took unpacked files and spared the canary](a-cleaner-by-age-takes-unpacked-files-and-spares-the-canary.md)
+- [A cleaner took a file while a task or a program ran](a-cleaner-takes-a-file-while-a-program-runs.md)
 - [A cleaner with a fast clock ended a pin](a-cleaner-with-a-fast-clock-ends-a-pin.md)
 - [A cleaner with a slow clock shortened others' pins](a-cleaner-with-a-slow-clock-shortens-pins.md)
 - [A client waited for ever after a reboot of its server](client-waits-for-ever-after-a-reboot.md)
@@ -120,9 +126,11 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A cutover failed on batches that a rival had cleaned up](a-cutover-fails-on-batches-that-a-rival-has-cleaned-up.md)
 - [A damaged store left its late batches behind](a-damaged-store-leaves-its-late-batches-behind.md)
 - [A data-only restore left a PostgreSQL table stale](a-data-only-restore-leaves-a-postgres-table-stale.md)
+- [A data-only restore was still missed (partly open)](a-data-only-restore-was-still-missed.md)
 - [A decimal lost its scale while a widening was built](a-decimal-loses-its-scale-while-a-widening-is-built.md)
 - [A declared `TZ` is accepted and ignored](a-declared-tz-is-accepted-and-ignored.md)
 - [A deep function before an overflowing chain got a sound record blamed](a-deep-function-before-an-overflowing-chain-blames-a-sound-record.md)
+- [A default pipeline showed a late tombstone](a-default-pipeline-showed-a-late-tombstone.md)
 - [A delete marker in another letter case was ignored without a word](a-marker-in-another-case-is-ignored-without-a-word.md)
 - [A delete removed the wrong row under another replica identity](debezium-deletes-the-wrong-row-under-another-replica-identity.md)
 - [A delete under another key converter deleted nothing](a-debezium-delete-under-another-key-deletes-nothing.md)
@@ -144,6 +152,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A failed replay takes away the choice to skip](a-failed-replay-takes-away-the-choice-to-skip.md)
 - [A failed scratch disk flooded the lasting disks with logs](a-failed-scratch-disk-floods-the-lasting-disks-with-logs.md)
 - [A failure printed a record's control characters](a-failure-prints-a-records-control-characters-on-the-terminal.md)
+- [A field behind a clamping accessor changed in a join](a-field-behind-a-clamping-accessor-changes-in-a-join.md)
 - [A file that a costly map handed on from afar mixed rows](a-file-that-a-costly-map-hands-on-from-afar-mixes-rows.md)
 - [A file that a costly map handed to a setter mixed rows](a-file-that-a-costly-map-hands-to-a-setter-mixes-rows.md)
 - [A file that a costly map loaded lazily mixed rows](a-file-that-a-costly-map-loads-lazily-mixes-rows.md)
@@ -169,10 +178,13 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A folder source's replay drops files that were deleted once taken](a-folder-sources-replay-drops-files-that-were-deleted-once-taken.md)
 - [A folder that is mounted into two stores loses input](a-folder-that-is-mounted-into-two-stores-loses-input.md)
 - [A folder with two builds deployed the old one](folder-with-two-builds-deploys-the-old-one.md)
+- [A forced policy hid rows from the PostgreSQL sink](a-forced-policy-hid-rows-from-the-postgres-sink.md)
+- [A forgotten deployment was reported as not made](a-forgotten-deployment-was-reported-as-not-made.md)
 - [A fourth control machine left no NameNode](a-fourth-control-machine-leaves-no-namenode.md)
 - [A front for another class's cache mixed rows](a-front-for-another-classs-cache-mixes-rows.md)
 - [A frozen Iceberg writer showed an older snapshot](a-frozen-iceberg-writer-shows-an-older-snapshot.md)
 - [A frozen `init` undid later deployments](a-frozen-init-undoes-later-deployments.md)
+- [A frozen clean-up deleted files of the store that took its path](a-frozen-clean-up-deletes-files-of-the-store-that-took-its-path.md)
 - [A frozen leader committed a file of a removed source](a-frozen-leader-commits-a-file-of-a-removed-source.md)
 - [A frozen leader committed a reload that was refused](a-frozen-leader-commits-a-reload-that-was-refused.md)
 - [A frozen server accepted part of a refused inbox batch](a-frozen-server-accepts-part-of-a-refused-inbox-batch.md)
@@ -252,7 +264,9 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A long name in the inbox was never taken, or never returned](long-inbox-name-is-never-taken-or-returned.md)
 - [A long replay dropped files that were deleted meanwhile](a-long-replay-drops-files-that-are-deleted-meanwhile.md)
 - [A long set in one line froze a server](a-long-set-in-one-line-freezes-a-server.md)
+- [A loss of power emptied the operator's settings](a-loss-of-power-empties-the-operators-settings.md)
 - [A lost scratch folder stopped all versions](lost-scratch-folder-stops-all-versions.md)
+- [A lowered retention hid a shared input's tombstone](a-lowered-retention-hid-a-shared-inputs-tombstone.md)
 - [A machine whose name was gone stopped the cluster](machine-whose-name-is-gone-stops-the-cluster.md)
 - [A map changed the bytes that a pushed-down top saw](a-map-changes-the-bytes-of-a-pushed-down-top.md)
 - [A map changed the bytes that other steps saw](map-changes-the-bytes-of-other-steps.md)
@@ -265,6 +279,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A model of a library that counts processors mixed rows](a-model-of-a-library-that-counts-processors-mixes-rows.md)
 - [A model that only the workers had mixed rows](a-model-that-only-workers-have-mixes-rows.md)
 - [A model with its loading time mixed rows](a-model-with-its-loading-time-mixes-rows.md)
+- [A moved key's compacted tombstone went unnoticed](a-moved-keys-compacted-tombstone-went-unnoticed.md)
 - [A moved store could not take its metadata from a backup](a-moved-store-cannot-take-its-charter-from-a-backup.md)
 - [A name that starts with -h submitted nothing, with exit 0](a-name-that-starts-with-dash-h-submits-nothing-with-exit-0.md)
 - [A nested Parquet column was missed without a warning](a-nested-parquet-column-is-missed-without-a-warning.md)
@@ -273,9 +288,11 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A new ZooKeeper path never published](a-new-zookeeper-path-never-publishes.md)
 - [A new field dropped a user's PostgreSQL column](a-new-field-drops-a-users-postgres-column.md)
 - [A new field dropped the access rules of a sink's table](a-new-field-drops-the-access-rules-of-a-sinks-table.md)
+- [A new field erased values in a user's PostgreSQL history](a-new-field-erases-values-in-a-users-postgres-history.md)
 - [A new file with an earlier name and bytes was dropped](a-new-file-with-an-earlier-name-and-bytes-is-dropped.md)
 - [A new key emptied a user's PostgreSQL column](a-new-key-empties-a-users-postgres-column.md)
 - [A new leader ignored an approval](a-new-leader-ignores-an-approval.md)
+- [A new project did not build under a percent sign](a-new-project-does-not-build-under-a-percent-sign.md)
 - [A new record rested on a base that only a cache had](a-new-record-rests-on-a-base-that-only-a-cache-has.md)
 - [A null became its column's default](debeziums-default-settings-turn-null-into-the-columns-default.md)
 - [A number that was too large became infinity](number-too-large-becomes-infinity.md)
@@ -285,6 +302,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A parameter of a held `Transformer` mixed rows](a-parameter-of-a-held-transformer-mixes-rows.md)
 - [A pattern's predicate from a service mixes rows](a-patterns-predicate-from-a-service-mixes-rows.md)
 - [A paused clean-up ended a newer pin](a-paused-clean-up-ends-a-newer-pin.md)
+- [A paused replay undid a batch of an opened store](a-paused-replay-undoes-a-batch-of-an-opened-store.md)
 - [A paused restore deleted the logs of a store that had taken over](a-paused-restore-deletes-the-logs-of-a-store-that-has-taken-over.md)
 - [A paused restore wakes and deletes the restored store's input](a-paused-restore-wakes-and-deletes-the-restored-stores-input.md)
 - [A pin did not hold after a fast clock was put right](a-pin-does-not-hold-after-a-fast-clock-was-put-right.md)
@@ -328,14 +346,17 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A refused snapshot left the inbox](a-refused-snapshot-leaves-the-inbox.md)
 - [A refused snapshot showed a writer an unpublished key](a-refused-snapshot-shows-a-writer-an-unpublished-key-and-value.md)
 - [A relative XML file was tied to the first working folder](a-relative-xml-file-is-tied-to-the-first-working-folder.md)
+- [A reload beside an open transaction published old values](a-reload-beside-an-open-transaction-published-old-values.md)
 - [A reload brings back a file that was rolled back and skipped](a-reload-brings-back-a-file-that-was-rolled-back-and-skipped.md)
 - [A reload could not repair lost Iceberg index folders](a-reload-cannot-repair-lost-iceberg-index-folders.md)
 - [A reload forgot the content of files that were gone](a-reload-forgets-the-content-of-files-that-are-gone.md)
 - [A reload left repeated rows in PostgreSQL](a-reload-leaves-repeated-rows-in-postgres.md)
 - [A reload of a new folder took the old folder's order](a-reload-of-a-new-folder-takes-the-old-folders-order.md)
 - [A reload published a change that was skipped](a-reload-publishes-a-change-that-was-skipped.md)
+- [A reload still ended between a key's old and new value](a-reload-still-ended-between-a-keys-values.md)
 - [A reload that an earlier release refused replaced the input](a-reload-that-an-earlier-release-refused-replaces-the-input.md)
 - [A reload that stopped half-way published old values](a-reload-that-stops-half-way-publishes-old-values.md)
+- [A reload took files that were skipped before the upgrade](a-reload-takes-files-that-were-skipped-before-the-upgrade.md)
 - [A renamed store left its late batches behind](a-renamed-store-leaves-its-late-batches-behind.md)
 - [A repeat after the upgrade was refused](a-repeat-after-the-upgrade-is-refused.md)
 - [A repeat from the inbox failed after a cancelled deployment](inbox-repeat-fails-after-a-cancelled-deployment.md)
@@ -357,6 +378,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A replay dropped the first content of a reused name](a-replay-drops-the-first-content-of-a-reused-name.md)
 - [A replay forgets what the store was told to keep](a-replay-forgets-what-the-store-was-told-to-keep.md)
 - [A replay ignores the record budget](a-replay-ignores-the-record-budget.md)
+- [A replay kept lapses that a rollback had undone](a-replay-keeps-lapses-that-a-rollback-undid.md)
 - [A replay kept order values that two deployments had dropped](a-replay-keeps-order-values-that-two-deployments-dropped.md)
 - [A replay lets a held deployment pass its checks](a-replay-lets-a-held-deployment-pass-its-checks.md)
 - [A replay of two sources undid newer files](a-replay-of-two-sources-undoes-newer-files.md)
@@ -364,7 +386,11 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A replay quarantines a record that the old store published](a-replay-quarantines-a-record-that-the-old-store-published.md)
 - [A replay runs the newest job on the version that a rollback returns to](a-replay-runs-the-newest-job-on-a-rollbacks-old-version.md)
 - [A replay takes nothing after a source moved to another input](a-replay-takes-nothing-after-a-source-moved-to-another-input.md)
+- [A replay that published nothing dropped a lapse](a-replay-that-publishes-nothing-drops-a-lapse.md)
 - [A replay with skip approves a failed check](a-replay-with-skip-approves-a-failed-check.md)
+- [A replay without versions kept lapsed order values](a-replay-without-versions-keeps-lapsed-order-values.md)
+- [A replay without versions repeated a quarantine that had done nothing](a-replay-without-versions-repeats-a-void-quarantine.md)
+- [A replay's skip took a change of order along](a-skip-takes-a-change-of-order-along.md)
 - [A replayed archive loses a revisit's date](a-replayed-archive-loses-a-revisits-date.md)
 - [A replayed deployment that had never gone live dropped a field](a-replayed-deployment-that-never-went-live-drops-a-field.md)
 - [A replayed rollback after a cutover dropped a field of the good batches](a-replayed-rollback-after-a-cutover-drops-a-field-of-the-good-batches.md)
@@ -403,6 +429,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A resumed build lost all its slices after a version](a-resumed-build-loses-all-its-slices-after-a-version.md)
 - [A retired job refused batches](retired-job-refuses-batches.md)
 - [A retired worker kept a node's status unhealthy](a-retired-worker-keeps-a-nodes-status-unhealthy.md)
+- [A retyped key lost a user's values in PostgreSQL](a-retyped-key-loses-a-users-postgres-values.md)
 - [A revisit after a JSON snapshot left a stale page](a-revisit-after-a-json-snapshot-leaves-a-stale-page.md)
 - [A revisit of a fetch in an earlier batch left a stale page](warc-revisit-of-an-earlier-batch-leaves-a-stale-page.md)
 - [A revisit of an earlier fetch left a stale page](warc-revisit-of-an-older-capture-leaves-a-stale-page.md)
@@ -411,12 +438,14 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A rollback did not restore order values after two deployments](a-rollback-does-not-restore-order-values-after-two-deployments.md)
 - [A rollback did not withdraw a deployment's approval](a-rollback-does-not-withdraw-a-deployments-approval.md)
 - [A rollback that was replayed after a restore returned to another input](a-replayed-rollback-returns-to-another-input.md)
+- [A rollback to a damaged body stopped all runs](a-rollback-to-a-damaged-body-stops-all-runs.md)
 - [A rollback, a snapshot and a release in one run lost a record](a-release-after-a-rollback-and-a-snapshot-loses-the-record.md)
 - [A root that may not change owners could not write](root-that-may-not-chown-cannot-write.md)
 - [A run during a sliced `verify` ignored the deployment](a-run-during-a-sliced-verify-ignores-the-deployment.md)
 - [A run outgrew a small scratch disk for good](a-run-outgrows-a-small-scratch-disk-for-good.md)
 - [A run that found a damaged body still failed after resending](a-run-that-found-a-damaged-body-fails-after-resending.md)
 - [A running server filled a lost entry's slot again, despite its witness](a-running-server-refills-a-lost-entry-despite-its-witness.md)
+- [A saved record came back changed](a-saved-record-comes-back-changed.md)
 - [A scan of the job's jars finds nothing](a-scan-of-the-jobs-jars-finds-nothing.md)
 - [A scratch disk that is full for a moment fails a sound deployment](a-scratch-disk-that-is-full-for-a-moment-fails-a-sound-deployment.md)
 - [A scratch folder that a library deleted failed the run](a-scratch-folder-that-a-library-deletes-fails-the-run.md)
@@ -426,7 +455,9 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A second replay brings back what the operator skipped](a-second-replay-brings-back-what-the-operator-skipped.md)
 - [A second replay publishes a held batch](a-second-replay-publishes-a-held-batch.md)
 - [A second server kept a sink from ever loading](a-second-server-keeps-a-sink-from-ever-loading.md)
+- [A second wrong clock lets a table shrink unheld](a-second-wrong-clock-lets-a-table-shrink-unheld.md)
 - [A secret in a URL was saved in the store](a-secret-in-a-url-is-saved-in-the-store.md)
+- [A semi join's key was refused, though it is never read back](a-semi-joins-key-is-refused-though-never-read-back.md)
 - [A served copy joined its original's election](a-served-copy-joins-its-originals-election.md)
 - [A server of 0.1 accepted batches after the upgrade](old-server-accepts-batches-after-upgrade.md)
 - [A server of a deleted store wrecks the new one at its path](a-server-of-a-deleted-store-wrecks-the-new-one-at-its-path.md)
@@ -449,8 +480,11 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A sliced build joined rows that the final input excludes](a-sliced-build-joins-rows-that-the-final-input-excludes.md)
 - [A sliced build that filled the disk kept its files](a-sliced-build-that-fills-the-disk-keeps-its-files.md)
 - [A sliced full run did not get past a changing map](a-sliced-full-run-does-not-get-past-a-changing-map.md)
+- [A sliced rollback with a damaged body outgrew the scratch disk](a-sliced-rollback-with-a-damaged-body-outgrows-the-scratch-disk.md)
 - [A sliced run that kept failing grew the store without bound](a-sliced-run-that-keeps-failing-grows-the-store.md)
 - [A slow clock expired what `--keep-for` and consumers keep](a-slow-clock-expires-what-keep-for-and-consumers-keep.md)
+- [A slow clock let an older line replace a newer record](a-slow-clock-lets-an-older-line-replace-a-newer-record.md)
+- [A slow clock refused a sound batch for good](a-slow-clock-refuses-a-sound-batch-for-good.md)
 - [A slow first attempt held all uploads](a-slow-first-attempt-holds-all-uploads.md)
 - [A slow replay still expired the version of its rollback](a-slow-replay-still-expires-its-rollback.md)
 - [A slow sender of a long line held up other uploads](a-slow-sender-of-a-long-line-holds-up-other-uploads.md)
@@ -466,6 +500,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A source takes half a file from another user's writer](a-source-takes-half-a-file-from-another-users-writer.md)
 - [A source takes one second's files by name](a-source-takes-one-seconds-files-by-name.md)
 - [A source that lost its position goes on and skips messages](a-source-that-lost-its-position-goes-on-and-skips-messages.md)
+- [A source's warnings showed URLs to any reader](a-sources-warnings-show-urls-to-any-reader.md)
 - [A staged export discarded quarantined records](a-staged-export-discards-quarantined-records.md)
 - [A staged file passed by the new job's check](staged-file-passes-by-the-new-check.md)
 - [A static ObjectMapper could not run on Spark](a-static-object-mapper-cannot-run-on-spark.md)
@@ -495,6 +530,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A token that a shared helper read failed every run](a-token-that-a-shared-helper-reads-fails-every-run.md)
 - [A token that ended in a newline was printed](a-token-that-ends-in-a-newline-is-printed.md)
 - [A token that was renewed during a run failed it](a-token-that-is-renewed-during-a-run-fails-it.md)
+- [A tombstone mapped an OpenSearch field wrongly](a-tombstone-mapped-an-opensearch-field-wrongly.md)
 - [A tombstone of a quoted key deleted another record](a-tombstone-of-a-quoted-key-deletes-another-record.md)
 - [A topic whose snapshot had expired gave part of the table](a-debezium-topic-without-its-start-gives-part-of-the-table.md)
 - [A transient static field mixed rows](a-transient-static-field-mixes-rows.md)
@@ -609,10 +645,16 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [An upgrade from `c24ba823` can mix the answers of two prompts](an-upgrade-from-c24ba823-mixes-two-prompts.md)
 - [An upgrade mixed the rows of `tryFlatMap`](an-upgrade-mixes-the-rows-of-try-flat-map.md)
 - [An upgrade, or a waiting deployment, let an edited prompt keep its answers](an-upgrade-lets-an-edited-prompt-keep-its-answers.md)
+- [An upgraded Kafka source loses a sound position (open)](an-upgraded-kafka-source-loses-a-sound-position.md)
+- [An upgraded Kafka source stopped at a quoted tombstone](an-upgraded-kafka-source-stopped-at-a-quoted-tombstone.md)
+- [An upgraded folder source took old files over newer ones](an-upgraded-folder-source-takes-old-files-over-newer-ones.md)
 - [An upgraded server never built its deployment](an-upgraded-server-never-builds-its-deployment.md)
 - [An upgraded store kept a reserve that is too small for HDFS](an-upgraded-store-keeps-a-small-reserve.md)
+- [An upgraded table source brought back skipped rows](an-upgraded-table-source-brings-back-skipped-rows.md)
 - [An upload without a length was accepted as an empty batch](an-upload-without-a-length-is-an-empty-batch.md)
 - [Another input's receipts, sent as a snapshot, got 500](another-inputs-receipts-as-a-snapshot-get-500.md)
+- [Another partitioner's tombstone expired unnoticed](another-partitioners-tombstone-expired-unnoticed.md)
+- [Another partitioner's topic never loaded](another-partitioners-topic-never-loaded.md)
 - [Approved rows held a deployment again](approved-rows-hold-a-deployment-again.md)
 - [Automatic quarantine fails a run beside a new input](automatic-quarantine-fails-a-run-beside-a-new-input.md)
 - [Backup and verify miss a source's damaged marks](backup-and-verify-miss-a-sources-damaged-marks.md)
@@ -621,8 +663,10 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Borrowed executors were held for good after a master's failover](borrowed-executors-are-held-for-good-after-a-masters-failover.md)
 - [Both checks passed a sum of doubles over a `float` field](test-kit-passes-a-sum-of-doubles.md)
 - [CSV was read as other rows than its writer meant](csv-is-read-as-other-rows-than-were-meant.md)
+- [CSV was refused for good after the advised deployment](csv-is-refused-for-good-after-the-advised-deployment.md)
 - [Changes on the command line follows another history](changes-on-the-command-line-follows-another-history.md)
 - [Changing an Iceberg sink lost all its tags](changing-an-iceberg-sink-loses-all-its-tags.md)
+- [Clean-up aborted no unfinished upload on MinIO](clean-up-aborts-no-unfinished-upload-on-minio.md)
 - [Clean-up deleted a file that had replaced an accepted one](a-same-size-rewrite-of-an-inbox-file-is-deleted.md)
 - [Clean-up filled the disk with its own archive of ids](clean-up-fills-the-disk-and-then-cannot-free-it.md)
 - [Clean-up followed a link that was swapped in](clean-up-follows-a-link-that-is-swapped-in.md)
@@ -639,6 +683,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Deploying a job twice hid its hold](deploying-a-job-twice-hides-its-hold.md)
 - [Each path in the inbox had all processes scanned](many-inbox-paths-scan-all-processes-for-each.md)
 - [Each poison record leaks a copy of the job](each-poison-record-leaks-a-copy-of-the-job.md)
+- [Executors lacked a library for the check of saved records](executors-lack-a-library-for-the-check-of-saved-records.md)
 - [Executors with other settings published wrong rows](executors-with-other-settings-publish-wrong-rows.md)
 - [Files that a costly map read for each value hid a step's new file](files-that-a-costly-map-reads-for-each-value-hide-a-steps-new-file.md)
 - [Flattened events kept deleted rows](flattened-debezium-events-keep-deleted-rows.md)
@@ -663,8 +708,12 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Many query parameters exhausted the heap](many-query-parameters-exhaust-the-heap.md)
 - [Many rankings of one total exhausted a small heap](many-rankings-of-one-total-exhaust-a-small-heap.md)
 - [Merged decimals differed from a rerun](merged-decimals-differ-from-a-rerun.md)
+- [Messages that misled an operator](messages-that-misled-an-operator.md)
+- [Messages with other keys behind an open transaction undid newer ones](messages-with-other-keys-behind-an-open-transaction-undid-newer-ones.md)
+- [New fields used up a PostgreSQL table's columns](new-fields-used-up-a-postgres-tables-columns.md)
 - [Ninety tables stopped the OpenSearch sink](ninety-tables-stop-the-opensearch-sink.md)
 - [No task read past the disk cache](no-task-reads-past-the-disk-cache.md)
+- [Obsolete receipts were called a bad request](obsolete-receipts-are-called-a-bad-request.md)
 - [Odd keys on S3 were left out of a batch](odd-keys-on-s3-are-left-out.md)
 - [Of two exports that overlapped, one published part of a table](export-is-confirmed-without-its-files.md)
 - [Older Iceberg tags matched no filter after a new field](an-older-iceberg-tag-matches-no-filter-after-a-new-field.md)
@@ -684,6 +733,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [One poison record held all uploads during a sound batch's calls](one-poison-record-holds-all-uploads-for-a-sound-batchs-calls.md)
 - [One poison record held all uploads during a sound batch's maps](one-poison-record-holds-all-uploads-for-a-sound-batchs-maps.md)
 - [One run under a fast clock let a table shrink unheld](one-run-under-a-fast-clock-lets-a-table-shrink-unheld.md)
+- [One run under a slow clock let a table shrink unheld](one-run-under-a-slow-clock-lets-a-table-shrink-unheld.md)
 - [One silent call of a costly map stopped all versions](one-silent-call-of-a-costly-map-stops-all-versions.md)
 - [One stalled put to S3 stopped all versions](one-stalled-put-to-s3-stops-all-versions.md)
 - [One step under a fast clock stopped the Iceberg sink](one-step-under-a-fast-clock-stops-the-iceberg-sink.md)
@@ -749,15 +799,18 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Source sync succeeds while finished files wait](source-sync-succeeds-while-finished-files-wait.md)
 - [Spark's interrupt spoils an executor's classes](killed-attempt-spoils-executor-and-wrong-rows-are-published.md)
 - [Spooled files that a costly map had read made every run full](spooled-files-that-a-costly-map-has-read-make-every-run-full.md)
+- [Stray quotes swallowed rows under a header with CR LF](stray-quotes-swallow-rows-under-a-header-with-cr-lf.md)
 - [Swapped values mixed rows without a warning](swapped-values-mix-rows-without-warning.md)
 - [Tasks carried a sink's password in the clear](tasks-carry-a-sinks-password-in-the-clear.md)
 - [The Iceberg sink overwrote a user's tag](the-iceberg-sink-overwrites-a-users-tag.md)
 - [The Iceberg sink removed a tag that was made during a step](the-iceberg-sink-removes-a-users-tag-that-was-made-during-a-step.md)
 - [The Java client could ask for another key, or deliver damaged changes](the-client-alters-keys-and-changes.md)
+- [The PostgreSQL sink deleted the rows of an inheriting table](the-postgres-sink-deletes-the-rows-of-an-inheriting-table.md)
 - [The answer to a `HEAD`, an `OPTIONS` or a `POST` emptied or deleted a page](answer-to-a-head-request-empties-a-page.md)
 - [The answer to a `POST` replaced a page, if its request was not next to it](a-post-that-is-apart-from-its-response-replaces-a-page.md)
 - [The check for refilled lists exceeded a record's budget](the-check-for-refilled-lists-exceeds-a-records-budget.md)
 - [The check of compacted tombstones trusted clocks and settings](the-tombstone-check-trusted-clocks-and-settings.md)
+- [The check of saved records blamed a sound record](the-check-of-saved-records-quarantines-a-sound-record.md)
 - [The checks of a store's identity made a slow writer lose more races](identity-checks-make-a-slow-writer-lose-more-races.md)
 - [The client took any JSON for an acknowledgement](submit-believes-any-json-answer.md)
 - [The clients leave a server on a slow link](the-clients-leave-a-server-on-a-slow-link.md)
@@ -777,6 +830,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [The inbox was not known under a short URL](hdfs-inbox-under-a-short-url-takes-an-open-file.md)
 - [The launcher replaced a missing store with an empty one](the-launcher-replaces-a-missing-store-with-an-empty-one.md)
 - [The launcher served a half-restored store](the-launcher-served-a-half-restored-store.md)
+- [The launcher served a rehearsed store without a new connector](the-launcher-serves-a-rehearsed-store-without-a-new-connector.md)
+- [The launcher's takeover left connectors behind](the-launchers-takeover-leaves-connectors-behind.md)
 - [The leader obeyed an old copy of a call between servers](the-leader-obeys-an-old-copy-of-a-call-between-servers.md)
 - [The live job deleted the answers that a build had paid for](the-live-job-deletes-the-answers-that-a-build-has-paid-for.md)
 - [The loss of the batch log's newest entry dropped its batch unnoticed](a-lost-newest-log-entry-drops-a-batch-unnoticed.md)
@@ -786,6 +841,8 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [The printed `quarantine` command removes the fixed page](quarantine-removes-the-fixed-page.md)
 - [The probe for `PATH` ran the job's comparator](the-probe-for-path-runs-the-jobs-comparator.md)
 - [The quarantines of a failed run took effect](a-build-applies-a-void-quarantine.md)
+- [The repair for a lapsed order deleted all other records](the-repair-for-a-lapsed-order-deletes-all-other-records.md)
+- [The repair for scripts' answers repaired no page](the-repair-for-scripts-answers-repairs-no-page.md)
 - [The repeat of a folder with `_day=1` got the wrong advice](a-folder-with-an-underscore-partition-is-refused-when-repeated.md)
 - [The repeat of an accepted export was called unaccepted](a-repeated-export-snapshot-is-called-unaccepted.md)
 - [The repeat of an inbox batch was refused during its clean-up](an-inbox-repeat-during-clean-up-is-refused.md)
@@ -795,11 +852,13 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [The sampled check let an unchanged record stop all runs](the-sampled-check-lets-an-unchanged-record-stop-all-runs.md)
 - [The test kit gives one costly map the answers of another](the-test-kit-gives-one-costly-map-the-answers-of-another.md)
 - [The watch of `tryFlatMap` guessed](the-watch-of-try-flat-map-guesses.md)
+- [The way back to 0.3.0 left every sink stuck](the-way-back-to-0.3.0-leaves-every-sink-stuck.md)
 - [The way back to an expired version discarded quarantined records](the-way-back-to-an-expired-version-discards-quarantined-records.md)
 - [Thirteen branches in a row stopped all runs](thirteen-branches-in-a-row-stop-all-runs.md)
 - [Three unrelated kills quarantine a sound record](three-unrelated-kills-quarantine-a-sound-record.md)
 - [Tiny header fields without a token exhausted the heap](tiny-headers-without-a-token-exhaust-the-heap.md)
 - [Too long a job was accepted, and never ran](too-long-a-job-is-accepted-and-never-runs.md)
+- [Totals became a record beside a waiting deployment](totals-become-a-record-beside-a-waiting-deployment.md)
 - [Trailers without a token exhausted the heap](trailers-without-a-token-exhaust-the-heap.md)
 - [Two approvals of a deployment cancelled each other](two-approvals-of-a-deployment-cancel-each-other.md)
 - [Two backups into one folder spoiled the one that had succeeded](two-backups-into-one-folder-spoil-the-first.md)
@@ -816,6 +875,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [Unpacking a release over the last one mixed their classes](an-upgrade-in-place-mixes-two-releases.md)
 - [Unpaired surrogates merged two input keys](unpaired-surrogates-merge-two-input-keys.md)
 - [Upgraded servers beside old workers never published](upgraded-servers-beside-old-workers-never-publish.md)
+- [Upgrading a chained store locked out its upstream](upgrading-a-chained-store-locks-out-its-upstream.md)
 - [Uploads within the documented limits exhausted the heap](uploads-within-the-documented-limits-exhaust-the-heap.md)
 - [Upserts delete a live decimal key](upserts-delete-a-live-decimal-key.md)
 - [Upserts delete every key for a new field](upserts-delete-every-key-for-a-new-field.md)
@@ -854,5 +914,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [`tryMap` left a buffer in the next record's row](trymap-leaves-a-buffer-in-the-next-record.md)
 - [`tryMap` publishes a fault of the installation](trymap-publishes-a-missing-library.md)
 - [`verify --spark` ended the leader's run](verify-with-spark-ends-the-leaders-run.md)
+- [`verify` failed on a store of over 64 scratch disks](verify-fails-on-a-store-of-over-64-scratch-disks.md)
 - [`verify` filled a scratch disk that every run had fitted](verify-fills-a-scratch-disk-that-every-run-fitted.md)
 - [`verify` on a store was overtaken by clean-up](verify-on-a-store-is-overtaken-by-clean-up.md)
+- [`verify` wrote to a backup](verify-writes-to-a-backup.md)
