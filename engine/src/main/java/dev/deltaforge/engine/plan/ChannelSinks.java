@@ -115,7 +115,7 @@ final class ChannelSinks {
     return keyed(step, groups, value, channel, SavedRecords::check);
   }
 
-  /** The same, with a listener that is null if the rows are never read back. */
+  /** The same, with another check of each record that is written. */
   static <K, S> Sink.Factory<S> keyed(
       String step,
       Node.Grouped<K, S> groups,
