@@ -33,7 +33,8 @@ final class JoinRule {
     feedSide(step, join.left(), join.leftRows(), JoinTags.LEFT, added);
     ChannelSinks.Value<R> tag = (out, row) -> out.writeLong(JoinTags.RIGHT);
     // A join's key is only compared, and so needs no check.
-    var keys = ChannelSinks.keyed(added.name(), join.right(), tag, added.owner(), (key, out, start) -> {});
+    var keys =
+        ChannelSinks.keyed(added.name(), join.right(), tag, added.owner(), (key, out, start) -> {});
     step.inputs().add(new KeyedInput<>(join.right(), tag, keys, List.of(added.owner())));
     step.applied(
         "'%s' keeps the left rows that have %s partner, so it saves the left side by key, and of the right only a count for each key. If a key turns out hot, '%s' splits its left rows into buckets, and copies the count to each.",
