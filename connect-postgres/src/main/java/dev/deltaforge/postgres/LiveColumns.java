@@ -155,6 +155,10 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
     return found.stream().map(Found::name).anyMatch(column.name()::equals);
   }
 
+  List<Column> retyped() {
+    return retyped(found());
+  }
+
   private List<Column> retyped(List<Found> found) {
     List<String> declarations = found.stream().map(Found::declaration).toList();
     return columns.stream()

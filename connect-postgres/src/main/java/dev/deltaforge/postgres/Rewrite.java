@@ -76,9 +76,13 @@ record Rewrite(Database database, String live, String spare) {
   List<Column> run(List<Column> retyped, Runnable alteration) {
     List<List<String>> switches = switches();
     switches.forEach(it -> alter(it.get(0)));
+    String zone = database.value("SHOW TimeZone").orElseThrow();
+    database.run("SET LOCAL TimeZone = 'UTC'");
     List<Column> emptied = retyped.stream().filter(it -> !converts(it)).toList();
     List<String> names = database.storedColumns(live);
     save(names, retyped, emptied);
+    // A user's triggers and defaults keep the session's zone.
+    database.run("SELECT set_config('TimeZone', ?, true)", zone);
     database.run("TRUNCATE ONLY " + live);
     emptied.forEach(it -> alter("ALTER " + it.name() + " DROP NOT NULL"));
     alteration.run();

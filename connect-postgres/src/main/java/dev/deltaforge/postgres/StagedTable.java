@@ -122,6 +122,7 @@ final class StagedTable {
 
   /** Gives a live table of another layout the staged one, and its rows. */
   void reshape() {
+    refuseIfPartitioned();
     database.allowForRowsOf(live);
     // A table cannot be altered while it has deferred checks.
     database.run("SET CONSTRAINTS ALL IMMEDIATE");
@@ -139,11 +140,12 @@ final class StagedTable {
 
   private void changeKey(LiveColumns table, Rewrite rewrite) {
     List<String> usersColumns = table.usersColumns();
+    List<Column> retyped = table.retyped();
     table.forgetKey(mark);
     List<Column> empty = table.alter(rewrite);
     boolean lackedIdentity = database.identifyRows(live);
     if (database.storedColumns(live).size() > columns.size()) {
-      completeKeys(empty, usersColumns);
+      completeKeys(empty, retyped, usersColumns);
       merge(/* isWhole= */ true);
     } else {
       table.refuseIfReferredTo();
@@ -151,7 +153,7 @@ final class StagedTable {
           "DELETE FROM ONLY %1$s; INSERT INTO %1$s (%2$s) SELECT %2$s FROM %3$s"
               .formatted(live, list(columns, Column::name), staging));
       planFor(/* isWhole= */ true);
-      refuseDivertedRows(sameHashedKey());
+      refuseDivertedRows("NOT " + DELETED, sameHashedKey());
     }
     if (lackedIdentity) {
       database.run("ALTER TABLE %s REPLICA IDENTITY DEFAULT".formatted(live));
@@ -161,9 +163,9 @@ final class StagedTable {
 
   /**
    * Fills the key's empty columns, so that each row keeps a user's values. Throws unless the rest
-   * of the key tells which row gets them.
+   * of the key tells which row gets them, also where the job may convert a key otherwise.
    */
-  private void completeKeys(List<Column> empty, List<String> usersColumns) {
+  private void completeKeys(List<Column> empty, List<Column> retyped, List<String> usersColumns) {
     planFor(/* isWhole= */ true);
     List<Column> known = key.stream().filter(it -> !empty.contains(it)).toList();
     String unclear =
@@ -172,7 +174,14 @@ final class StagedTable {
           UNION ALL SELECT ROW(%1$s)::text, false, false FROM %4$s) AS rows (known, old, filled)
         GROUP BY known HAVING bool_or(filled) AND bool_or(NOT old) AND count(*) > 2 LIMIT 1"""
             .formatted(list(known, Column::name), String.join(", ", usersColumns), live, staging);
-    if (!usersColumns.isEmpty() && database.value(unclear).isPresent()) {
+    String unmatched =
+        "SELECT 1 FROM ONLY %s t WHERE num_nonnulls(%s) > 0 AND NOT EXISTS (SELECT FROM %s s WHERE %s) LIMIT 1"
+            .formatted(live, String.join(", ", usersColumns), staging, sameText(known));
+    boolean isGuessed =
+        known.stream().anyMatch(it -> retyped.contains(it) && it.hasManyConversions());
+    if (!usersColumns.isEmpty()
+        && (database.value(unclear).isPresent()
+            || (isGuessed && database.value(unmatched).isPresent()))) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           "The new key of %s does not tell which rows get the values of %s, which this sink did not make. Nothing has changed. Save those values, and drop their columns."
@@ -191,8 +200,17 @@ final class StagedTable {
     }
   }
 
+  /** A restored dump gives children their parent's NOT NULL, which their rows may not meet. */
+  private boolean mayRequire(String table, Column column) {
+    String isRequired =
+        "SELECT 1 FROM pg_attribute WHERE attrelid = to_regclass(?) AND attname = (parse_ident(?))[1] AND attnotnull";
+    return new DependentTables(database, table).children().isEmpty()
+        || database.value(isRequired, table, column.name()).isPresent();
+  }
+
   private void requireValues(String table) {
-    List<Column> required = columns.stream().filter(it -> !it.isOptional()).toList();
+    List<Column> required =
+        columns.stream().filter(it -> !it.isOptional() && mayRequire(table, it)).toList();
     if (!required.isEmpty()) {
       database.run(
           "ALTER TABLE ONLY "
@@ -204,7 +222,7 @@ final class StagedTable {
   private void index(String table) {
     boolean isIndexed =
         key.isEmpty()
-            || (key.stream().allMatch(Column::fitsPrimaryKey)
+            || (key.stream().allMatch(it -> it.fitsPrimaryKey() && mayRequire(table, it))
                 && primaryKeyOf(table).isEmpty()
                 && database.runUnlessTooLong(
                     "ALTER TABLE ONLY %s ADD CONSTRAINT %s PRIMARY KEY (%s)"
@@ -235,9 +253,15 @@ final class StagedTable {
    * @param isWhole whether the keys that are not staged must go
    */
   void merge(boolean isWhole) {
+    refuseIfPartitioned();
     planFor(isWhole);
+    String sameKey =
+        fitsPrimaryKey() && !primaryKeyOf(live).isEmpty() ? sameKey() : sameHashedKey();
     if (isWhole) {
       database.allowForRowsOf(live);
+    } else {
+      refuseDivertedRows(
+          "%s AND EXISTS (SELECT FROM %s t WHERE %s)".formatted(DELETED, live, sameKey), sameKey);
     }
     if (database.runUnless(UNIQUE_VIOLATION, () -> apply(isWhole))) {
       return;
@@ -249,12 +273,10 @@ final class StagedTable {
           "A unique index refuses the changes of table '%s'. Drop it, or if rows only swap their values, make it a DEFERRABLE constraint."
               .formatted(name));
     }
-    boolean isPlain = fitsPrimaryKey() && !primaryKeyOf(live).isEmpty();
     database.run(
         isWhole
             ? "DELETE FROM ONLY " + live
-            : "DELETE FROM ONLY %s t USING %s s WHERE %s"
-                .formatted(live, staging, isPlain ? sameKey() : sameHashedKey()));
+            : "DELETE FROM ONLY %s t USING %s s WHERE %s".formatted(live, staging, sameKey));
     apply(isWhole);
   }
 
@@ -297,15 +319,30 @@ final class StagedTable {
           "DELETE FROM ONLY %s t WHERE NOT EXISTS (SELECT FROM %s s WHERE %s)"
               .formatted(live, staging, isPlain ? sameKey() : sameHashedKey()));
     }
-    refuseDivertedRows(isPlain ? sameKey() : sameHashedKey());
+    refuseDivertedRows("NOT " + DELETED, isPlain ? sameKey() : sameHashedKey());
   }
 
-  /** No later step would change or delete a row that a trigger has put into a child. */
-  private void refuseDivertedRows(String sameKey) {
+  private void refuseIfPartitioned() {
+    String query = "SELECT 1 FROM pg_class WHERE oid = to_regclass(?) AND relkind = 'p'";
+    if (database.value(query, live).isPresent()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "%s is partitioned, and the sink keeps only plain tables. Nothing has changed. Rename or drop it, and the sink loads a new one."
+              .formatted(live));
+    }
+  }
+
+  /**
+   * No step would change or delete a row that a trigger has put into a child.
+   *
+   * @param expected tells which staged rows the live table itself must have
+   */
+  private void refuseDivertedRows(String expected, String sameKey) {
     List<String> children = new DependentTables(database, live).children();
+    // With OFFSET, children, which may have no index, are searched only for missing keys.
     String missing =
-        "SELECT 1 FROM %s s WHERE NOT %s AND NOT EXISTS (SELECT FROM ONLY %s t WHERE %s) LIMIT 1"
-            .formatted(staging, DELETED, live, sameKey);
+        "SELECT 1 FROM (SELECT * FROM %s s WHERE NOT EXISTS (SELECT FROM ONLY %s t WHERE %s) OFFSET 0) s WHERE %s LIMIT 1"
+            .formatted(staging, live, sameKey, expected);
     if (!children.isEmpty() && database.value(missing).isPresent()) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,

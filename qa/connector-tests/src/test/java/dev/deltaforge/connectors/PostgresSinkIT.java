@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -555,6 +556,115 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
 
     server.sql("DROP FUNCTION divert CASCADE");
     syncAndCompare();
+  }
+
+  @Test
+  void aDeleteOfARowThatOnlyAnInheritingTableHasStopsTheSink() throws Exception {
+    add();
+    library.publish("a", "red", "b", "grey");
+    sync(false);
+    server.sql(
+        """
+        CREATE TABLE my_%1$s () INHERITS (%1$s);
+        WITH moved AS (DELETE FROM %1$s WHERE id = 'b' RETURNING *) INSERT INTO my_%1$s TABLE moved"""
+            .formatted(name + "books"));
+    library.publish("b", null);
+
+    assertThatThrownBy(() -> sync(false)).hasMessageContaining("inherit");
+
+    server.sql("DELETE FROM my_%sbooks".formatted(name));
+    syncAndCompare();
+  }
+
+  @Test
+  void aPartitionedTableStopsTheSink() throws Exception {
+    add();
+    library.publish("a", "red", "b", "grey");
+    sync(false);
+    String books = name + "books";
+    String comment = "SELECT quote_literal(obj_description('%s'::regclass, 'pg_class'))";
+    server.sql(
+        """
+        ALTER TABLE %1$s RENAME TO my_%1$s;
+        CREATE TABLE %1$s (LIKE my_%1$s INCLUDING INDEXES) PARTITION BY LIST (id);
+        ALTER TABLE %1$s ATTACH PARTITION my_%1$s DEFAULT; COMMENT ON TABLE %1$s IS %2$s"""
+            .formatted(books, server.sql(comment.formatted(books)).get(0)));
+    library.publish("b", null);
+
+    assertThatThrownBy(() -> sync(false)).hasMessageContaining("is partitioned");
+
+    server.sql("DROP TABLE " + books);
+    syncAndCompare();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "id size"})
+  void theDumpOfAnInheritingTableRestoresAfterARequiredFieldIsAdded(String key) throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    String books = name + "books";
+    server.sql(
+        "CREATE TABLE my_%1$s () INHERITS (%1$s); INSERT INTO my_%1$s TABLE %1$s".formatted(books));
+    deploySized(key.split(" "));
+    sync(false);
+
+    server.client("pg_dump", "-t", books, "-t", "my_" + books, "-f", folder.resolve("dump"));
+    server.sql("DROP TABLE %s CASCADE".formatted(books));
+    server.client("psql", "-f", folder.resolve("dump"));
+
+    assertThat(server.sql("SELECT text FROM my_" + books)).containsExactly("red");
+  }
+
+  @Test
+  void aDateInAKeyBecomesTheStartOfItsDayInUtc() throws Exception {
+    retypeNotedDays("T00:00:00Z");
+    TimeZone zone = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("Europe/Berlin"));
+    try {
+      sync(false);
+    } finally {
+      TimeZone.setDefault(zone);
+    }
+
+    assertThat(server.sql("SELECT note FROM %sbooks".formatted(name)))
+        .containsExactly("mine", "mine");
+  }
+
+  @Test
+  void aRetypedKeyThatMissesARowWithAUsersValuesStopsTheSink() throws Exception {
+    retypeNotedDays("T12:34:56Z");
+
+    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("note", "key");
+    assertThat(server.sql("SELECT note FROM %sbooks".formatted(name)))
+        .containsExactly("mine", "mine");
+
+    server.sql("UPDATE %sbooks SET note = NULL".formatted(name));
+    sync(false);
+    assertThat(server.sql("SELECT (id AT TIME ZONE 'UTC')::time FROM %sbooks".formatted(name)))
+        .containsExactly("12:34:56", "12:34:56");
+  }
+
+  private void retypeNotedDays(String time) throws Exception {
+    record Day(LocalDate id) {}
+    record Moment(Instant id) {}
+    library.deploy(
+        "days",
+        (pipeline, books) ->
+            pipeline.output(
+                "books", books.map(Day.class, it -> new Day(LocalDate.parse(it.id()))), "id"));
+    add();
+    library.publish("2020-01-01", "red", "2021-01-01", "grey");
+    sync(false);
+    addNote("books");
+    library.deploy(
+        "moments",
+        (pipeline, books) ->
+            pipeline.output(
+                "books",
+                books.map(Moment.class, it -> new Moment(Instant.parse(it.id() + time))),
+                "id"));
+    library.publish("2020-01-01", "hen");
   }
 
   @Test
