@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source of format 6 goes on, and takes nothing old over newer records or over a skip. */
 class UpgradedSourcesTest extends SourceCase {
@@ -36,6 +37,91 @@ class UpgradedSourcesTest extends SourceCase {
 
     publishUpstream("c=3");
     assertThat(synced(store)).isEqualTo("a=1 c=3");
+  }
+
+  @Test
+  void aLaterFieldBringsNoSkippedRowBack() throws IOException {
+    skipRowsInFormat6();
+    synced(store);
+    widen(store);
+
+    assertThat(sync(store).err()).contains("new field", "skipped");
+    assertThat(published(store)).isEqualTo("a=1");
+  }
+
+  @Test
+  void aLaterFieldIsFilledInOnceAReloadHasEndedTheSkip() throws IOException {
+    skipRowsInFormat6();
+    String blue = "{\"id\": \"c\", \"size\": 3, \"colour\": \"blue\"}\n";
+    json("submit", upstream, Files.writeString(folder.resolve("blue.jsonl"), blue));
+    json("run", upstream);
+    synced(store, "--reload");
+    widen(store);
+
+    synced(store);
+    assertThat(run("get", store, "large").out()).contains("blue");
+  }
+
+  @Test
+  @ExpectedToFail(value = "it passes for an old field", withExceptions = AssertionError.class)
+  void aFieldThatIsDeployedBeforeTheFirstReadIsFilledIn() throws IOException {
+    json("submit", store, Files.write(folder.resolve("other.jsonl"), lines("z=1")));
+    followATable();
+    moveInFormat6();
+    widen(store);
+
+    synced(store);
+    assertThat(run("get", store, "large").out()).contains("red");
+  }
+
+  @Test
+  void aTablesReplayAsksBeforeItMayUndoASkip() throws IOException {
+    skipRowsInFormat6();
+    publishUpstream("c=3");
+    synced(store);
+    json("rollback", store, "--to", 3, "--confirm");
+
+    sync(store, "--replay").failed(2, "earlier release", "--replay-remaining");
+    assertThat(published(store)).isEqualTo("a=1");
+    assertThat(synced(store, "--replay-remaining")).isEqualTo("a=666 bad=666 c=3");
+  }
+
+  @Test
+  void aTableReplaysAllAfterARollbackToBeforeTheSkip() throws IOException {
+    skipRowsInFormat6();
+    rollBack();
+    assertThat(synced(store, "--replay")).isEqualTo("a=666 bad=666");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, a=1 b=2", "1, a=666 b=2"})
+  void aFoldersSkipLastsUntilARollbackToBeforeIt(int version, String rows) throws IOException {
+    take("good.jsonl", "a=1");
+    take("wrong.jsonl", "a=666");
+    rollBack();
+    json("run", store);
+    moveInFormat6();
+    take("later.jsonl", "b=2");
+
+    for (int again = 0; again < 2; again++) {
+      json("rollback", store, "--to", version, "--confirm");
+      assertThat(synced(store, "--replay")).isEqualTo(rows);
+      assertThat(synced(store, "--reload")).isEqualTo(rows);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "it passes for a skipped copy", withExceptions = AssertionError.class)
+  void aReloadTakesASkippedFilesCopyThatWasTakenOnPurpose() throws IOException {
+    take("good.jsonl", "a=1");
+    take("wrong.jsonl", "a=666");
+    rollBack();
+    moveInFormat6();
+    arrive("again.jsonl", "a=666");
+    assertThat(synced(store, "--replay-changed")).isEqualTo("a=666");
+    moveInFormat6();
+
+    assertThat(synced(store, "--reload")).isEqualTo("a=666");
   }
 
   @Test
@@ -205,6 +291,16 @@ class UpgradedSourcesTest extends SourceCase {
     json("source", "remove", store, "in");
     json("source", "add", store, "in", "--from", "deltaforge:" + upstream + "#large");
     synced(store);
+  }
+
+  /** The rollback is published as version 3. */
+  private void skipRowsInFormat6() throws IOException {
+    followATable();
+    publishUpstream("a=666 bad=666");
+    synced(store);
+    rollBack();
+    json("run", store);
+    moveInFormat6();
   }
 
   private void widen(Path target) throws IOException {

@@ -10,6 +10,7 @@ import dev.deltaforge.store.model.SourcePosition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
@@ -47,6 +48,19 @@ record Skip(long from, SourcePoint to) {
       }
     }
     return start;
+  }
+
+  /** Returns whether a folder's answer of format 6 was a skip, which alone changed no mark. */
+  static boolean isUnmarkedAt(long step, SourceMarks marks) {
+    var hasChanged = new AtomicBoolean();
+    marks.forEachKey(
+        "",
+        key -> {
+          if (!hasChanged.get()) {
+            hasChanged.set(marks.history(key).stream().anyMatch(it -> it.step() == step));
+          }
+        });
+    return !hasChanged.get();
   }
 
   /** Returns the steps that the skips up to a step have left out. That of a restore names none. */

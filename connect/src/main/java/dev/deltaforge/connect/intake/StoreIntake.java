@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
@@ -513,9 +514,19 @@ final class StoreIntake implements Intake, AutoCloseable {
   private void replay() {
     SourcePoint from = readingMarks(() -> Skip.past(at.paused(), marks));
     if (from.step() == 0 || isOwn(from)) {
+      OptionalLong answer = BatchFates.ofNow(store, spec.name()).answerPast(from.step());
+      if (isFolder()
+          && answer.isPresent()
+          && isOwn(from)
+          && readingMarks(() -> Skip.isUnmarkedAt(answer.getAsLong(), marks))) {
+        from = new SourcePoint(answer.getAsLong(), from.position(), false, from.of(), List.of());
+      }
       rewindTo(from, segments());
       if (!isFolder()) {
         findDisorder();
+        if (answer.isPresent()) {
+          noteUnmarkedSkip();
+        }
       }
     } else {
       // What the rollback undid began with the reload that brought the source to this input.
@@ -533,12 +544,16 @@ final class StoreIntake implements Intake, AutoCloseable {
       findDisorder();
       if (!subject.prefix().equals(TableSource.PREFIX)
           && new BatchFates(store, spec.name()).mayHaveUnmarkedSkip()) {
-        disorder =
-            Optional.of(
-                disorder.map(it -> it + ". ").orElse("")
-                    + "If records were skipped after a rollback under an earlier release, it cannot leave them out again");
+        noteUnmarkedSkip();
       }
     }
+  }
+
+  private void noteUnmarkedSkip() {
+    disorder =
+        Optional.of(
+            disorder.map(it -> it + ". ").orElse("")
+                + "If records were skipped after a rollback under an earlier release, it cannot leave them out again");
   }
 
   /** A table that starts over is a new source, unless it replaces the whole input. */

@@ -126,6 +126,10 @@ record TableSource(Store own, String name, Service upstream, String table, Strin
       throw intake.mismatch(
           "its input has a new field, and to fill that in would bring back the rows that were skipped");
     }
+    if (lacksFields && new BatchFates(own, name).mayLackSkippedRows()) {
+      throw intake.mismatch(
+          "its input has a new field, and to fill that in would bring back any rows that were skipped after a rollback under an earlier release");
+    }
     Optional<ConsumerStatus> kept =
         head.consumers().stream()
             .filter(it -> it.name().equals(consumer) && !it.expired())
