@@ -30,6 +30,14 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: a PostgreSQL rewrite may break subscribers whose publication omits `truncate`.
 - Read: `ObjectLog.fill` checks no identity. If a process's first commit refills a lost entry of an older epoch, perhaps only `verify` notices.
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap, and the probes of a scratch disk have no deadline.
+- Read: a server that wakes while a copy into its path has no charter yet passes the check of the store's identity, and its clean-up could delete that copy's files.
+- Read: a replay, or a folder's or topic's reload, that failed under 0.3.0 goes on once its cause has gone, and could overwrite shared keys.
+- Read: a cleaner that comes before the guard's first walk of a scratch folder is missed. The record budget does not stop a constructor that loops only when it is read back.
+- Read: a half-read Debezium snapshot may stop its source at an upgrade. A revoked restore can leave a stale `.next-logs`.
+- Read: a PostgreSQL reload between a user's `DELETE` and `COPY` may double rows in a table without a primary key, and the probe for such a restore may time out on a huge table.
+- Read: huge batches that follow a rollback to a damaged body share one slice with the damaged lines.
+- Seen: `verify` of very wide records fails however small its slices, since `MapShare` keeps 64 records of a partition together.
+- Seen: after a loss of power, clean-up kept old versions for six minutes. A dead process's lease would explain it.
 
 ## Limits of the newer parts
 
