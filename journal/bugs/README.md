@@ -132,6 +132,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A deep function before an overflowing chain got a sound record blamed](a-deep-function-before-an-overflowing-chain-blames-a-sound-record.md)
 - [A default pipeline showed a late tombstone](a-default-pipeline-showed-a-late-tombstone.md)
 - [A delete marker in another letter case was ignored without a word](a-marker-in-another-case-is-ignored-without-a-word.md)
+- [A delete missed a row in a PostgreSQL partition](a-delete-misses-a-row-in-a-postgres-partition.md)
 - [A delete removed the wrong row under another replica identity](debezium-deletes-the-wrong-row-under-another-replica-identity.md)
 - [A delete under another key converter deleted nothing](a-debezium-delete-under-another-key-deletes-nothing.md)
 - [A deployment during a takeover left no store open](a-deployment-during-a-takeover-leaves-no-store-open.md)
@@ -153,6 +154,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A failed scratch disk flooded the lasting disks with logs](a-failed-scratch-disk-floods-the-lasting-disks-with-logs.md)
 - [A failure printed a record's control characters](a-failure-prints-a-records-control-characters-on-the-terminal.md)
 - [A field behind a clamping accessor changed in a join](a-field-behind-a-clamping-accessor-changes-in-a-join.md)
+- [A field that is deployed with the upgrade is never filled in](a-field-deployed-with-the-upgrade-is-never-filled.md)
 - [A file that a costly map handed on from afar mixed rows](a-file-that-a-costly-map-hands-on-from-afar-mixes-rows.md)
 - [A file that a costly map handed to a setter mixed rows](a-file-that-a-costly-map-hands-to-a-setter-mixes-rows.md)
 - [A file that a costly map loaded lazily mixed rows](a-file-that-a-costly-map-loads-lazily-mixes-rows.md)
@@ -230,6 +232,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A join copied its large side to every bucket](a-join-copies-its-large-side-to-every-bucket.md)
 - [A join to an aggregate by a decimal key doubled rows](decimal-key-join-doubles-rows.md)
 - [A key or a date format from define mixed rows](a-key-or-a-date-format-from-define-mixes-rows.md)
+- [A key that was retyped to an instant lost a user's values](a-key-retyped-to-an-instant-loses-a-users-values.md)
 - [A killed build stopped clean-up for ten minutes, even after `cancel`](a-killed-build-stops-clean-up-for-ten-minutes.md)
 - [A killed cancel with a fast clock cancelled every run](a-killed-cancel-with-a-fast-clock-cancels-every-run.md)
 - [A killed clean-up left its trash](a-killed-clean-up-leaves-its-trash.md)
@@ -286,9 +289,11 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A new Java let a held deployment replace the live job](a-new-java-lets-a-held-deployment-replace-the-live-job.md)
 - [A new PostgreSQL column was out of order](a-new-postgres-column-is-out-of-order.md)
 - [A new ZooKeeper path never published](a-new-zookeeper-path-never-publishes.md)
+- [A new field brought back rows that were skipped before the upgrade](a-new-field-brings-back-rows-that-were-skipped-before-the-upgrade.md)
 - [A new field dropped a user's PostgreSQL column](a-new-field-drops-a-users-postgres-column.md)
 - [A new field dropped the access rules of a sink's table](a-new-field-drops-the-access-rules-of-a-sinks-table.md)
 - [A new field erased values in a user's PostgreSQL history](a-new-field-erases-values-in-a-users-postgres-history.md)
+- [A new field made the dump of a user's inheriting table unrestorable](a-new-field-makes-the-dump-of-a-users-child-table-unrestorable.md)
 - [A new file with an earlier name and bytes was dropped](a-new-file-with-an-earlier-name-and-bytes-is-dropped.md)
 - [A new key emptied a user's PostgreSQL column](a-new-key-empties-a-users-postgres-column.md)
 - [A new leader ignored an approval](a-new-leader-ignores-an-approval.md)
@@ -353,6 +358,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A reload left repeated rows in PostgreSQL](a-reload-leaves-repeated-rows-in-postgres.md)
 - [A reload of a new folder took the old folder's order](a-reload-of-a-new-folder-takes-the-old-folders-order.md)
 - [A reload published a change that was skipped](a-reload-publishes-a-change-that-was-skipped.md)
+- [A reload refuses a skipped file's copy that was taken](a-reload-refuses-a-skipped-files-copy-that-was-taken.md)
 - [A reload still ended between a key's old and new value](a-reload-still-ended-between-a-keys-values.md)
 - [A reload that an earlier release refused replaced the input](a-reload-that-an-earlier-release-refused-replaces-the-input.md)
 - [A reload that stopped half-way published old values](a-reload-that-stops-half-way-publishes-old-values.md)
@@ -387,6 +393,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 - [A replay runs the newest job on the version that a rollback returns to](a-replay-runs-the-newest-job-on-a-rollbacks-old-version.md)
 - [A replay takes nothing after a source moved to another input](a-replay-takes-nothing-after-a-source-moved-to-another-input.md)
 - [A replay that published nothing dropped a lapse](a-replay-that-publishes-nothing-drops-a-lapse.md)
+- [A replay undid a skip from before the upgrade](a-replay-undoes-a-skip-from-before-the-upgrade.md)
 - [A replay with skip approves a failed check](a-replay-with-skip-approves-a-failed-check.md)
 - [A replay without versions kept lapsed order values](a-replay-without-versions-keeps-lapsed-order-values.md)
 - [A replay without versions repeated a quarantine that had done nothing](a-replay-without-versions-repeats-a-void-quarantine.md)
