@@ -16,28 +16,28 @@
     <module>guard</module>
     <module>protocol</module>
     <module>zset</module>
-    <module>store</module>
-    <module>store-hdfs</module>
-    <module>store-s3</module>
+    <module>storage/store</module>
+    <module>storage/hdfs</module>
+    <module>storage/s3</module>
     <module>engine</module>
     <module>formats</module>
     <module>lifecycle</module>
     <module>client</module>
-    <module>connect</module>
-    <module>connect-kafka</module>
-    <module>connect-postgres</module>
-    <module>connect-opensearch</module>
-    <module>connect-iceberg</module>
+    <module>connectors/core</module>
+    <module>connectors/kafka</module>
+    <module>connectors/postgres</module>
+    <module>connectors/opensearch</module>
+    <module>connectors/iceberg</module>
     <module>server</module>
-    <module>spark</module>
-    <module>spark-standalone</module>
-    <module>spark-yarn</module>
-    <module>spark-kubernetes</module>
-    <module>spark-shuffle</module>
+    <module>cluster/spark</module>
+    <module>cluster/spark-standalone</module>
+    <module>cluster/spark-yarn</module>
+    <module>cluster/spark-kubernetes</module>
+    <module>cluster/spark-shuffle</module>
     <module>testkit</module>
     <module>corpus</module>
     <module>examples</module>
-    <module>launcher</module>
+    <module>cluster/launcher</module>
     <module>cli</module>
     <module>dist</module>
 

@@ -99,12 +99,12 @@ class ArchitectureTest {
 
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
-          .importPaths(modules().map(m -> Path.of("..", m, "target/classes")).toList());
+          .importPaths(modules().map(m -> Path.of("..", folderOf(m), "target/classes")).toList());
 
   @Test
   void theLayersNameOnlyModulesThatExist() {
     assertThat(modules())
-        .allSatisfy(module -> assertThat(Path.of("..", module, "pom.xml")).exists());
+        .allSatisfy(module -> assertThat(Path.of("..", folderOf(module), "pom.xml")).exists());
     assertThat(MAY_IMPORT.values())
         .allSatisfy(allowed -> assertThat(allowed).isSubsetOf(MAY_IMPORT.keySet()));
   }
@@ -124,7 +124,7 @@ class ArchitectureTest {
                         .map(ArchitectureTest::packageOf)
                         .toArray(String[]::new))
                 // A partial build may lack a module that the command line does not need.
-                .allowEmptyShould(!Files.exists(Path.of("..", module, "target/classes")))
+                .allowEmptyShould(!Files.exists(Path.of("..", folderOf(module), "target/classes")))
                 .check(PRODUCT));
   }
 
@@ -351,11 +351,21 @@ class ArchitectureTest {
   private static Path descriptionOf(String name) {
     String ofModule = "dev.deltaforge." + name.split("\\.")[2] + "..";
     String module = modules().filter(m -> packageOf(m).equals(ofModule)).findAny().orElseThrow();
-    return Path.of("..", module, "src/main/java", name.replace('.', '/'), "package-info.java");
+    return Path.of(
+        "..", folderOf(module), "src/main/java", name.replace('.', '/'), "package-info.java");
   }
 
   private static Stream<String> modules() {
     return Stream.concat(MAY_IMPORT.keySet().stream(), Stream.of("cli"));
+  }
+
+  private static String folderOf(String module) {
+    return module
+        .replaceFirst("^connect$", "connectors/core")
+        .replaceFirst("^connect-", "connectors/")
+        .replaceFirst("^store$", "storage/store")
+        .replaceFirst("^store-", "storage/")
+        .replaceFirst("^(spark|launcher)", "cluster/$1");
   }
 
   private static String packageOf(String module) {

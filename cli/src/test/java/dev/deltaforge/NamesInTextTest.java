@@ -30,7 +30,7 @@ class NamesInTextTest {
   @ValueSource(
       strings = {
         "deltaforge",
-        "launcher/src/main/resources/dev/deltaforge/launcher/process/executor.classlist",
+        "cluster/launcher/src/main/resources/dev/deltaforge/launcher/process/executor.classlist",
         "examples/src/main/resources/META-INF/deltaforge/jobs.properties"
       })
   void aFileNamesOnlyWhatExists(String file) throws IOException {
@@ -41,7 +41,7 @@ class NamesInTextTest {
   void soDoesEachStringInTheCode() throws IOException {
     Pattern literal = Pattern.compile("\"dev[./]deltaforge[^\"]*\"");
     StringBuilder strings = new StringBuilder();
-    for (Path folder : sourceFolders()) {
+    for (Path folder : SourceFolders.all()) {
       try (Stream<Path> files = Files.walk(folder)) {
         for (Path file : files.filter(Files::isRegularFile).toList()) {
           literal
@@ -59,7 +59,7 @@ class NamesInTextTest {
   }
 
   private static void checkExist(Set<String> names) throws IOException {
-    List<Path> folders = sourceFolders();
+    List<Path> folders = SourceFolders.all();
     assertThat(names)
         .isNotEmpty()
         .filteredOn(name -> folders.stream().noneMatch(folder -> has(folder, name)))
@@ -72,11 +72,5 @@ class NamesInTextTest {
     String path = name.replace('.', '/');
     return Files.exists(folder.resolve(path + ".java"))
         || Files.exists(folder.resolve(path).resolve("package-info.java"));
-  }
-
-  private static List<Path> sourceFolders() throws IOException {
-    try (Stream<Path> modules = Stream.concat(Files.list(ROOT), Files.list(ROOT.resolve("qa")))) {
-      return modules.map(it -> it.resolve("src/main/java")).filter(Files::exists).toList();
-    }
   }
 }

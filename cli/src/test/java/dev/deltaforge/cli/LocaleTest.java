@@ -2,6 +2,7 @@ package dev.deltaforge.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.SourceFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,16 +33,12 @@ class LocaleTest {
 
   @Test
   void noSourceUsesTheDefaultLocaleForANameOrAConversion() throws IOException {
-    try (Stream<Path> modules =
-        Stream.concat(Files.list(Path.of("..")), Files.list(Path.of("../qa")))) {
-      for (Path root :
-          modules.map(module -> module.resolve("src/main/java")).filter(Files::exists).toList()) {
-        for (Path source : sourcesUnder(root)) {
-          assertThat(
-                  BY_THE_LOCALE.matcher(Files.readString(source)).results().map(use -> use.group()))
-              .as("Use %%s, Locale.ROOT or a charset in %s", source)
-              .isEmpty();
-        }
+    for (Path root : SourceFolders.all()) {
+      for (Path source : sourcesUnder(root)) {
+        assertThat(
+                BY_THE_LOCALE.matcher(Files.readString(source)).results().map(use -> use.group()))
+            .as("Use %%s, Locale.ROOT or a charset in %s", source)
+            .isEmpty();
       }
     }
   }

@@ -60,7 +60,7 @@ class PublicApiTest {
 
   private static JavaClasses classesOf(String module) {
     JavaClasses classes =
-        new ClassFileImporter().importPath(Path.of("../..", module, "target/classes"));
+        new ClassFileImporter().importPath(Path.of("../../cluster", module, "target/classes"));
     assertThat(classes).isNotEmpty();
     return classes;
   }

@@ -33,7 +33,7 @@ enum Bug {
       "return version.soon().thenApply(latest ->"
           + " store.version(Math.max(1, latest.number() - (Math.random() < 0.05 ? 1 : 0))));"),
   COMMIT_WITHOUT_FENCE(
-      "store",
+      "storage/store",
       "LocalStorage",
       "Files.createLink(target, staged);",
       "Files.move(staged, target, StandardCopyOption.ATOMIC_MOVE);"),
@@ -54,7 +54,7 @@ enum Bug {
       "store.kept().pin(version, length)",
       "store.kept().pin(version, Duration.ZERO)"),
   BACKUP_WITHOUT_INPUT(
-      "store",
+      "storage/store",
       "Backup",
       "if (!copy.install(",
       "target.delete(List.of(Folders.INPUT)); if (!copy.install("),
@@ -69,7 +69,7 @@ enum Bug {
       "store.state(version)",
       "store.state(version < start.base().number() ? version + 1 : version - 1)"),
   ROLLBACK_ALWAYS_CONFIRMED(
-      "store", "RollbackRequest", "lastPlace = confirmed ?", "lastPlace = true ?"),
+      "storage/store", "RollbackRequest", "lastPlace = confirmed ?", "lastPlace = true ?"),
   ROLLBACK_MISCOUNTS("store", "BatchHistory", "new BatchList(last - after,", "new BatchList(last,"),
   FINGERPRINT_IGNORED(
       "engine", "KeyHistory", "mark.fingerprint().equals(fingerprint)", "fingerprint != null"),
@@ -125,7 +125,11 @@ enum Bug {
     String classPath = String.join(":", jars.stream().map(Path::toString).toList());
     Path jar =
         jars.stream()
-            .filter(one -> one.getFileName().toString().startsWith("deltaforge-" + module))
+            .filter(
+                one ->
+                    one.getFileName()
+                        .toString()
+                        .startsWith("deltaforge-" + Path.of(module).getFileName()))
             .findFirst()
             .orElseThrow();
     runTool(

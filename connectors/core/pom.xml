@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.deltaforge</groupId>
+    <artifactId>deltaforge</artifactId>
+    <version>0.3.1</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>deltaforge-connect</artifactId>
+  <description>The interfaces for sources and sinks, and what keeps connectors going.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-formats</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-client</artifactId>
+    </dependency>
+  </dependencies>
+</project>
