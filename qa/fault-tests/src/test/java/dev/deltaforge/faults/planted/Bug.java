@@ -37,10 +37,11 @@ enum Bug {
       "LocalStorage",
       "Files.createLink(target, staged);",
       "Files.move(staged, target, StandardCopyOption.ATOMIC_MOVE);"),
-  REPLACED_ENTRY_UNNOTICED("store", "SlotLog", "it -> it.writer() != known.writer", "it -> false"),
-  SECOND_WITNESS_UNNOTICED("store", "Epochs", "slot >= 0 && !witnessed.add(slot)", "false"),
-  NO_CHANNEL_SYNC("store", "LocalFiles", "channel.force(true);", ""),
-  NO_STREAM_SYNC("store", "LocalStorage", "out.getFD().sync();", ""),
+  REPLACED_ENTRY_UNNOTICED(
+      "storage/store", "SlotLog", "it -> it.writer() != known.writer", "it -> false"),
+  SECOND_WITNESS_UNNOTICED("storage/store", "Epochs", "slot >= 0 && !witnessed.add(slot)", "false"),
+  NO_CHANNEL_SYNC("storage/store", "LocalFiles", "channel.force(true);", ""),
+  NO_STREAM_SYNC("storage/store", "LocalStorage", "out.getFD().sync();", ""),
   FILES_IN_WRONG_ORDER(
       "server",
       "BatchRoutes",
@@ -70,7 +71,8 @@ enum Bug {
       "store.state(version < start.base().number() ? version + 1 : version - 1)"),
   ROLLBACK_ALWAYS_CONFIRMED(
       "storage/store", "RollbackRequest", "lastPlace = confirmed ?", "lastPlace = true ?"),
-  ROLLBACK_MISCOUNTS("store", "BatchHistory", "new BatchList(last - after,", "new BatchList(last,"),
+  ROLLBACK_MISCOUNTS(
+      "storage/store", "BatchHistory", "new BatchList(last - after,", "new BatchList(last,"),
   FINGERPRINT_IGNORED(
       "engine", "KeyHistory", "mark.fingerprint().equals(fingerprint)", "fingerprint != null"),
   CANCELLATION_IGNORED(
