@@ -80,6 +80,9 @@
       <fileset dir="${dist}/.." includes="*/pom.xml">
         <present targetdir="${staged}"><globmapper from="*/pom.xml" to="deltaforge-*-${version}.jar"/></present>
       </fileset>
+      <fileset dir="${dist}/../storage" includes="*/pom.xml">
+        <present targetdir="${staged}"><globmapper from="*/pom.xml" to="deltaforge-*-${version}.jar"/></present>
+      </fileset>
       <regexpmapper from="(.*)/" to="deltaforge-\1/${version}/deltaforge-\1-${version}.pom"/>
     </copy>
     <copy file="${dist}/../pom.xml" tofile="${group}/deltaforge/${version}/deltaforge-${version}.pom"/>
