@@ -6,10 +6,10 @@
 
 **Cause.** [The check of saved records](a-saved-record-comes-back-changed.md) compared only what accessors show.
 
-**Fix.** `ExposedFields` finds the fields that have an accessor of the job's own and that other code reads directly. Those must come back the same too. To compare all fields would have refused sound records whose accessors strip a text or supply a default.
+**Fix.** `ExposedFields` requires every field to come back the same. An accessor that strips a text or supplies a default is refused too, since the constructor can do that.
 
-**Still open.** The generated `toString`, `equals` and `hashCode` read every field, and nothing shows whether a job calls them.
+**What failed.** A scan of the bytecode chose only the fields that other code reads directly. But the generated `toString`, `equals` and `hashCode` read every field, and nothing shows whether a job calls them.
 
-**Test.** `SharedRowsTest.aFieldThatIsReadPastItsAccessorMustComeBackToo`. The test after it is expected to fail.
+**Test.** `SharedRowsTest.aFieldThatIsReadPastItsAccessorMustComeBackToo`, and the test after it.
 
 **Cost.** Such a field is encoded twice more. The run stops even if the code that reads it would not mind the change.

@@ -991,11 +991,7 @@ class SharedRowsTest {
         name = name.strip();
         tags = List.copyOf(tags);
         price = price.setScale(2);
-      }
-
-      @Override
-      public String note() {
-        return note == null ? "" : note;
+        note = note == null ? "" : note;
       }
     }
 
@@ -1059,9 +1055,6 @@ class SharedRowsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing shows whether a job calls a generated method",
-      withExceptions = AssertionError.class)
   void andSoMustOneThatOnlyItsGeneratedMethodsRead() {
     record Sale(long cents) {
       @Override
