@@ -23,7 +23,8 @@ MOST_OUTAGES = 5
 SILENT = "no sign of life"
 # The codes of the errors that another try would not change.
 VERDICTS = frozenset({
-    "BAD_USAGE", "BAD_INPUT", "ID_REUSED", "OUTDATED", "NOT_FOUND", "EXPIRED", "USER_CODE", "NON_DETERMINISTIC",
+    "BAD_USAGE", "BAD_INPUT", "ID_REUSED", "OUTDATED", "NOT_FOUND", "EXPIRED", "SEALED",
+    "USER_CODE", "NON_DETERMINISTIC",
     "CHECK_FAILED", "DAMAGED_FILE", "AUDIT_FAILED", "CANCELLED"})
 
 

@@ -252,6 +252,17 @@ class SourcesTest extends SourceCase {
   }
 
   @Test
+  void aSealedStoreRunsNoConnector() throws IOException {
+    write("a.jsonl", "a=1");
+    synced(store);
+    try (Store old = Store.open(Storage.at(store.toString()))) {
+      old.succession().sealFor("successor");
+    }
+
+    assertThat(sync(store).err()).contains("runs no connector", "successor");
+  }
+
+  @Test
   void aReplayTakesOverTheOldStoresConnectorsButNoRollbackThatItLacks() throws IOException {
     write("a.jsonl", "a=1");
     synced(store);

@@ -14,6 +14,8 @@ public enum ErrorCode {
   NOT_FOUND(Blame.CALLER),
   /** The version has been cleaned up. */
   EXPIRED(Blame.CALLER),
+  /** A restored store has taken over from this one. */
+  SEALED(Blame.CALLER),
   /** The job's code threw. */
   USER_CODE(Blame.JOB),
   /** The job's code gave two answers to one question. */

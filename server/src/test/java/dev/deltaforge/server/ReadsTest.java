@@ -322,6 +322,17 @@ class ReadsTest extends ServerCase {
   }
 
   @Test
+  void aSealedStoreHasNoLatestVersion() throws IOException {
+    try (Store store = Store.open(new LocalStorage(folder.resolve("store")))) {
+      store.succession().sealFor("successor");
+    }
+
+    assertThat(raw(server, "GET /v1/tables/words/rows").status()).isEqualTo(410);
+    assertThat(raw(server, "GET /v1/status").status()).isEqualTo(410);
+    assertThat(raw(server, "GET /v1/tables/words/rows?version=1").status()).isEqualTo(200);
+  }
+
+  @Test
   void latestIsNeverGoneThoughItExpiresDuringTheRead() {
     Client reader = Rig.client(rig.start());
     reader.status();

@@ -139,7 +139,7 @@ final class Problems {
       case BAD_USAGE, BAD_INPUT -> 400;
       case NOT_FOUND -> 404;
       case ID_REUSED, OUTDATED, CHECK_FAILED, CANCELLED -> 409;
-      case EXPIRED -> 410;
+      case EXPIRED, SEALED -> 410;
       case OVERLOADED -> 429;
       case LOST_RACE, UNAVAILABLE -> 503;
       default -> 500;

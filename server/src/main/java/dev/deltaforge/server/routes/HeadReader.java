@@ -23,7 +23,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads the store's latest version and the number of accepted batches. A read that the storage does
- * not confirm within a deadline fails, so that the client can try another server. Thread-safe.
+ * not confirm within a deadline fails, so that the client can try another server. A sealed store
+ * has no latest version. Thread-safe.
  */
 public final class HeadReader implements RecentVersion.Head, AutoCloseable {
   private static final Duration DEADLINE = Duration.ofSeconds(3);
@@ -63,10 +64,10 @@ public final class HeadReader implements RecentVersion.Head, AutoCloseable {
     this.poll = poll;
     this.store = store;
     this.wakeUp = wakeUp;
-    version = new CoalescingReader<>(store::headUnshared, DEADLINE);
+    version = new CoalescingReader<>(this::readVersion, DEADLINE);
     position = new CoalescingReader<>(this::readPosition, DEADLINE);
     arrivals = new CoalescingReader<>(new Arrivals(store)::latest, DEADLINE);
-    unconfirmedVersion = new CoalescingReader<>(store::peekHead, DEADLINE);
+    unconfirmedVersion = new CoalescingReader<>(this::peekVersion, DEADLINE);
   }
 
   /** See {@link CoalescingReader#soon}. */
@@ -124,8 +125,19 @@ public final class HeadReader implements RecentVersion.Head, AutoCloseable {
     unconfirmedVersion.close();
   }
 
+  private Version readVersion() {
+    store.succession().requireCurrent();
+    return store.headUnshared();
+  }
+
+  private long peekVersion() {
+    store.succession().requireCurrent();
+    return store.peekHead();
+  }
+
   /** Reads the version first, so that it never reflects more than was accepted. */
   private Position readPosition() {
+    store.succession().requireCurrent();
     return store.atHead(
         head -> {
           long accepted = store.accepted();

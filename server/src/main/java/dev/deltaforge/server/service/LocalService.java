@@ -456,6 +456,7 @@ public class LocalService implements Service {
    */
   public ConnectorStatus syncConnector(
       ConnectorSpec.Kind kind, String name, Resume choice, long seen) {
+    store.succession().requireCurrent();
     return connectors.sync(kind, name, choice, seen);
   }
 
@@ -602,6 +603,12 @@ public class LocalService implements Service {
               ErrorCode.EXPIRED, "The upstream store no longer has version %d.".formatted(version));
         }
         return null;
+      }
+
+      @Override
+      public Status status() {
+        upstream.succession().requireCurrent();
+        return super.status();
       }
 
       @Override

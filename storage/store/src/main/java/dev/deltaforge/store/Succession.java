@@ -66,6 +66,19 @@ public final class Succession {
     return batches.gate().sealIn(batches.head());
   }
 
+  /** Throws {@code SEALED} if this store's newest version may be behind a successor's. */
+  public void requireCurrent() {
+    Optional<Seal> seal = batches.gate().sealIn(batches.peek());
+    if (seal.isPresent()) {
+      throw new DeltaForgeException(
+          ErrorCode.SEALED,
+          """
+          The store was sealed by `restore --take-over`, so its rows may be out of date. It serves \
+          no readers and runs no connector. Use %s instead."""
+              .formatted(seal.get().location()));
+    }
+  }
+
   /** Returns once no process can add a batch to this store. */
   public void sealFor(String location) {
     batches.gate().prepareSeal();

@@ -63,8 +63,7 @@ final class SinkConnector implements Connector {
       checkWanted();
       try (Sink sink = address.open()) {
         var planner = new StepPlanner(store, spec, sink, passed);
-        if (planner.isAnotherStores()
-            && !(order.mayTakeOver() && store.succession().seal().isEmpty())) {
+        if (planner.isAnotherStores() && !order.mayTakeOver()) {
           throw giveWay();
         }
         Step failed = unfinished;
@@ -98,7 +97,7 @@ final class SinkConnector implements Connector {
     new ConnectorRegistry(store).pause(spec);
     return new DeltaForgeException(
         ErrorCode.BAD_USAGE,
-        "Another store has taken over the target of the sink '%s', so it is paused here. Unless this store is sealed, `sink sync` takes the target back."
+        "Another store has taken over the target of the sink '%s', so it is paused here. `sink sync` takes the target back."
             .formatted(spec.name()));
   }
 
@@ -150,6 +149,7 @@ final class SinkConnector implements Connector {
 
   private void checkWanted() {
     writer.checkWanted();
+    store.succession().requireCurrent();
     if (!isIn(store.consumers().peek())) {
       throw new DeltaForgeException(
           ErrorCode.NOT_FOUND, "The sink '%s' has been removed.".formatted(spec.name()));

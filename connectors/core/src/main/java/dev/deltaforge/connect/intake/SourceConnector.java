@@ -48,6 +48,7 @@ final class SourceConnector implements Connector {
 
   @Override
   public void catchUp(SyncOrder order) {
+    sources.store().succession().requireCurrent();
     SourceProvider provider = sources.providerOf(config.spec().url());
     // A process that has frozen must not add to what this one finds.
     if (!hasFenced || order.isAskedFor()) {
