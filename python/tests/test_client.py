@@ -103,7 +103,8 @@ class ClientTest(unittest.TestCase):
         with open(self.folder / "a.csv", "w") as writer:
             print("id,text\na,cut", file=writer, flush=True)
             self.assertRaisesRegex(DeltaForgeError, "still open", client.submit, writer.name)
-        self.assertEqual(client.submit(writer.name)["input_version"], 1)
+        with unittest.mock.patch("glob.iglob", side_effect=AssertionError("a closed file needs no search")):
+            self.assertEqual(client.submit(writer.name)["input_version"], 1)
 
     def test_a_batch_counts_once_though_servers_freeze_and_die(self) -> None:
         client = self.connect("off", "off", "off")

@@ -4,7 +4,9 @@ import glob
 import io
 import os
 import re
+import signal
 import stat
+import sys
 import time
 from pathlib import Path
 
@@ -64,7 +66,23 @@ class UnchangingFile(io.FileIO):
                     f"{self._path} is still open for writing. None of the batch was accepted. "
                     "Submit it once its producer has closed it.")
 
+    def _gets_lease(self) -> bool:
+        """Linux grants a read lease only on a file without writers. A refusal proves nothing, as for another's file."""
+        if sys.platform != "linux":
+            return False
+        import fcntl
+        try:
+            # A writer that came during the lease would otherwise end this process by SIGIO.
+            fcntl.fcntl(self, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(self, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            fcntl.fcntl(self, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+        except OSError:
+            return False
+        return True
+
     def _has_writer(self) -> bool:
+        if self._gets_lease():
+            return False
         name = os.path.realpath(self._path)
         for descriptor in glob.iglob("/proc/[0-9]*/fd/*") if os.path.isfile(name) else ():
             with contextlib.suppress(OSError):
