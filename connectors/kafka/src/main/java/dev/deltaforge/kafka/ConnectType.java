@@ -8,11 +8,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -38,6 +40,25 @@ record ConnectType(
   // PostgreSQL keeps a value of up to 24 bytes in its row.
   private static final int NARROW_DIGITS = 38;
   private static final int NARROW_BITS = 128;
+
+  private static final Map<String, ChronoUnit> UNITS =
+      Map.of(
+          "org.apache.kafka.connect.data.Time",
+          ChronoUnit.MILLIS,
+          "org.apache.kafka.connect.data.Timestamp",
+          ChronoUnit.MILLIS,
+          "io.debezium.time.Time",
+          ChronoUnit.MILLIS,
+          "io.debezium.time.Timestamp",
+          ChronoUnit.MILLIS,
+          "io.debezium.time.MicroTime",
+          ChronoUnit.MICROS,
+          "io.debezium.time.MicroTimestamp",
+          ChronoUnit.MICROS,
+          "io.debezium.time.NanoTime",
+          ChronoUnit.NANOS,
+          "io.debezium.time.NanoTimestamp",
+          ChronoUnit.NANOS);
 
   private static final String ITEMS = "items";
   private static final Set<String> SMALL =
@@ -169,7 +190,7 @@ record ConnectType(
     } else if (shape == Shape.Scalar.BYTES && value.startsWith('"') && !type.equals("bytes")) {
       out.write(Json.WIRE.write(settings.decode(value.text(), isKnown())));
     } else {
-      String json = value.isNull() ? null : converted(value, shape);
+      String json = value.isNull() ? null : converted(value, shape, settings);
       if (json == null) {
         value.copyTo(out);
       } else {
@@ -191,7 +212,16 @@ record ConnectType(
   }
 
   /** Returns null if the value stays as it is. */
-  private String converted(JsonSpan value, Shape shape) throws IOException {
+  private String converted(JsonSpan value, Shape shape, ConnectorSettings settings)
+      throws IOException {
+    if (UNITS.containsKey(name) && NUMBERS.contains(shape)) {
+      return count(value, UNITS.get(name), settings.timeUnit());
+    } else if (type.equals("bytes") && name.isEmpty() && shape == Shape.Scalar.STRING) {
+      throw new DoubtException(
+          "has a binary column for a String field",
+          "Declare the field as a byte[]. To get Base64, give the connector binary.handling.mode=base64, "
+              + Stops.START_FROM_TABLE);
+    }
     return switch (name) {
       case "org.apache.kafka.connect.data.Decimal" ->
           value.startsWith('"') ? decimal(value, scale, shape) : null;
@@ -210,6 +240,25 @@ record ConnectType(
               ? value.text()
               : null;
     };
+  }
+
+  /** A column's unit changes with its precision, and a field's must not. */
+  private static String count(JsonSpan value, ChronoUnit sent, String declared) throws IOException {
+    if (declared.isEmpty() && sent != ChronoUnit.MICROS) {
+      String unit = sent.name().toLowerCase(Locale.ROOT);
+      throw new DoubtException(
+          "has a time in %s for a numeric field, whose unit is not declared".formatted(unit),
+          "To name the unit that the input's times have, "
+              + Stops.addAgainWith(ConnectorSettings.TIME_UNIT + "=millis, micros or nanos"));
+    }
+    Duration wanted =
+        (declared.isEmpty() ? sent : ChronoUnit.valueOf(declared.toUpperCase(Locale.ROOT)))
+            .getDuration();
+    // The parser refuses a fraction for a whole number.
+    return new BigDecimal(value.text())
+        .multiply(BigDecimal.valueOf(sent.getDuration().toNanos()))
+        .divide(BigDecimal.valueOf(wanted.toNanos()))
+        .toPlainString();
   }
 
   /** Text that is not exactly one value could add fields to its line. */

@@ -15,7 +15,7 @@ import java.util.Set;
  * @param takesNulls whether the table has the full replica identity
  * @param keepsNulls whether the converter leaves a null in a column that has a default
  * @param hasImmediateKey whether the table's key is unique even within a transaction
- * @param binaryMode is empty if unknown, as is {@code decimalMode}
+ * @param binaryMode is empty if unknown, as are {@code decimalMode} and {@code timeUnit}
  * @param absentColumns those that are null wherever an event lacks them
  * @param snapshots the names of the later snapshots that leave no deleted rows in the input
  */
@@ -25,6 +25,7 @@ record ConnectorSettings(
     boolean hasImmediateKey,
     String binaryMode,
     String decimalMode,
+    String timeUnit,
     List<String> absentColumns,
     List<String> snapshots) {
   static final String NULLS = "nulls";
@@ -32,10 +33,13 @@ record ConnectorSettings(
   static final String DEFERRABLE = "deferrable";
   static final String BINARY = "binary.handling.mode";
   static final String DECIMAL = "decimal.handling.mode";
+  static final String TIME_UNIT = "time.unit";
+  static final String SKIPPED = "skipped.operations";
   static final String ABSENT = "absent";
   static final String SNAPSHOTS = "snapshots";
   static final Set<String> OPTIONS =
-      Set.of(NULLS, REPLACE_NULL, DEFERRABLE, BINARY, DECIMAL, ABSENT, SNAPSHOTS);
+      Set.of(
+          NULLS, REPLACE_NULL, DEFERRABLE, BINARY, DECIMAL, TIME_UNIT, SKIPPED, ABSENT, SNAPSHOTS);
 
   /** Debezium's default modes. */
   static final ConnectorSettings USUAL = of(Map.of(BINARY, "bytes", DECIMAL, "precise"));
@@ -47,6 +51,7 @@ record ConnectorSettings(
         choice(options, DEFERRABLE, "true", "false").equals("false"),
         choice(options, BINARY, "bytes", "base64", "base64-url-safe", "hex"),
         choice(options, DECIMAL, "precise", "double", "string"),
+        choice(options, TIME_UNIT, "millis", "micros", "nanos"),
         listOf(options.get(ABSENT)),
         listOf(options.get(SNAPSHOTS)));
   }
@@ -71,6 +76,7 @@ record ConnectorSettings(
             hasImmediateKey,
             "base64",
             decimalMode,
+            timeUnit,
             absentColumns,
             snapshots);
   }

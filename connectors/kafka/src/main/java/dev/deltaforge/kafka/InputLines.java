@@ -53,6 +53,18 @@ final class InputLines {
     return out.toByteArray();
   }
 
+  /** Unlike a table's row, a plain record may be a delete by the default marker. */
+  byte[] recordOf(Payload record) throws IOException {
+    writeColumns(record, settings);
+    String marker = record.value().nameInAnyCase(deleteMarker);
+    if (marker != null && !shapes.containsKey(marker)) {
+      writeName(marker);
+      record.value().required(marker).copyTo(out);
+    }
+    out.write('}');
+    return out.toByteArray();
+  }
+
   byte[] deleteOf(Payload key) throws IOException {
     writeColumns(key, settings.forKey(key));
     if (lacksOrder(key)) {

@@ -163,7 +163,16 @@ final class MessageConverter {
       return;
     }
     var record = new Payload(row, ConnectType.UNKNOWN);
-    flattened.checkMarks(change.message, keys.areAllIn(record) ? record : values.read(json));
+    Payload value = keys.areAllIn(record) ? record : values.read(json);
+    flattened.checkMarks(change.message, value);
+    if (value.type().isKnown()) {
+      // Kafka Connect's converter has wrapped the record, and its schema says how to read it.
+      change.keyForm = change.message.key() == null ? null : formOfKey(change, value);
+      if (isComplete(change, value.value())) {
+        change.line = lines.recordOf(value);
+      }
+      return;
+    }
     requireObject(json);
     change.keyForm = change.message.key() == null ? null : formOfKey(change, record);
     if (isComplete(change, row)) {

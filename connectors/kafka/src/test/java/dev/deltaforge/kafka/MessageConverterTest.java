@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Resume;
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -156,6 +157,47 @@ class MessageConverterTest {
         .hasMessageContaining("binary.handling.mode");
     converter = converter(Map.of("format", "debezium", "binary.handling.mode", mode), Resume.NONE);
     assertThat(typed("hash", "'type':'string'", "'" + text + "'")).endsWith("'hash':'+/8='}");
+  }
+
+  @Test
+  void aNumericFieldHasOneUnitOfTime() {
+    String millis = "'type':'int32','name':'io.debezium.time.Time'";
+    String micros = "'type':'int64','name':'io.debezium.time.MicroTime'";
+    assertThat(typed("price", micros, "9000")).endsWith(":9000}");
+    assertThatThrownBy(() -> typed("price", millis, "9")).hasMessageContaining("time.unit");
+    converter = converter(Map.of("format", "debezium", "time.unit", "millis"), Resume.NONE);
+    assertThat(typed("price", micros, "9000"))
+        .endsWith(":9}")
+        .isEqualTo(typed("price", millis, "9"));
+  }
+
+  @Test
+  void bytesDoNotFillAString() {
+    assertThatThrownBy(() -> typed("text", "'type':'bytes'", "'aGk='"))
+        .hasMessageContaining("byte[]");
+  }
+
+  @Test
+  void aWrappedRecordIsItsPayload() {
+    converter = converter(PLAIN, Resume.NONE);
+    for (String row : List.of("{'id':1,'text':'a'}", "{'id':1,'deleted':true}")) {
+      assertThat(line(null, "{'schema':{'type':'struct','fields':[]},'payload':" + row + "}"))
+          .isEqualTo(row);
+    }
+  }
+
+  @Test
+  void debeziumNeedsTheWordThatItHidesNoTruncation() {
+    var spec =
+        new ConnectorSpec(
+            ConnectorSpec.Kind.SOURCE,
+            "in",
+            "kafka://127.0.0.1:9092/t",
+            List.of(),
+            Map.of(),
+            Map.of("format", "debezium"));
+    assertThatThrownBy(() -> new KafkaProvider().check(spec))
+        .hasMessageContaining("--option skipped.operations=none");
   }
 
   @Test

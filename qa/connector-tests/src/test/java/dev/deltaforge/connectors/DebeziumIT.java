@@ -446,7 +446,11 @@ class DebeziumIT {
     } while (!table.equals(Set.copyOf(library.export().getOrDefault("items", List.of()))));
   }
 
-  private void add(String url, Map<String, String> options) {
+  private void add(String url, Map<String, String> given) {
+    Map<String, String> options = new HashMap<>(given);
+    if ("debezium".equals(given.get("format"))) {
+      options.put("skipped.operations", "none");
+    }
     library.service.removeConnector(ConnectorSpec.Kind.SOURCE, "in");
     library.service.addConnector(
         new ConnectorSpec(

@@ -1018,7 +1018,11 @@ class KafkaSourceIT {
     assertThatThrownBy(() -> add(Map.of())).hasMessageContaining("HOST:PORT/TOPIC");
   }
 
-  private void add(Map<String, String> options) {
+  private void add(Map<String, String> given) {
+    Map<String, String> options = new HashMap<>(given);
+    if ("debezium".equals(given.get("format"))) {
+      options.put("skipped.operations", "none");
+    }
     library.service.removeConnector(ConnectorSpec.Kind.SOURCE, "in");
     library.service.addConnector(
         new ConnectorSpec(ConnectorSpec.Kind.SOURCE, "in", url, List.of(), Map.of(), options),
