@@ -55,3 +55,8 @@ groups:
         for: 10m
         annotations:
           summary: Servers keep answering 429 or 503. Add one, or look at the storage.
+      - alert: DeltaForgeStorageHasLostFiles
+        expr: max by (job) (deltaforge_storage_lost_blocks) > 0
+        for: 2m
+        annotations:
+          summary: HDFS has lost files. `deltaforge cluster status` names those that cannot be recomputed. Bring back their disks, or restore a backup.

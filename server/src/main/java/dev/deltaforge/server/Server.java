@@ -98,7 +98,8 @@ public final class Server implements AutoCloseable {
                 new LeaderRoutes(election, store.storage().location(), settings.exportRoot())
                     .routes(limiters),
                 new VersionRoutes(service, store, retention).routes(limiters),
-                new StatusRoutes(head, election, settings.schedule(), metrics).routes(limiters),
+                new StatusRoutes(head, election, settings.schedule(), metrics, store.storage())
+                    .routes(limiters),
                 tables.routes(limiters),
                 new RecoveryRoutes(service, store, backend.job(), tables, election::arrived)
                     .routes(limiters),

@@ -11,6 +11,7 @@ import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.description.Secret;
 import dev.deltaforge.launcher.description.Topology;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /** Puts a cluster's description and its secret into a folder. */
 public final class Descriptions {
+  private static final int MOST_WORKERS_WITHOUT_ZONES = 20;
+
   private Descriptions() {}
 
   /** Describes a new cluster in {@code folder}, and returns the file. */
@@ -112,7 +115,10 @@ public final class Descriptions {
     if (!Files.exists(saved)) {
       return;
     }
-    List<Daemon> before = new Topology(DescriptionFile.read(saved)).of(Role.NAMENODE);
+    String before =
+        soundCopy(saved)
+            .map(copy -> withFixedNameNodes(copy).hosts().get(Role.NAMENODE.toString()))
+            .orElse("THEIR HOSTS");
     for (Daemon nameNode : new Topology(description).of(Role.NAMENODE)) {
       Path disk = folder.resolve(nameNode.name());
       if (!nameNode.host().equals(host) && Files.exists(disk)) {
@@ -122,11 +128,7 @@ public final class Descriptions {
             The description moves %s to %s, but its disk is here. Nothing was started. To keep the \
             NameNodes in place, write namenode = "%s" under [hosts], on every machine. To move \
             this one while the other runs, take %s away."""
-                .formatted(
-                    nameNode,
-                    nameNode.host(),
-                    String.join(",", before.stream().map(Daemon::host).toList()),
-                    disk));
+                .formatted(nameNode, nameNode.host(), before, disk));
       }
     }
   }
@@ -159,12 +161,50 @@ public final class Descriptions {
    * comments.
    */
   static void save(Path folder, Description description, Secret secret) throws IOException {
+    requireZones(new Topology(description));
     keepStorage(folder, new Topology(description));
     lackOfSpareDataNode(description).ifPresent(LoggerFactory.getLogger(Descriptions.class)::warn);
     Path file = ClusterFolder.descriptionIn(folder);
     secret.write(Secret.beside(file));
-    if (!Files.exists(file) || !DescriptionFile.read(file).equals(description)) {
+    if (!soundCopy(file).equals(Optional.of(description))) {
       DescriptionFile.write(file, description);
+    }
+  }
+
+  /** A node's copy may be missing or damaged. The operator's file then replaces it. */
+  private static Optional<Description> soundCopy(Path file) throws IOException {
+    try {
+      Description copy = DescriptionFile.read(file);
+      var unused = new Topology(copy);
+      return Optional.of(copy);
+    } catch (DeltaForgeException | CharacterCodingException damaged) {
+      return Optional.empty();
+    }
+  }
+
+  private static void requireZones(Topology topology) {
+    Map<String, String> zones = topology.zoneByHost();
+    if (zones.isEmpty()
+        && !topology.isOnLoopback()
+        && topology.of(Role.DATANODE).size() > MOST_WORKERS_WITHOUT_ZONES) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          Over %d workers need zones, or one rack's loss takes all replicas of some files. Nothing \
+          was started. Give NAME = "HOSTS" for each under [zones], or --zone NAME=HOSTS to \
+          'cluster new'. If there are none, put all hosts in one zone."""
+              .formatted(MOST_WORKERS_WITHOUT_ZONES));
+    }
+    if (Set.copyOf(zones.values()).size() < 2) {
+      return;
+    }
+    for (Role role : List.of(Role.ZOOKEEPER, Role.JOURNAL, Role.NAMENODE, Role.DATANODE)) {
+      if (topology.of(role).stream().map(it -> zones.get(it.host())).distinct().count() == 1) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            "One zone has every host of '%s'. Nothing was started. Spread them over the zones."
+                .formatted(role));
+      }
     }
   }
 }

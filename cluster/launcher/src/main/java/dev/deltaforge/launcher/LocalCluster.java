@@ -35,10 +35,11 @@ public final class LocalCluster {
    *
    * @param changes go into the description, and reach each daemon at its next start
    */
-  public ClusterStatus up(OptionalInt workers, Description changes, Duration timeout)
+  public ClusterStatus up(
+      OptionalInt workers, OptionalInt zones, Description changes, Duration timeout)
       throws IOException, InterruptedException {
     try (LauncherLock lock = new LauncherLock(folder)) {
-      ClusterFolder cluster = describe(workers, changes);
+      ClusterFolder cluster = describe(workers, zones, changes);
       ClientAccess.writeOperatorSettings(cluster, "127.0.0.1");
       List<DaemonSupervisor> supervisors =
           cluster.topology().all().stream()
@@ -62,10 +63,11 @@ public final class LocalCluster {
     }
   }
 
-  private ClusterFolder describe(OptionalInt workers, Description changes) throws IOException {
+  private ClusterFolder describe(OptionalInt workers, OptionalInt zones, Description changes)
+      throws IOException {
     Path file = ClusterFolder.descriptionIn(folder);
     if (!Files.exists(file)) {
-      Descriptions.create(folder, LoopbackDescription.fresh(workers).with(changes));
+      Descriptions.create(folder, LoopbackDescription.fresh(workers, zones).with(changes));
       return ClusterFolder.open(folder);
     }
     ClusterFolder cluster = ClusterFolder.open(folder);
@@ -81,9 +83,15 @@ public final class LocalCluster {
           "This cluster has %d workers, whose disks hold data. It can grow, but not shrink."
               .formatted(had));
     }
+    int hadZones = cluster.description().zones().size();
+    if (zones.orElse(hadZones) != hadZones) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "This cluster has %d zones. For others, start one in a new folder.".formatted(hadZones));
+    }
     Description description = DescriptionFile.read(file).with(changes);
     if (workers.orElse(had) > had) {
-      description = description.with(LoopbackDescription.workers(workers.getAsInt()));
+      description = description.with(LoopbackDescription.workers(workers.getAsInt(), hadZones > 0));
     }
     Descriptions.save(folder, description, cluster.secret());
     return ClusterFolder.open(folder);

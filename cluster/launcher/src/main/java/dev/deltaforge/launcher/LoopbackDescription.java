@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -40,9 +41,12 @@ final class LoopbackDescription {
 
   private LoopbackDescription() {}
 
-  static Description fresh(OptionalInt wanted) {
+  static Description fresh(OptionalInt wanted, OptionalInt zones) {
     int workers = wanted.orElse(DEFAULT_WORKERS);
-    Description hosts = workers(workers);
+    Description hosts = workers(workers, zones.isPresent());
+    if (zones.isPresent()) {
+      hosts = hosts.with(zones(zones.getAsInt()));
+    }
     int ports = Math.max(workers, LEAST_DATANODES) * Topology.PORTS_A_SET;
     return Description.ofHosts(freePorts(ports), Map.of("control", HOST + "*3"))
         .with(
@@ -52,14 +56,34 @@ final class LoopbackDescription {
         .with(hosts);
   }
 
-  static Description workers(int count) {
+  static Description workers(int count, boolean hasZones) {
     if (count < 1 || count > MOST_WORKERS) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE, "One machine can have 1 to %d workers.".formatted(MOST_WORKERS));
     }
     int dataNodes = Math.max(count, LEAST_DATANODES);
     return Description.ofHosts(
-        null, Map.of("worker", WORKER_HOSTS.formatted(count), "datanode", HOST + "*" + dataNodes));
+        null,
+        Map.of(
+            "worker",
+            WORKER_HOSTS.formatted(count),
+            "datanode",
+            hasZones ? WORKER_HOSTS.formatted(dataNodes) : HOST + "*" + dataNodes));
+  }
+
+  /** Deals out every address that a worker may get, so that the NameNodes know later ones too. */
+  private static Description zones(int count) {
+    if (count < 1 || count > MOST_WORKERS) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE, "One machine can have 1 to %d zones.".formatted(MOST_WORKERS));
+    }
+    Map<String, String> zones = new TreeMap<>();
+    for (int i = 0; i < MOST_WORKERS; i++) {
+      String hosts = (i < 3 ? "127.0.0." + (i + 1) + "," : "") + "127.0.1." + (i + 1);
+      zones.merge("zone-" + (i % count + 1), hosts, (some, more) -> some + "," + more);
+    }
+    return Description.ofHosts(null, Map.of("control", "127.0.0.[1-3]"))
+        .with(Description.ofZones(zones));
   }
 
   /** Picks at random, so that clusters that start at the same time seldom want the same. */

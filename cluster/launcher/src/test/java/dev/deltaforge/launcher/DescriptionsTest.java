@@ -1,5 +1,6 @@
 package dev.deltaforge.launcher;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.launcher.description.DescriptionFile;
@@ -7,6 +8,7 @@ import dev.deltaforge.launcher.description.Secret;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +26,36 @@ class DescriptionsTest {
 
     assertThatThrownBy(() -> save(after)).hasMessageContaining("cannot move");
     save(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "{}|need zones",
+        "{a='c[1-3],w[1-20]'}|w21 is in no zone",
+        "{a='c[1-3],w[1-21]',b='w1'}|in two zones",
+        "{a='c[1-3],w1',b='w[2-21]'}|One zone has every"
+      })
+  void zonesMustCoverAndSpreadALargeCluster(String zones, String refusal) throws IOException {
+    assertThatThrownBy(() -> saveZones(zones)).hasMessageContaining(refusal);
+    saveZones("{all='c[1-3],w[1-21]'}");
+  }
+
+  @Test
+  void anEmptiedCopyIsReplaced() throws IOException {
+    Path copy = Files.createFile(folder.resolve("cluster.toml"));
+    save("store");
+    assertThat(copy).isNotEmptyFile();
+  }
+
+  private void saveZones(String zones) throws IOException {
+    String text = "hosts = {control = 'c[1-3]', worker = 'w[1-21]'}\nzones = " + zones;
+    Descriptions.save(
+        folder,
+        DescriptionFile.read(Files.writeString(folder.resolve("given.toml"), text)),
+        Secret.generate());
   }
 
   private void save(String store) throws IOException {

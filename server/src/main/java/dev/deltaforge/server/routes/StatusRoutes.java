@@ -22,6 +22,7 @@ import dev.deltaforge.server.metrics.ConsumerGauges;
 import dev.deltaforge.server.metrics.Metrics;
 import dev.deltaforge.server.metrics.ProgressGauges;
 import dev.deltaforge.server.schedule.Schedule;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import io.javalin.http.ContentType;
@@ -70,7 +71,8 @@ public final class StatusRoutes {
   /** What the gauges show: the position as the last scrape found it, or null if it could not. */
   private volatile HeadReader.Position scraped;
 
-  public StatusRoutes(HeadReader head, Election election, Schedule schedule, Metrics metrics) {
+  public StatusRoutes(
+      HeadReader head, Election election, Schedule schedule, Metrics metrics, Storage storage) {
     this.head = head;
     this.election = election;
     this.schedule = schedule;
@@ -100,6 +102,10 @@ public final class StatusRoutes {
     batchAges =
         metrics.gauges("last.batch.age.seconds", "Since the input's last batch arrived", "input");
     metrics.gauge("storage.up", "Whether the head is confirmed", () -> scraped == null ? 0 : 1);
+    gauge(
+        "storage.lost.blocks",
+        "Blocks of which HDFS has no replica",
+        position -> storage.lostBlocks().stream().asDoubleStream().findAny().orElse(Double.NaN));
     metrics.gauge("leader", "Whether this server leads", () -> election.leads() ? 1 : 0);
     metrics.gauge("failed.runs.in.a.row", "0 after a success", this::failuresInARow);
     ProgressGauges.register(

@@ -132,6 +132,15 @@ final class HdfsStorage implements FolderStorage {
   }
 
   @Override
+  public OptionalLong lostBlocks() {
+    try {
+      return OptionalLong.of(hdfs.client().getMissingBlocksCount());
+    } catch (IOException unknown) {
+      return OptionalLong.empty();
+    }
+  }
+
+  @Override
   public String route() {
     return CountedFailovers.HINT.lastAnswered();
   }

@@ -86,7 +86,8 @@ final class DescriptionOptions {
         null,
         null,
         settings(),
-        jvm);
+        jvm,
+        null);
   }
 
   /** The budget is kept as the setting of Spark's that it is. */

@@ -32,12 +32,19 @@ final class NewCommand extends FolderCommand {
   @Option(names = "--first-port", paramLabel = "P", description = "Of 36 in a row. Default: 9000.")
   Integer firstPort;
 
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME=HOSTS",
+      description = "Machines that can fail together. Needed for over 20 workers.")
+  Map<String, String> zones;
+
   @Mixin DescriptionOptions options;
 
   @Override
   public Integer call() throws IOException {
     Description hosts =
-        Description.ofHosts(firstPort, Map.of("control", control, "worker", workers));
+        Description.ofHosts(firstPort, Map.of("control", control, "worker", workers))
+            .with(Description.ofZones(zones));
     Description description = Descriptions.withFixedNameNodes(hosts.with(options.description()));
     Descriptions.requireSpareMachines(description);
     Path file = Descriptions.create(folder, description);

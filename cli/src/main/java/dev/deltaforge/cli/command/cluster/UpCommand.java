@@ -18,6 +18,9 @@ final class UpCommand extends FolderCommand {
   @Option(names = "--workers", paramLabel = "N", description = "May grow later. Default: 3.")
   Integer workers;
 
+  @Option(names = "--zones", paramLabel = "Z", description = "Deal a new cluster into zones.")
+  Integer zones;
+
   @Mixin DescriptionOptions options;
 
   @Option(names = "--wait", paramLabel = "SECONDS", description = "At most. Default: 600.")
@@ -31,6 +34,7 @@ final class UpCommand extends FolderCommand {
         new LocalCluster(folder)
             .up(
                 workers == null ? OptionalInt.empty() : OptionalInt.of(workers),
+                zones == null ? OptionalInt.empty() : OptionalInt.of(zones),
                 changes,
                 Duration.ofSeconds(waitSeconds));
     return report(status, () -> ClusterStatusCommand.text(status));

@@ -20,6 +20,7 @@ import java.util.TreeMap;
  * @param quarantineLimit as {@code serve --quarantine-limit}
  * @param serveOptions further arguments of {@code serve}
  * @param hosts for each role, the list of hosts that run it
+ * @param zones for each zone or rack, the list of hosts that can fail together
  * @param settings for Spark or ZooKeeper if the name starts with theirs, and otherwise for Hadoop
  * @param jvm for each role, and for {@code executor}, further JVM options
  */
@@ -39,7 +40,8 @@ public record Description(
     Integer firstPort,
     Map<String, String> hosts,
     Map<String, String> settings,
-    Map<String, String> jvm) {
+    Map<String, String> jvm,
+    Map<String, String> zones) {
 
   static final Description DEFAULTS =
       new Description(
@@ -58,11 +60,13 @@ public record Description(
           9000,
           null,
           null,
+          null,
           null);
 
   public Description {
     hosts = hosts == null ? Map.of() : hosts;
     settings = settings == null ? Map.of() : settings;
+    zones = zones == null ? Map.of() : zones;
     jvm = jvm == null ? Map.of() : jvm;
   }
 
@@ -70,7 +74,7 @@ public record Description(
   public static Description ofHosts(Integer firstPort, Map<String, String> hosts) {
     return new Description(
         null, null, null, null, null, null, null, null, null, null, null, null, firstPort, hosts,
-        null, null);
+        null, null, null);
   }
 
   /** Returns this description with the paths of the job's jars and files taken from a folder. */
@@ -88,14 +92,21 @@ public record Description(
   private static Description ofPaths(List<String> jars, Map<String, String> files) {
     return new Description(
         null, null, jars, null, files, null, null, null, null, null, null, null, null, null, null,
-        null);
+        null, null);
   }
 
   /** Returns a description that says only how daemons are tuned. */
   public static Description ofTuning(Map<String, String> settings, Map<String, String> jvm) {
     return new Description(
         null, null, null, null, null, null, null, null, null, null, null, null, null, null,
-        settings, jvm);
+        settings, jvm, null);
+  }
+
+  /** Returns a description that says only which hosts are in each zone. */
+  public static Description ofZones(Map<String, String> zones) {
+    return new Description(
+        null, null, null, null, null, null, null, null, null, null, null, null, null, null, null,
+        null, zones);
   }
 
   /** Returns this description with all that {@code changes} says. */
@@ -116,7 +127,8 @@ public record Description(
         last(firstPort, changes.firstPort),
         merged(hosts, changes.hosts),
         merged(settings, changes.settings),
-        merged(jvm, changes.jvm));
+        merged(jvm, changes.jvm),
+        merged(zones, changes.zones));
   }
 
   private static <T> T last(T old, T changed) {

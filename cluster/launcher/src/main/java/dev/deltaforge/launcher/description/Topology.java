@@ -7,6 +7,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Names;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,7 @@ public final class Topology {
   private static final Pattern LOOPBACK = Pattern.compile("localhost|127(\\.\\d+){3}");
 
   private final Map<Role, List<Daemon>> daemons = new EnumMap<>(Role.class);
+  private final Map<String, String> zoneByHost = new HashMap<>();
   private final int firstPort;
   private final int partitions;
   private final String store;
@@ -65,6 +67,7 @@ public final class Topology {
       enough *= 2;
     }
     partitions = Objects.requireNonNullElse(whole.partitions(), enough);
+    readZones(description.zones());
     requireCount(Role.ZOOKEEPER, 3, 7);
     if (hasHdfs()) {
       requireCount(Role.JOURNAL, 3, 7);
@@ -95,6 +98,11 @@ public final class Topology {
 
   public String storeUrl() {
     return hasHdfs() ? "hdfs://" + NAME_SERVICE + storePath() : store.replaceFirst("/+$", "");
+  }
+
+  /** Returns each host's zone, also of hosts that have yet to join. Empty if there are no zones. */
+  public Map<String, String> zoneByHost() {
+    return Collections.unmodifiableMap(zoneByHost);
   }
 
   public List<Daemon> all() {
@@ -179,6 +187,26 @@ public final class Topology {
       placed.add(new Daemon(role, placed.size() + 1, host, port));
     }
     return List.copyOf(placed);
+  }
+
+  private void readZones(Map<String, String> zones) {
+    zones.forEach(
+        (zone, hosts) -> {
+          if (!zone.matches("[\\w-]+")) {
+            throw wrong("the zone '%s' may have only letters, digits and dashes".formatted(zone));
+          }
+          for (String host : Hosts.expand(hosts)) {
+            String other = zoneByHost.put(host, zone);
+            if (other != null && !other.equals(zone)) {
+              throw wrong("%s is in two zones, %s and %s".formatted(host, other, zone));
+            }
+          }
+        });
+    for (Daemon daemon : all()) {
+      if (!zones.isEmpty() && !zoneByHost.containsKey(daemon.host())) {
+        throw wrong("%s is in no zone. Add it under [zones]".formatted(daemon.host()));
+      }
+    }
   }
 
   private static void requireRoles(String table, Set<String> names, String other) {

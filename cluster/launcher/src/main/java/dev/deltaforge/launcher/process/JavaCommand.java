@@ -52,7 +52,14 @@ public final class JavaCommand {
   }
 
   public static JavaCommand onHdfs(ClusterFolder cluster, Daemon daemon) {
-    return new JavaCommand(cluster, daemon, home().resolve("lib/hdfs/*").toString())
+    // Our own jar has the mapping of hosts to zones.
+    File[] ours =
+        home()
+            .resolve("lib/spark")
+            .toFile()
+            .listFiles((folder, name) -> name.startsWith("deltaforge-store-hdfs"));
+    return new JavaCommand(
+            cluster, daemon, home().resolve("lib/hdfs/*") + File.pathSeparator + ours[0])
         .tuned("--add-opens=java.base/java.lang=ALL-UNNAMED");
   }
 

@@ -113,7 +113,8 @@ public final class HadoopSettings {
               .set("dfs.namenode.shared.edits.dir", journal(topology, nameless));
       case NAMENODE, FAILOVER -> {
         Daemon nameNode = topology.partnerOf(daemon, Role.NAMENODE);
-        yield own.set("dfs.ha.namenode.id", nameNode.name())
+        yield own.setAll(zones(topology))
+            .set("dfs.ha.namenode.id", nameNode.name())
             .set("dfs.namenode.name.dir", cluster.data(nameNode).toUri())
             .set("dfs.namenode.shared.edits.dir", journal(topology, nameless))
             .set("ha.zookeeper.quorum", topology.zooKeepers());
@@ -126,6 +127,20 @@ public final class HadoopSettings {
               .set("dfs.datanode.http.address", daemon.address("http"));
       default -> throw new IllegalArgumentException(daemon + " is no part of HDFS");
     };
+  }
+
+  /** HDFS then puts each block in two zones, and refuses a DataNode whose zone it does not know. */
+  private static SettingsFile zones(Topology topology) {
+    SettingsFile zones = new SettingsFile();
+    if (!topology.zoneByHost().isEmpty()) {
+      zones
+          .set("net.topology.node.switch.mapping.impl", "dev.deltaforge.hdfs.ZoneMapping")
+          .set("dfs.namenode.reject-unresolved-dn-topology-mapping", true);
+      topology
+          .zoneByHost()
+          .forEach((host, zone) -> zones.set("deltaforge.zone." + host, "/" + zone));
+    }
+    return zones;
   }
 
   private static String journal(Topology topology, List<Daemon> nameless) {

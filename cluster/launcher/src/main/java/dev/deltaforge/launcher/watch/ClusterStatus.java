@@ -31,6 +31,7 @@ public record ClusterStatus(
    * One process.
    *
    * @param state such as {@code active}, {@code standby}, {@code leader} or {@code stopped}
+   * @param zone null if the description has no zones
    * @param folder null, like {@code log}, for a daemon of another machine
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -40,6 +41,7 @@ public record ClusterStatus(
       Long pid,
       String state,
       String host,
+      String zone,
       Map<String, Integer> ports,
       String folder,
       String log) {}

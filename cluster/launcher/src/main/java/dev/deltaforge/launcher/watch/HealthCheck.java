@@ -10,6 +10,7 @@ import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.description.Topology;
+import dev.deltaforge.launcher.process.Probe;
 import dev.deltaforge.launcher.process.Processes;
 import dev.deltaforge.launcher.settings.Seats;
 import dev.deltaforge.launcher.watch.ClusterStatus.Entry;
@@ -20,10 +21,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Asks daemons how they are, all at once. Other machines' Spark workers are only counted. */
 final class HealthCheck {
+  private static final int MOST_FILES_NAMED = 10;
   private static final int MOST_WORKERS_NAMED = 10;
 
   private final ClusterFolder cluster;
@@ -60,6 +63,7 @@ final class HealthCheck {
         topology.hasHdfs() ? find(Role.NAMENODE, NameNode.ACTIVE) : Optional.empty();
     Replicas replicas = replicas(nameNode);
     nameNode.ifPresent(this::checkStore);
+    nameNode.ifPresent(this::checkFiles);
     int workers = liveWorkers();
     find(Role.SERVER, DeltaForgeServer.ACTIVE);
     return new ClusterStatus(
@@ -159,6 +163,30 @@ final class HealthCheck {
     return replicas;
   }
 
+  /** Lost state is recomputed, and an upload is not accepted yet, so neither is a problem. */
+  private void checkFiles(Daemon nameNode) {
+    String store = topology.storePath() + "/";
+    Set<String> lost = new TreeSet<>();
+    try {
+      for (var block :
+          Probe.parse(Probe.attribute(nameNode, "NameNode", "NameNodeInfo", "CorruptFiles"))) {
+        String file = block.asText().replaceFirst("^[^/]*", "");
+        if (file.startsWith(store)
+            && !file.startsWith(store + "state/")
+            && !file.startsWith(store + "uploads/")) {
+          lost.add(file);
+        }
+      }
+    } catch (IOException e) {
+      problems.add(nameNode + " is waiting for " + e.getMessage());
+    }
+    if (!lost.isEmpty()) {
+      problems.add(
+          "HDFS has lost files, such as %s. Bring back their disks, or `restore` a backup"
+              .formatted(String.join(", ", lost.stream().limit(MOST_FILES_NAMED).toList())));
+    }
+  }
+
   private void checkStore(Daemon nameNode) {
     CurrentStore current = new CurrentStore(nameNode);
     String wrong = "%s names the store %s, but the cluster's is %s";
@@ -188,6 +216,7 @@ final class HealthCheck {
         process.map(ProcessHandle::pid).orElse(null),
         state,
         daemon.host(),
+        topology.zoneByHost().get(daemon.host()),
         daemon.ports(),
         here ? cluster.folderOf(daemon).toString() : null,
         here ? cluster.log(daemon).toString() : null);
@@ -206,6 +235,7 @@ final class HealthCheck {
         process.pid(),
         "running",
         worker.host(),
+        topology.zoneByHost().get(worker.host()),
         new Seats(cluster.description()).haveFixedPorts()
             ? Map.of("executor", worker.port("executor"))
             : Map.of(),

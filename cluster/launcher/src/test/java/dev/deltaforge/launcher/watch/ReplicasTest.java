@@ -82,6 +82,16 @@ class ReplicasTest {
     assertInDoubt(3);
   }
 
+  @Test
+  void lostFilesAreNamedUnlessTheyCanBeRecomputed() throws Exception {
+    nameNode.put(
+        "CorruptFiles",
+        JSON.writeValueAsString(
+            List.of("blk_1\t/store/input/a", "blk_2\t/store/state/b", "blk_3\t/old/input/c")));
+    assertThat(ClusterStatus.of(cluster).problems())
+        .anyMatch(it -> it.contains("such as /store/input/a. Bring back"));
+  }
+
   private void assertInDoubt(int liveDataNodes) throws InterruptedException {
     ClusterStatus status = ClusterStatus.of(cluster);
     assertThat(status.blocksShortOfReplicas()).isEqualTo(BLOCKS);

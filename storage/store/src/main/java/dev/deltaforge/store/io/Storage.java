@@ -248,6 +248,11 @@ public interface Storage extends ObjectStore {
    */
   default void follow(String route) {}
 
+  /** Returns how many blocks have no sound replica, if that is known. This never fails. */
+  default OptionalLong lostBlocks() {
+    return OptionalLong.empty();
+  }
+
   /** Returns how many more bytes fit, if that is known. This is a hint, and never fails. */
   default OptionalLong freeBytes() {
     return OptionalLong.empty();
