@@ -35,4 +35,4 @@ With plain puts alone there is no fix that Iceberg's Hadoop catalog can read:
 3. The next writer therefore sees a bucket in which the frozen one never existed. It cannot fill or pass the number N, since the backup may be any number of commits old.
 4. So the put succeeds, and readers get its content: an older snapshot, or a placeholder that fails them during every ordinary commit as well.
 
-The woken writer deletes its file at once. `FolderWarehouseTest.norDoReadersOfABucketThatHidesUnfinishedUploads` shows the moment in between.
+The woken writer deletes its file at once. Readers could see it in between, so [a bucket now needs a catalog](sole-writer.md).

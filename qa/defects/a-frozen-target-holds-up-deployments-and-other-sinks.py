@@ -47,7 +47,8 @@ def waiting(name, port, during_the_load):
         moment.wait(60) or broken("the load did not begin")
         postgres.signal(signal.SIGSTOP)
     before = json.loads(df("status", SERVERS, "--json"))["version"]
-    df("sink", "add", SERVERS, f"lake{port}", "--to", f"iceberg:s3://crawls/lake{port}", "--table", "items")
+    lake = os.path.abspath(f"lake{port}")
+    df("sink", "add", SERVERS, f"lake{port}", "--to", f"iceberg:{lake}", "--table", "items")
     df("deploy", os.environ["DELTAFORGE_STORE"], "--jar", jar, "--param", f"most={port}")
 
     def late():

@@ -20,9 +20,8 @@ import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.exceptions.CommitFailedException;
 
 /**
- * Tables in a folder or a bucket, laid out as Iceberg's Hadoop catalog reads them. That catalog
- * commits by renaming, which is not safe in a bucket. This one creates the next numbered metadata
- * file on condition that it is absent.
+ * Tables in a folder, laid out as Iceberg's Hadoop catalog reads them. A commit renames a file to
+ * the next number, on condition that this is free.
  */
 final class FolderWarehouse implements Warehouse {
   private static final Pattern METADATA = Pattern.compile("(?:.*/)?v(\\d+)\\.metadata\\.json");
@@ -122,14 +121,11 @@ final class FolderWarehouse implements Warehouse {
   }
 
   /**
-   * The file is staged before its base is checked: under another name, or in a bucket as an
-   * unfinished upload. If it outlasts a drop or a restore, the next writer removes it.
+   * The file is staged before its base is checked. If it outlasts a drop or a restore, the next
+   * writer removes it.
    */
   private boolean putAfter(String table, TableMetadata base, String path, byte[] json) {
     long number = numberIn(path, METADATA);
-    if (storage.renameIfFree().isEmpty()) {
-      return storage.putIfWanted(path, json, () -> clearsWay(table, base, number));
-    }
     String onSameBase =
         ".commit-%s-%s-"
             .formatted(number, UUID.nameUUIDFromBytes(Decision.basisOf(base).getBytes(UTF_8)));
@@ -150,18 +146,6 @@ final class FolderWarehouse implements Warehouse {
     }
     storage.delete(List.of(staged));
     return false;
-  }
-
-  /** If the base is the newest file, uploads beyond the next number are of another history. */
-  private boolean clearsWay(String table, TableMetadata base, long number) {
-    List<Storage.Unfinished> uploads = storage.unfinished(table + "/metadata");
-    if (newest(metadataFiles(table)) >= number || !isInPlace(table, base)) {
-      return false;
-    }
-    uploads.stream()
-        .filter(it -> numberIn(it.name(), METADATA) > number)
-        .forEach(it -> it.abandon().run());
-    return true;
   }
 
   private boolean moveIntoPlace(String staged, String path) {

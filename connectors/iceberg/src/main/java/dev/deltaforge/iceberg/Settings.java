@@ -27,9 +27,12 @@ record Settings(String location, String namespace, String prefix, int versions, 
   static Settings of(ConnectorSpec spec) {
     String location = spec.url().substring(SCHEME.length()).replaceFirst("/+$", "");
     require(
+        !location.startsWith("s3:"),
+        "Iceberg tables in a bucket need a catalog. Add the sink as iceberg:https://HOST/PATH, for a REST catalog whose warehouse is in that bucket.");
+    require(
         location.matches(
-            "(/|file:/|hdfs://|s3://[^/])[^\\x00?#]*|https?://([\\w.~%-]+@)?[\\w.:\\[\\]-]+(/[\\w.~%/-]*)?"),
-        "Write the sink's URL as iceberg: and then an absolute path, hdfs://…, s3://BUCKET/PREFIX, or a REST catalog's https://HOST/PATH.");
+            "(/|file:/|hdfs://)[^\\x00?#]*|https?://([\\w.~%-]+@)?[\\w.:\\[\\]-]+(/[\\w.~%/-]*)?"),
+        "Write the sink's URL as iceberg: and then an absolute path, hdfs://…, or a REST catalog's https://HOST/PATH.");
     for (String name : REST_OPTIONS) {
       // Iceberg would send the value of that variable of the server's environment.
       option(spec, name, "-", "(?!env:).+", "a text that does not begin with env:");

@@ -57,13 +57,6 @@ record Column(String name, String type, boolean isOptional) {
     return !isOptional && !LOOSELY_EQUAL.contains(type);
   }
 
-  /** Returns whether a job that converts to this type chooses a zone, a scale or an encoding. */
-  boolean hasManyConversions() {
-    return LOOSELY_EQUAL.contains(type)
-        || type.equals("timestamp with time zone")
-        || type.equals("bytea");
-  }
-
   /** Neither type tells 1E+2 from 100, and {@code jsonb} has no -0.0. */
   boolean mergesValues() {
     return type.equals("numeric") || type.equals(JSON);

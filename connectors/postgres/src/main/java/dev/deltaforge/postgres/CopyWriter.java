@@ -52,11 +52,13 @@ final class CopyWriter implements Sink.Writer {
   private final Database database;
   private final SinkTable table;
   private final List<Column> columns;
+  private final boolean cutsInstants;
   private final CopyIn copy;
   private final String id = Long.toString(UUID.randomUUID().getLeastSignificantBits());
   private final StringBuilder lines = new StringBuilder();
 
-  CopyWriter(Database database, String staging, SinkTable table) {
+  CopyWriter(Database database, String staging, SinkTable table, boolean cutsInstants) {
+    this.cutsInstants = cutsInstants;
     this.database = database;
     this.table = table;
     columns = Column.of(table);
@@ -110,15 +112,21 @@ final class CopyWriter implements Sink.Writer {
       lines.append("-infinity");
     } else if (value instanceof LocalDate date) {
       if (date.isBefore(FIRST_DAY) || date.getYear() > LAST_YEAR) {
-        throw refusal(row, field, "the date " + date);
+        throw refusal(row, field, "the date " + date, "");
       }
       DATE.formatTo(date, lines);
     } else if (value instanceof Instant time) {
-      if (field < table.keyFields() && time.getNano() % 1000 != 0) {
-        throw refusal(row, field, "a time that is finer than a microsecond");
+      boolean isKey = field < table.keyFields();
+      if (time.getNano() % 1000 != 0 && (isKey || !cutsInstants)) {
+        throw refusal(
+            row,
+            field,
+            "a time that is finer than a microsecond",
+            " Let the job call truncatedTo(MICROS)"
+                + (isKey ? "." : ", or add the sink with --option instants=cut."));
       }
       if (time.isBefore(FIRST_TIME) || !time.isBefore(END_OF_TIME)) {
-        throw refusal(row, field, "the time " + time);
+        throw refusal(row, field, "the time " + time, "");
       }
       TIME.formatTo(time, lines);
     } else {
@@ -137,10 +145,11 @@ final class CopyWriter implements Sink.Writer {
     database.write(copy, bytes);
   }
 
-  private DeltaForgeException refusal(SinkRow row, int field, String what) throws IOException {
+  private DeltaForgeException refusal(SinkRow row, int field, String what, String advice)
+      throws IOException {
     return new DeltaForgeException(
         ErrorCode.BAD_USAGE,
-        "PostgreSQL cannot hold %s, as in the field %s of table '%s' under the key %.300s. It keeps its version until a later one is free of that."
-            .formatted(what, columns.get(field).name(), table.name(), row.keyJson()));
+        "PostgreSQL cannot hold %s, as in the field %s of table '%s' under the key %.300s. It keeps its version until a later one is free of that.%s"
+            .formatted(what, columns.get(field).name(), table.name(), row.keyJson(), advice));
   }
 }

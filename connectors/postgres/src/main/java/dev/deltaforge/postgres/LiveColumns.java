@@ -17,13 +17,7 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
   private static final int MOST_NUMBERS_FOR_MOVES = 800;
 
   /** A column that the table has now, with its quoted name. Who made it may be unknown. */
-  private record Found(String name, String declaration, boolean isSinks, boolean isUsers) {
-    /** PostgreSQL's text for these types is not a job's, so a converted key would not match. */
-    boolean convertsUnlikeAJob() {
-      return Stream.of("timestamp with time zone", "real", "double precision", "bytea", Column.JSON)
-          .anyMatch(type -> declaration.equals(name + " " + type));
-    }
-  }
+  private record Found(String name, String declaration, boolean isSinks, boolean isUsers) {}
 
   /** Returns whether the table's primary key is the wanted key, with the wanted types. */
   boolean hasKey() {
@@ -48,13 +42,34 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
     return !retyped(found).isEmpty() || !misplaced(found).isEmpty();
   }
 
-  /** Returns the quoted names of the columns in which a user may have put values. */
-  List<String> usersColumns() {
-    return found().stream()
-        .filter(it -> it.isUsers() && !isWanted(it))
-        .map(Found::name)
-        .filter(database.storedColumns(live)::contains)
-        .toList();
+  /** A user's values would go with any row that the job deletes. A generated column has none. */
+  void refuseForeign() {
+    List<String> foreign =
+        found().stream()
+            .filter(it -> it.isUsers() || (!it.isSinks() && !isWanted(it)))
+            .map(Found::name)
+            .filter(
+                it ->
+                    database.storedColumns(live).contains(it)
+                        || columns.stream().map(Column::name).anyMatch(it::equals))
+            .toList();
+    if (!foreign.isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "%s has columns that this sink did not make: %s. Nothing has changed. Move their values to a table of your own, which a view can join by key, and drop them."
+              .formatted(live, String.join(", ", foreign)));
+    }
+  }
+
+  /** PostgreSQL would round the job's values to fit a type such as {@code numeric(9, 2)}. */
+  void refuseOtherTypes() {
+    List<Column> retyped = retyped(found());
+    if (!retyped.isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "Somebody has changed the type of %s in %s, which could cut its values. Nothing has changed. Make it %s again, or drop the table."
+              .formatted(retyped.get(0).name(), live, retyped.get(0).type()));
+    }
   }
 
   void refuseIfReferredTo() {
@@ -83,33 +98,26 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
   }
 
   /**
-   * Leaves the wanted columns and a user's, and returns those that lack the job's values.
-   * PostgreSQL refuses to drop or retype one that a view or a policy uses.
+   * Leaves the wanted columns, and generated ones. PostgreSQL refuses to drop or retype one that a
+   * view or a policy uses.
    */
-  List<Column> alter(Rewrite rewrite) {
+  void alter(Rewrite rewrite) {
     List<Found> found = found();
-    found.stream()
-        .filter(it -> it.isUsers() && isWanted(it))
-        .forEach(it -> refuseIfFilled(it.name()));
     List<Column> retyped = retyped(found);
     List<String> dependents = new DependentTables(database, live).all();
     refuseToErase(
         Stream.concat(dropped(found), retyped.stream().map(Column::name)).toList(), dependents);
     List<Column> moved =
         dependents.isEmpty() && canMove(misplaced(found)) ? misplaced(found) : List.of();
-    List<Column> empty = new ArrayList<>(columns);
-    List<Found> respelled = found.stream().filter(Found::convertsUnlikeAJob).toList();
-    empty.removeIf(it -> isIn(found, it) && !(retyped.contains(it) && isIn(respelled, it)));
     if (retyped.isEmpty() && moved.isEmpty()) {
       change(found, moved);
     } else {
       refuseIfReferredTo();
       List<String> indexes = new ArrayList<>(indexesOn(moved.stream().map(Column::name)));
       indexes.removeAll(indexesOn(dropped(found)));
-      empty.addAll(rewrite.run(retyped, () -> change(found, moved)));
+      rewrite.run(retyped, () -> change(found, moved));
       indexes.forEach(database::runVerbatim);
     }
-    return empty;
   }
 
   private void refuseToErase(List<String> names, List<String> dependents) {
@@ -153,10 +161,6 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
 
   private static boolean isIn(List<Found> found, Column column) {
     return found.stream().map(Found::name).anyMatch(column.name()::equals);
-  }
-
-  List<Column> retyped() {
-    return retyped(found());
   }
 
   private List<Column> retyped(List<Found> found) {
@@ -218,17 +222,6 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
         .toList();
   }
 
-  private void refuseIfFilled(String name) {
-    if (!database
-        .run("SELECT 1 FROM %s WHERE NOT %s IS NULL LIMIT 1".formatted(live, name))
-        .isEmpty()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "%s has a column %s that this sink did not make, and the job now has such a field. Nothing has changed. Rename or drop that column."
-              .formatted(live, name));
-    }
-  }
-
   /**
    * The stamp's constraint names the sink's columns. If fields change in the first step after
    * format 6, it names none, and only a column that each insert must fill is known to be the
@@ -238,7 +231,7 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
     return database
         .run(
             """
-            SELECT attname, atttypid::regtype,
+            SELECT attname, format_type(atttypid, atttypmod),
               coalesce(attnum = ANY (conkey), attnotnull AND NOT atthasdef AND attidentity = '')::text,
               (attnum <> ALL (conkey))::text
             FROM pg_attribute LEFT JOIN pg_constraint ON conrelid = attrelid AND conname = ?

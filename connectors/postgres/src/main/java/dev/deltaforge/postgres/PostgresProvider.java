@@ -13,6 +13,7 @@ import org.postgresql.Driver;
 /** Serves {@code jdbc:postgresql://HOST:PORT/DATABASE?user=USER}. */
 public final class PostgresProvider implements SinkProvider {
   private static final String PREFIX = "prefix";
+  private static final String INSTANTS = "instants";
 
   /** The driver makes an object of any class that such a parameter names, with any argument. */
   private static final Pattern NAMES_CODE =
@@ -33,7 +34,7 @@ public final class PostgresProvider implements SinkProvider {
 
   @Override
   public Set<String> options() {
-    return Set.of(PREFIX);
+    return Set.of(PREFIX, INSTANTS);
   }
 
   @Override
@@ -42,6 +43,9 @@ public final class PostgresProvider implements SinkProvider {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           "Write the sink's URL as jdbc:postgresql://HOST:PORT/DATABASE?user=USER.");
+    }
+    if (!spec.options().getOrDefault(INSTANTS, "exact").matches("exact|cut")) {
+      throw new DeltaForgeException(ErrorCode.BAD_USAGE, "The option 'instants' is exact or cut.");
     }
     Driver.parseURL(spec.url(), null)
         .forEach(
@@ -60,6 +64,10 @@ public final class PostgresProvider implements SinkProvider {
   public Sink open(ConnectorConfig config, String owner) {
     // An earlier release may have saved the definition.
     check(config.spec());
-    return new PostgresSink(new Database(config), owner, config.option(PREFIX).orElse(""));
+    return new PostgresSink(
+        new Database(config),
+        owner,
+        config.option(PREFIX).orElse(""),
+        config.option(INSTANTS).filter("cut"::equals).isPresent());
   }
 }

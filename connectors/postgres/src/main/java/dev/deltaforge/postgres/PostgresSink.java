@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -29,8 +28,8 @@ import java.util.stream.Stream;
  * <p>Each table that the sink makes has a comment with the sink's owner and the table's own name.
  * Each commit also gives the checkpoint's table and the job's tables one <em>stamp</em>. So a table
  * with another stamp was restored by itself, or belongs to a checkpoint of another prefix. A stamp
- * also names its table's file, which changes when the table is truncated to restore only its rows.
- * If they are deleted for that, none is left that is as old as the stamp.
+ * also names its table's file, which changes when the table is rewritten. Between commits, {@link
+ * SoleWriter} keeps the rows as they are.
  */
 final class PostgresSink implements Sink {
   private static final Pattern ANY_MARK =
@@ -40,7 +39,6 @@ final class PostgresSink implements Sink {
   private static final String STAGING = "staging ";
   private static final String EMPTIED = "the job lacks this table";
   private static final String IN_FILE = ", in file ";
-  private static final String WITH_ROWS = ", with rows";
 
   /**
    * The constraint whose comment is the stamp. A dump has it, and unlike the table's own comment it
@@ -54,12 +52,11 @@ final class PostgresSink implements Sink {
    * @param role that of a job's table is its layout
    * @param stamp null if format 6 wrote the table last
    */
-  private record Marked(String role, boolean takesStamp, String stamp, String file) {
+  private record Marked(
+      String role, boolean takesStamp, String stamp, String file, boolean isGuarded) {
     /** Returns the stamp without its file, unless the table now has another. */
     String proof() {
-      return stamp == null
-          ? null
-          : stamp.replaceFirst(IN_FILE + file + "(" + WITH_ROWS + ")?$", "");
+      return stamp == null ? null : stamp.replaceFirst(IN_FILE + file + "$", "");
     }
 
     boolean isStaging() {
@@ -71,8 +68,10 @@ final class PostgresSink implements Sink {
   private final String owner;
   private final String prefix;
   private final String checkpointTable;
+  private final boolean cutsInstants;
 
-  PostgresSink(Database database, String owner, String prefix) {
+  PostgresSink(Database database, String owner, String prefix, boolean cutsInstants) {
+    this.cutsInstants = cutsInstants;
     this.database = database;
     this.owner = owner;
     this.prefix = prefix;
@@ -98,60 +97,17 @@ final class PostgresSink implements Sink {
   @Override
   public boolean has(SinkTable table) {
     Map<String, Marked> tables = ownTables();
-    return hasStamp(table, tables) && !hasOtherRows(table, tables, "");
-  }
-
-  private boolean hasStamp(SinkTable table, Map<String, Marked> tables) {
     return fits(table, tables)
+        && tables.get(nameOf(table)).isGuarded()
         && tables.containsKey(checkpointTable)
         && Objects.equals(tables.get(nameOf(table)).proof(), tables.get(checkpointTable).stamp());
-  }
-
-  /**
-   * Returns whether the table has or had rows, and none is as old as its stamp. A lock may be a
-   * frozen step's, which only the next step ends. That step asks again before it commits.
-   */
-  private boolean hasOtherRows(SinkTable table, Map<String, Marked> tables, String rowLock) {
-    String lock =
-        """
-        SELECT 1 FROM pg_locks JOIN pg_database d ON d.oid = database AND datname = current_database()
-        WHERE relation = to_regclass(?) AND mode = 'AccessExclusiveLock' AND granted
-          AND pid IS DISTINCT FROM pg_backend_pid()""";
-    String noOldRow =
-        """
-        SELECT 1 WHERE (%2$s OR EXISTS (SELECT FROM ONLY %1$s)) AND NOT EXISTS (
-          SELECT FROM ONLY %1$s
-          WHERE age(xmin) NOT BETWEEN age(pg_snapshot_xmax(pg_current_snapshot())::xid) AND (
-            SELECT age(d.xmin) - 1::bigint FROM pg_constraint k
-            JOIN pg_description d ON objoid = k.oid AND classoid = k.tableoid
-            WHERE conrelid = to_regclass(?) AND conname = ?) LIMIT 1 %3$s)""";
-    String live = database.table(nameOf(table));
-    String stamp = tables.get(nameOf(table)).stamp();
-    return stamp != null
-        && database.value(lock, live).isEmpty()
-        && database
-            .value(noOldRow.formatted(live, stamp.endsWith(WITH_ROWS), rowLock), live, STAMP)
-            .isPresent();
-  }
-
-  /** Also counts an open transaction that holds every old row, since it may have deleted them. */
-  private boolean mayGetOtherRows(SinkTable table, Map<String, Marked> tables) {
-    // A policy may show rows that it lets nobody lock.
-    boolean mayLock =
-        database
-            .value(
-                "SELECT 1 WHERE NOT row_security_active(to_regclass(?)); SAVEPOINT look",
-                database.table(nameOf(table)))
-            .isPresent();
-    boolean found = hasOtherRows(table, tables, mayLock ? "FOR KEY SHARE SKIP LOCKED" : "");
-    database.run("ROLLBACK TO look; RELEASE look");
-    return found;
   }
 
   @Override
   public void begin(Step step) {
     step.tables().stream().filter(step::loads).forEach(table -> refuseIfForeign(nameOf(table)));
     endSessionsBefore(step.number());
+    refuseForeignColumns(step, ownTables());
     if (step.before() != null) {
       if (step.tables().stream()
           .anyMatch(
@@ -184,7 +140,7 @@ final class PostgresSink implements Sink {
   public Writer writer(Step step, SinkTable table) {
     database.begin();
     join(step);
-    return new CopyWriter(database, database.table(stagingOf(step, table)), table);
+    return new CopyWriter(database, database.table(stagingOf(step, table)), table, cutsInstants);
   }
 
   @Override
@@ -199,16 +155,16 @@ final class PostgresSink implements Sink {
               "SET LOCAL jit = off; SET LOCAL extra_float_digits = 3; SET LOCAL idle_in_transaction_session_timeout = '60s'");
           replaceCheckpoint(step, step.begun(), step.after());
           endSessionsBefore(step.number() + 1);
-          Map<String, Marked> before = holdKeptTables(step);
+          Map<String, Marked> before = holdTables(step);
+          refuseForeignColumns(step, before);
+          var soleWriter = new SoleWriter(database, checkpointTable);
+          soleWriter.admit();
+          step.tables().stream()
+              .map(this::nameOf)
+              .filter(it -> before.containsKey(it) && !before.get(it).isGuarded())
+              .map(database::table)
+              .forEach(soleWriter::guard);
           var policies = ForcedPolicies.lift(database, writtenBy(step, before));
-          List<String> stamped = namesOf(step);
-          // A table whose rows were restored keeps its old stamp, so the next step loads it.
-          Consumer<SinkTable> checkRows =
-              table -> {
-                if (!step.loads(table) && mayGetOtherRows(table, before)) {
-                  stamped.remove(nameOf(table));
-                }
-              };
           List<SinkTable> swapped = new ArrayList<>();
           List<SinkTable> reshaped = new ArrayList<>();
           for (SinkTable table : step.changedTables()) {
@@ -217,23 +173,20 @@ final class PostgresSink implements Sink {
                 receipts.stream().filter(it -> it.table().equals(table.name())).toList());
             staged.refuseKeysThatMerge(step.loads(table));
             if (fits(table, ownTables())) {
-              checkRows.accept(table);
               staged.merge(step.loads(table));
               drop(stagingOf(step, table));
             } else if (ownTables().containsKey(nameOf(table))) {
               reshaped.add(table);
             } else {
               staged.complete();
+              soleWriter.guard(database.table(stagingOf(step, table)));
               swapped.add(table);
             }
           }
           reshape(step, reshaped);
           swap(step, swapped);
           policies.restore();
-          step.tables().stream()
-              .filter(it -> !step.changedTables().contains(it))
-              .forEach(checkRows);
-          stamp(step, stamped);
+          stamp(step);
         });
   }
 
@@ -332,19 +285,44 @@ final class PostgresSink implements Sink {
   }
 
   /** A table that was restored since the step was planned must not get the step's stamp. */
-  private Map<String, Marked> holdKeptTables(Step step) {
+  private Map<String, Marked> holdTables(Step step) {
+    for (String name : liveNames(step, ownTables())) {
+      database.run("LOCK TABLE %s IN ACCESS SHARE MODE".formatted(database.table(name)));
+    }
     for (SinkTable table : step.tables()) {
-      if (!step.loads(table)) {
-        database.run("LOCK TABLE %s IN ACCESS SHARE MODE".formatted(database.table(nameOf(table))));
-        if (!hasStamp(table, ownTables())) {
-          throw new DeltaForgeException(
-              ErrorCode.UNAVAILABLE,
-              "The table %s was replaced while the sink wrote to it. The next try loads it again."
-                  .formatted(database.table(nameOf(table))));
-        }
+      if (!step.loads(table) && !has(table)) {
+        throw new DeltaForgeException(
+            ErrorCode.UNAVAILABLE,
+            "The table %s was replaced while the sink wrote to it. The next try loads it again."
+                .formatted(database.table(nameOf(table))));
       }
     }
     return ownTables();
+  }
+
+  /** Returns the job's existing tables that a step keeps, loads or retires. */
+  private List<String> liveNames(Step step, Map<String, Marked> tables) {
+    return tables.keySet().stream()
+        .filter(it -> !it.equals(checkpointTable))
+        .filter(
+            it ->
+                namesOf(step).contains(it)
+                    || (tables.get(it).stamp() != null && !tables.get(it).role().equals(EMPTIED)))
+        .toList();
+  }
+
+  private void refuseForeignColumns(Step step, Map<String, Marked> tables) {
+    for (String name : liveNames(step, tables)) {
+      Optional<SinkTable> wanted =
+          step.tables().stream().filter(it -> nameOf(it).equals(name)).findAny();
+      var columns =
+          new LiveColumns(
+              database, database.table(name), wanted.map(Column::of).orElse(List.of()), List.of());
+      columns.refuseForeign();
+      if (wanted.isPresent() && fits(wanted.get(), tables)) {
+        columns.refuseOtherTypes();
+      }
+    }
   }
 
   /** Returns the tables that a step changes or retires. */
@@ -357,27 +335,21 @@ final class PostgresSink implements Sink {
         .toList();
   }
 
-  private void stamp(Step step, List<String> names) {
+  private void stamp(Step step) {
     String stamp =
         "%s, step %d: version %d, %s"
             .formatted(checkpointTable, step.number(), step.version(), step.versionId());
     Map<String, Marked> tables = ownTables();
-    // Rows are merged under savepoints, so only a later savepoint is newer than all of them.
     database.run(
-        names.stream()
+        namesOf(step).stream()
             .map(
                 it ->
                     database.comment(
                         "CONSTRAINT " + STAMP + " ON " + database.table(it),
                         it.equals(checkpointTable)
                             ? stamp
-                            : stamp + IN_FILE + tables.get(it).file() + rowsIn(it)))
-            .collect(Collectors.joining("; ", "SAVEPOINT stamp; ", "; RELEASE stamp")));
-  }
-
-  private String rowsIn(String name) {
-    String query = "SELECT 1 FROM ONLY %s LIMIT 1".formatted(database.table(name));
-    return database.value(query).isPresent() ? WITH_ROWS : "";
+                            : stamp + IN_FILE + tables.get(it).file()))
+            .collect(Collectors.joining("; ")));
   }
 
   /** Returns the tables that the sink has after a step. */
@@ -462,10 +434,12 @@ final class PostgresSink implements Sink {
     for (List<String> row :
         database.run(
             """
-        SELECT relname, description, k.oid, obj_description(k.oid, 'pg_constraint'), relfilenode FROM pg_class c
+        SELECT relname, description, k.oid, obj_description(k.oid, 'pg_constraint'), relfilenode,
+          (SELECT 1 FROM pg_trigger WHERE tgrelid = c.oid AND tgname = ? AND tgenabled = 'A') FROM pg_class c
         JOIN pg_description d ON objoid = c.oid AND classoid = c.tableoid AND objsubid = 0
         LEFT JOIN pg_constraint k ON conrelid = c.oid AND conname = ?
         WHERE relnamespace = to_regnamespace(?)""",
+            SoleWriter.TRIGGER,
             STAMP,
             Database.quote(database.schema()))) {
       String mark = markOf(row.get(0));
@@ -473,7 +447,12 @@ final class PostgresSink implements Sink {
       if (row.get(1).startsWith(mark) && (stamp == null || stamp.startsWith(checkpointTable))) {
         tables.put(
             row.get(0),
-            new Marked(row.get(1).substring(mark.length()), row.get(2) != null, stamp, row.get(4)));
+            new Marked(
+                row.get(1).substring(mark.length()),
+                row.get(2) != null,
+                stamp,
+                row.get(4),
+                row.get(5) != null));
       }
     }
     return tables;

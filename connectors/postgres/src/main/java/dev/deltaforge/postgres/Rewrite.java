@@ -69,11 +69,12 @@ record Rewrite(Database database, String live, String spare) {
   }
 
   /**
-   * Returns the retyped columns that are left null, since their old values do not fit the new type.
+   * Leaves a retyped column null if its old values do not fit the new type.
    *
    * @param alteration runs while the table is empty
    */
-  List<Column> run(List<Column> retyped, Runnable alteration) {
+  void run(List<Column> retyped, Runnable alteration) {
+    refuseIfSubscribersMissIt();
     List<List<String>> switches = switches();
     switches.forEach(it -> alter(it.get(0)));
     String zone = database.value("SHOW TimeZone").orElseThrow();
@@ -88,7 +89,22 @@ record Rewrite(Database database, String live, String spare) {
     alteration.run();
     restore(names.stream().filter(database.storedColumns(live)::contains).collect(joining(", ")));
     switches.forEach(it -> alter(it.get(1)));
-    return emptied;
+  }
+
+  /** A subscriber that gets the rows again without the truncation would have them twice. */
+  private void refuseIfSubscribersMissIt() {
+    List<List<String>> found =
+        database.run(
+            """
+        SELECT pubname FROM pg_publication JOIN pg_publication_tables USING (pubname)
+        WHERE pubinsert AND NOT pubtruncate AND ARRAY[schemaname, tablename]::text[] = parse_ident(?)""",
+            live);
+    if (!found.isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "%s must be rewritten, and the publication %s omits truncate. Nothing has changed. Let it publish truncate, or take the table out of it."
+              .formatted(live, found.get(0).get(0)));
+    }
   }
 
   /** Returns how to turn off, and on again, all that would hide the rows or take them for new. */

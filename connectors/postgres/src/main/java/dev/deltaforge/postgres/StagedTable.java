@@ -101,7 +101,7 @@ final class StagedTable {
     if (!found.isEmpty()) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
-          "Two keys of table '%s' are both %.300s to PostgreSQL, which cannot tell 1E+2 from 100, or a nested -0.0 from 0.0. It keeps its version until the job spells such keys in one way. If somebody else added that row, use `sink sync --reload`."
+          "Two keys of table '%s' are both %.300s to PostgreSQL, which cannot tell 1E+2 from 100, or a nested -0.0 from 0.0. It keeps its version until the job spells such keys in one way."
               .formatted(name, found.get(0).get(0)));
     }
   }
@@ -139,65 +139,19 @@ final class StagedTable {
   }
 
   private void changeKey(LiveColumns table, Rewrite rewrite) {
-    List<String> usersColumns = table.usersColumns();
-    List<Column> retyped = table.retyped();
     table.forgetKey(mark);
-    List<Column> empty = table.alter(rewrite);
+    table.alter(rewrite);
     boolean lackedIdentity = database.identifyRows(live);
-    if (database.storedColumns(live).size() > columns.size()) {
-      completeKeys(empty, retyped, usersColumns);
-      merge(/* isWhole= */ true);
-    } else {
-      table.refuseIfReferredTo();
-      database.run(
-          "DELETE FROM ONLY %1$s; INSERT INTO %1$s (%2$s) SELECT %2$s FROM %3$s"
-              .formatted(live, list(columns, Column::name), staging));
-      planFor(/* isWhole= */ true);
-      refuseDivertedRows("NOT " + DELETED, sameHashedKey());
-    }
+    table.refuseIfReferredTo();
+    database.run(
+        "DELETE FROM ONLY %1$s; INSERT INTO %1$s (%2$s) SELECT %2$s FROM %3$s"
+            .formatted(live, list(columns, Column::name), staging));
+    planFor(/* isWhole= */ true);
+    refuseDivertedRows("NOT " + DELETED, sameHashedKey());
     if (lackedIdentity) {
       database.run("ALTER TABLE %s REPLICA IDENTITY DEFAULT".formatted(live));
     }
     index(live);
-  }
-
-  /**
-   * Fills the key's empty columns, so that each row keeps a user's values. Throws unless the rest
-   * of the key tells which row gets them, also where the job may convert a key otherwise.
-   */
-  private void completeKeys(List<Column> empty, List<Column> retyped, List<String> usersColumns) {
-    planFor(/* isWhole= */ true);
-    List<Column> known = key.stream().filter(it -> !empty.contains(it)).toList();
-    String unclear =
-        """
-        SELECT 1 FROM (SELECT ROW(%1$s)::text, true, num_nonnulls(%2$s) > 0 FROM ONLY %3$s
-          UNION ALL SELECT ROW(%1$s)::text, false, false FROM %4$s) AS rows (known, old, filled)
-        GROUP BY known HAVING bool_or(filled) AND bool_or(NOT old) AND count(*) > 2 LIMIT 1"""
-            .formatted(list(known, Column::name), String.join(", ", usersColumns), live, staging);
-    String unmatched =
-        "SELECT 1 FROM ONLY %s t WHERE num_nonnulls(%s) > 0 AND NOT EXISTS (SELECT FROM %s s WHERE %s) LIMIT 1"
-            .formatted(live, String.join(", ", usersColumns), staging, sameText(known));
-    boolean isGuessed =
-        known.stream().anyMatch(it -> retyped.contains(it) && it.hasManyConversions());
-    if (!usersColumns.isEmpty()
-        && (database.value(unclear).isPresent()
-            || (isGuessed && database.value(unmatched).isPresent()))) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "The new key of %s does not tell which rows get the values of %s, which this sink did not make. Nothing has changed. Save those values, and drop their columns."
-              .formatted(live, String.join(", ", usersColumns)));
-    }
-    if (known.size() < key.size()) {
-      database.run(
-          """
-          UPDATE ONLY %1$s t SET %2$s FROM (SELECT DISTINCT ON (ROW(%3$s)::text) * FROM %4$s) s WHERE %5$s"""
-              .formatted(
-                  live,
-                  list(key, it -> it.name() + " = s." + it.name()),
-                  list(known, Column::name),
-                  staging,
-                  sameText(known)));
-    }
   }
 
   /** A restored dump gives children their parent's NOT NULL, which their rows may not meet. */
@@ -267,7 +221,7 @@ final class StagedTable {
       return;
     }
     // A user's unique index is checked row by row, so values that change rows must go first.
-    if (rowsHaveUsersData()) {
+    if (database.hasForeignKeyTo(live)) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           "A unique index refuses the changes of table '%s'. Drop it, or if rows only swap their values, make it a DEFERRABLE constraint."
@@ -282,11 +236,6 @@ final class StagedTable {
 
   private boolean fitsPrimaryKey() {
     return !key.isEmpty() && key.stream().allMatch(Column::fitsPrimaryKey);
-  }
-
-  /** Returns whether a row that is deleted and inserted again would lose something of a user's. */
-  private boolean rowsHaveUsersData() {
-    return database.hasForeignKeyTo(live) || database.storedColumns(live).size() > columns.size();
   }
 
   private void apply(boolean isWhole) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.protocol.ConnectorSpec;
-import dev.deltaforge.s3server.S3Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -343,7 +342,7 @@ class IcebergFolderIT {
 
   @Test
   void refusesWhatCanNeverWork() {
-    for (String location : List.of("", "relative/folder", "gs://bucket", "s3://", "http://")) {
+    for (String location : List.of("", "relative/folder", "gs://bucket", "http://")) {
       assertThatThrownBy(() -> add(location, Map.of())).hasMessageContaining("absolute path");
     }
     Map.of("versions", "0", "prefix", "../", "namespace", "a/b", "grace", "1h", "warehouse", "w")
@@ -357,23 +356,6 @@ class IcebergFolderIT {
                     "http://127.0.0.1:" + ServerProcess.freePort(),
                     Map.of("warehouse", "env:NONE")))
         .hasMessageContaining("env:");
-  }
-
-  @Test
-  void writesToABucket() throws IOException {
-    S3Server server = S3Server.shared();
-    String location = server.newLocation();
-    add(location, Map.of());
-    var random = new Random(4);
-    for (int keys : List.of(600, 20, 20)) {
-      publishRandom(random, keys);
-      sync();
-    }
-
-    try (var remote = new PyIceberg(server.environment())) {
-      assertThat(remote.rows(location + "/deltaforge/books/metadata/v4.metadata.json", "v3"))
-          .containsExactlyInAnyOrderElementsOf(library.export().get("books"));
-    }
   }
 
   @Test

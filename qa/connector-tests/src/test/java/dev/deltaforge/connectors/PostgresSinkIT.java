@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PostgresSinkIT extends SinkContract<PostgresServer> {
   @Override
@@ -82,7 +80,7 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @Test
-  void rowsSwapValuesUnderAUsersUniqueIndexUnlessThatLosesAUsersColumn() throws Exception {
+  void rowsSwapValuesUnderAUsersUniqueIndexUnlessAForeignKeyRefersToThem() throws Exception {
     add();
     library.publish("a", "red", "b", "hen");
     sync(false);
@@ -94,7 +92,7 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     sync(/* reload= */ true);
     syncAndCompare();
 
-    server.sql("ALTER TABLE %sbooks ADD mine serial".formatted(name));
+    server.sql("CREATE TABLE my_%1$s (id text REFERENCES %1$sbooks)".formatted(name));
     library.publish("b", "hen", "c", "red");
     assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("'books'", "DEFERRABLE");
   }
@@ -179,9 +177,8 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     add();
     library.publish("a", "red");
     sync(false);
-    server.sql(
-        "UPDATE %1$sbooks SET text = 'edited'; ALTER TABLE %1$sbooks ADD CONSTRAINT fault CHECK (text <> 'red')"
-            .formatted(name));
+    editUnguarded("books", "UPDATE %1$s SET text = 'edited'");
+    server.sql("ALTER TABLE %1$sbooks ADD CONSTRAINT fault CHECK (text <> 'red')".formatted(name));
     assertThatThrownBy(() -> sync(/* reload= */ true)).hasMessageContaining("fault");
     server.sql("ALTER TABLE %sbooks DROP CONSTRAINT fault".formatted(name));
 
@@ -281,28 +278,6 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
             .isInstanceOf(SQLException.class);
       }
     }
-  }
-
-  @Test
-  void aRewriteKeepsWhatAUserCommitsBeforeItsLockAtAnyDefaultIsolation() throws Exception {
-    add();
-    library.publish("a", "1");
-    sync(false);
-    addNote("books");
-    deployNumbered("id");
-    server.sql("ALTER ROLE test SET default_transaction_isolation = 'repeatable read'");
-    try (Connection user = server.connect()) {
-      PostgresServer.sql(user, "BEGIN; UPDATE %sbooks SET note = 'later'".formatted(name));
-      CompletableFuture<?> step = CompletableFuture.runAsync(() -> sync(false));
-      server.awaitRow("SELECT 1 FROM pg_locks WHERE NOT granted");
-      PostgresServer.sql(user, "COMMIT");
-      step.join();
-    } finally {
-      server.sql("ALTER ROLE test RESET default_transaction_isolation");
-    }
-
-    assertThat(server.sql("SELECT note FROM %sbooks WHERE id = 'a'".formatted(name)))
-        .containsExactly("later");
   }
 
   @Test
@@ -409,15 +384,14 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @Test
-  void aKeyOfAnotherTypeKeepsColumnsThatPostgresFills() throws Exception {
+  void aKeyOfAnotherTypeKeepsGeneratedColumns() throws Exception {
     record Counted(long id, String text) {}
     add();
     library.publish("7", "red");
     sync(false);
     server.sql(
         """
-        ALTER TABLE %1$sbooks ADD n int GENERATED ALWAYS AS IDENTITY (START 40),
-          ADD loud text GENERATED ALWAYS AS (upper(text)) STORED, FORCE ROW LEVEL SECURITY;
+        ALTER TABLE %1$sbooks ADD loud text GENERATED ALWAYS AS (upper(text)) STORED, FORCE ROW LEVEL SECURITY;
         CREATE PUBLICATION %1$s FOR TABLE %1$sbooks"""
             .formatted(name));
     library.deploy(
@@ -432,7 +406,7 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     sync(false);
 
     assertThat(server.sql("SELECT t::text FROM %sbooks t ORDER BY id + 0".formatted(name)))
-        .containsExactly("(7,red,40,RED)", "(8,hen,41,HEN)");
+        .containsExactly("(7,red,RED)", "(8,hen,HEN)");
     assertThat(server.sql("SELECT relname FROM pg_class WHERE relforcerowsecurity"))
         .contains(name + "books");
   }
@@ -559,24 +533,6 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @Test
-  void aDeleteOfARowThatOnlyAnInheritingTableHasStopsTheSink() throws Exception {
-    add();
-    library.publish("a", "red", "b", "grey");
-    sync(false);
-    server.sql(
-        """
-        CREATE TABLE my_%1$s () INHERITS (%1$s);
-        WITH moved AS (DELETE FROM %1$s WHERE id = 'b' RETURNING *) INSERT INTO my_%1$s TABLE moved"""
-            .formatted(name + "books"));
-    library.publish("b", null);
-
-    assertThatThrownBy(() -> sync(false)).hasMessageContaining("inherit");
-
-    server.sql("DELETE FROM my_%sbooks".formatted(name));
-    syncAndCompare();
-  }
-
-  @Test
   void aPartitionedTableStopsTheSink() throws Exception {
     add();
     library.publish("a", "red", "b", "grey");
@@ -617,21 +573,6 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @Test
-  void aDateInAKeyBecomesTheStartOfItsDayInUtc() throws Exception {
-    retypeNotedDays("T00:00:00Z");
-    TimeZone zone = TimeZone.getDefault();
-    TimeZone.setDefault(TimeZone.getTimeZone("Europe/Berlin"));
-    try {
-      sync(false);
-    } finally {
-      TimeZone.setDefault(zone);
-    }
-
-    assertThat(server.sql("SELECT note FROM %sbooks".formatted(name)))
-        .containsExactly("mine", "mine");
-  }
-
-  @Test
   void aRetypedKeyThatMissesARowWithAUsersValuesStopsTheSink() throws Exception {
     retypeNotedDays("T12:34:56Z");
 
@@ -639,7 +580,7 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     assertThat(server.sql("SELECT note FROM %sbooks".formatted(name)))
         .containsExactly("mine", "mine");
 
-    server.sql("UPDATE %sbooks SET note = NULL".formatted(name));
+    server.sql("ALTER TABLE %sbooks DROP note".formatted(name));
     sync(false);
     assertThat(server.sql("SELECT (id AT TIME ZONE 'UTC')::time FROM %sbooks".formatted(name)))
         .containsExactly("12:34:56", "12:34:56");
@@ -684,20 +625,6 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
             server.sql(
                 "DELETE FROM pg_seclabel USING pg_attribute WHERE (attrelid, attnum) = (objoid, objsubid) RETURNING attname"))
         .containsExactly("text");
-  }
-
-  @Test
-  void aUsersColumnOutlastsAKeyThatGainsAField() throws Exception {
-    add();
-    library.publish("a", "red", "b", "x ".repeat(3 << 20) + "y", "c", "\\.\t\n");
-    sync(false);
-    addNote("books");
-
-    deploySized("id", "size");
-    sync(false);
-
-    assertThat(server.sql("SELECT id FROM %sbooks WHERE note = 'mine'".formatted(name)))
-        .containsExactlyInAnyOrder("a", "b", "c");
   }
 
   @Test
@@ -781,11 +708,18 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     add();
     library.publish("a", "red");
     sync(false);
-    server.client("pg_dump", "--data-only", "-t", name + "books", "-f", folder.resolve("dump"));
+    server.client(
+        "pg_dump",
+        "--data-only",
+        "--disable-triggers",
+        "-t",
+        name + "books",
+        "-f",
+        folder.resolve("dump"));
     library.publish("a", "grey");
     sync(false);
 
-    server.sql(emptying + name + "books");
+    editUnguarded("books", emptying + "%1$s");
     server.client("psql", "-f", folder.resolve("dump"));
 
     syncAndCompare();
@@ -796,7 +730,14 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     add();
     library.publish("a", "red");
     sync(false);
-    server.client("pg_dump", "--data-only", "-t", name + "books", "-f", folder.resolve("dump"));
+    server.client(
+        "pg_dump",
+        "--data-only",
+        "--disable-triggers",
+        "-t",
+        name + "books",
+        "-f",
+        folder.resolve("dump"));
     library.publish("a", null);
     sync(false);
 
@@ -805,41 +746,115 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     syncAndCompare();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void rowsThatAreRestoredWhileAnotherTableIsMergedAreLoadedAgain(boolean commitsFirst)
-      throws Exception {
-    duringTheMergeOf("books", restoreOf("words") + (commitsFirst ? "; COMMIT" : ""));
-    syncAndCompare();
-  }
-
   @Test
-  @ExpectedToFail(
-      value = "the restored rows are older than the stamp",
-      withExceptions = AssertionError.class)
-  void rowsThatAreRestoredBetweenTheirMergeAndItsCommitAreLoadedAgain() throws Exception {
-    duringTheMergeOf("words", restoreOf("books") + "; COMMIT");
-    syncAndCompare();
-  }
-
-  @Test
-  void aUsersUpdateOfAllRowsFailsNoStep() throws Exception {
+  void postgresRefusesOtherWritersEvenDuringACommit() throws Exception {
     add();
     library.publish("a", "red");
     sync(false);
-    server.sql("ALTER TABLE %sbooks ADD note text".formatted(name));
-    library.publish("a", "grey");
-    Gate.Hold hold = gate.holdAt(List.of("COPY "));
-    CompletableFuture<?> step = CompletableFuture.runAsync(() -> sync(false));
-    hold.reached().join();
+    library.publish("b", "hen");
+    try (Connection holder = server.connect()) {
+      PostgresServer.sql(holder, "BEGIN; LOCK %swords IN SHARE MODE".formatted(name));
+      CompletableFuture<?> step = CompletableFuture.runAsync(() -> sync(false));
+      server.awaitRow("SELECT 1 FROM pg_locks WHERE NOT granted");
+      for (String edit :
+          List.of(
+              "DELETE FROM %s",
+              "UPDATE %s SET text = 'x'",
+              "INSERT INTO %s VALUES ('x', 'x')",
+              "SET session_replication_role = replica; DELETE FROM %s")) {
+        assertThatThrownBy(() -> server.sql(edit.formatted(name + "books")))
+            .hasMessageContaining("Only DeltaForge writes");
+      }
+      PostgresServer.sql(holder, "COMMIT");
+      step.join();
+    }
+    assertThatThrownBy(() -> server.sql("TRUNCATE " + name + "books"))
+        .hasMessageContaining("Only DeltaForge writes");
+    syncAndCompare();
+  }
 
-    server.sql("UPDATE %sbooks SET note = 'mine'".formatted(name));
-    hold.isDelivered().complete(true);
-    step.join();
+  @Test
+  void aTableThatLostItsTriggerIsLoadedAndGuardedAgain() throws Exception {
+    add();
+    library.publish("a", "red", "b", "hen");
+    sync(false);
+    String edit = "DELETE FROM %sbooks WHERE id = 'a'".formatted(name);
+    server.sql("DROP TRIGGER deltaforge_sole_writer ON %sbooks; %s".formatted(name, edit));
+
+    syncAndCompare();
+
+    assertThatThrownBy(() -> server.sql(edit)).hasMessageContaining("Only DeltaForge writes");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"exact,id,instants=cut", "cut,at,truncatedTo", "cut,id,"})
+  void anInstantIsCutOnlyByConsentAndNeverInAKey(String option, String key, String advice)
+      throws Exception {
+    record ById(String id, Instant at) {}
+    record ByTime(Instant at) {}
+    library.deploy(
+        "events",
+        (pipeline, books) -> {
+          if (key.equals("id")) {
+            pipeline.output(
+                "events",
+                books.map(ById.class, it -> new ById(it.id(), Instant.parse(it.text()))),
+                key);
+          } else {
+            pipeline.output(
+                "events", books.map(ByTime.class, it -> new ByTime(Instant.parse(it.text()))), key);
+          }
+        });
+    add(Map.of(), option.equals("cut") ? Map.of("instants", option) : Map.of());
+    library.publish("a", "2027-01-01T00:00:00.000001900Z");
+
+    if (advice == null) {
+      sync(false);
+      assertThat(server.sql("SELECT to_char(at, 'US') FROM " + name + "events"))
+          .containsExactly("000001");
+    } else {
+      assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("'events'", advice);
+    }
+  }
+
+  @Test
+  void aColumnThatAUserRetypedStopsTheSink() throws Exception {
+    deployPrices();
+    library.publish("a", "1.25");
+    sync(false);
+    server.sql("ALTER TABLE %sprices ALTER price TYPE numeric(9, 1)".formatted(name));
+
+    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("price", "cut");
+
+    server.sql("ALTER TABLE %sprices ALTER price TYPE numeric".formatted(name));
+    sync(false);
+    assertThat(server.sql("SELECT price FROM " + name + "prices")).containsExactly("1.25");
+  }
+
+  @Test
+  void aPublicationWithoutTruncateStopsARewrite() throws Exception {
+    add();
+    library.publish("a", "1");
+    sync(false);
+    server.sql(
+        "CREATE PUBLICATION %1$s FOR TABLE %1$sbooks WITH (publish = 'insert')".formatted(name));
+    deployNumbered("id");
+
+    assertThatThrownBy(() -> sync(false)).hasMessageContaining("omits truncate");
+
+    server.sql("ALTER PUBLICATION %s SET (publish = 'insert, truncate')".formatted(name));
+    syncAndCompare();
+  }
+
+  @Test
+  void aRewriteTakesRowsOfSeveralPieces() throws Exception {
+    add();
+    library.publish("a", "red", "b", "x ".repeat(3 << 20) + "y", "c", "\\.\t\n");
     sync(false);
 
-    assertThat(server.sql("SELECT text || note FROM %sbooks".formatted(name)))
-        .containsExactly("greymine");
+    deploySized("id", "size");
+
+    syncAndCompare();
   }
 
   @ParameterizedTest
@@ -873,37 +888,6 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
         .contains(name + "books");
   }
 
-  private String restoreOf(String table) {
-    return "BEGIN; DELETE FROM %1$s; INSERT INTO %1$s TABLE old_%2$s"
-        .formatted(name + table, table);
-  }
-
-  /** A transaction that the statements leave open ends after the step. */
-  private void duringTheMergeOf(String table, String statements) throws Exception {
-    add();
-    library.publish("a", "red");
-    sync(false);
-    try (Connection user = server.connect();
-        Connection holder = server.connect()) {
-      PostgresServer.sql(
-          user,
-          "CREATE TEMP TABLE old_books AS TABLE %1$sbooks; CREATE TEMP TABLE old_words AS TABLE %1$swords"
-              .formatted(name));
-      library.publish("a", "grey");
-      sync(false);
-      library.publish("b", "hen");
-      PostgresServer.sql(holder, "BEGIN; LOCK %s IN SHARE MODE".formatted(name + table));
-      CompletableFuture<?> step = CompletableFuture.runAsync(() -> sync(false));
-      while (!step.isDone() && server.sql("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty()) {
-        Thread.sleep(20);
-      }
-      PostgresServer.sql(user, statements);
-      PostgresServer.sql(holder, "COMMIT");
-      step.join();
-      PostgresServer.sql(user, "COMMIT");
-    }
-  }
-
   @Test
   void aRuleOnAFieldThatChangesItsTypeStopsTheSinkUntilItIsDropped() throws Exception {
     add();
@@ -934,50 +918,27 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     }
   }
 
-  @Test
-  void aUsersColumnOutlastsFieldsThatComeAndGo() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aUsersColumnStopsTheSinkThoughItComesDuringAStep(boolean tableLeaves) throws Exception {
     add();
     library.publish("a", "1");
     sync(false);
+    if (tableLeaves) {
+      library.deploy("other", (pipeline, books) -> pipeline.output("others", books, "id"));
+    }
+    library.publish("a", null, "b", "2");
+    Gate.Hold hold = gate.holdAt(List.of("COPY "));
+    CompletableFuture<?> step = CompletableFuture.runAsync(() -> sync(false));
+    hold.reached().join();
     addNote("books");
+    hold.isDelivered().complete(true);
 
-    deploySized("id");
-    sync(false);
-    deployNumbered("id");
-    sync(false);
+    assertThatThrownBy(step::join).hasMessageContainingAll("note", "did not make");
 
-    assertThat(server.sql("SELECT to_jsonb(t)::text FROM %sbooks t WHERE id = 'a'".formatted(name)))
-        .containsExactly("{\"id\": \"a\", \"note\": \"mine\", \"text\": 1}");
-  }
-
-  @Test
-  void aUsersColumnOutlastsANewFieldWithoutAPrimaryKey() throws Exception {
-    record Narrow(Optional<String> id) {}
-    record Wide(Optional<String> id, String text) {}
-    library.deploy(
-        "narrow",
-        (pipeline, books) ->
-            pipeline.output(
-                "loose", books.map(Narrow.class, it -> new Narrow(Optional.of(it.id()))), "id"));
-    add();
-    library.publish("a", "red");
-    sync(false);
-    addNote("loose");
-
-    library.deploy(
-        "wide",
-        (pipeline, books) ->
-            pipeline.output(
-                "loose",
-                books.map(Wide.class, it -> new Wide(Optional.of(it.id()), it.text())),
-                "id"));
-    library.publish("b", "hen");
-    sync(false);
-
-    assertThat(
-            server.sql(
-                "SELECT concat_ws(' ', id, text, note) FROM %sloose ORDER BY id".formatted(name)))
-        .containsExactly("a red mine", "b hen");
+    assertThat(server.sql("SELECT id || note FROM " + name + "books")).containsExactly("amine");
+    server.sql("ALTER TABLE %sbooks DROP note".formatted(name));
+    syncAndCompare();
   }
 
   @Test
@@ -1008,8 +969,14 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   private void addNote(String table) throws SQLException {
+    server.sql("ALTER TABLE %s ADD note text DEFAULT 'mine'".formatted(name + table));
+  }
+
+  /** Writes as {@code pg_restore --disable-triggers} does. */
+  private void editUnguarded(String table, String edit) throws SQLException {
     server.sql(
-        "ALTER TABLE %1$s ADD note text; UPDATE %1$s SET note = 'mine'".formatted(name + table));
+        ("ALTER TABLE %1$s DISABLE TRIGGER ALL; " + edit + "; ALTER TABLE %1$s ENABLE TRIGGER ALL")
+            .formatted(name + table));
   }
 
   private void deploySized(String... key) throws IOException {
@@ -1077,19 +1044,15 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @Test
-  void aUsersPrimaryKeyAndRepeatedRowsLeaveNothingStale() throws Exception {
+  void rowsThatARestoreRepeatsGoAgain() throws Exception {
     deployPrices();
     library.publish("a", "none", "b", "1");
     sync(false);
-    server.sql("ALTER TABLE %sprices ADD n serial PRIMARY KEY".formatted(name));
-    // That rewrites the table, which is then loaded again.
-    sync(false);
-    server.sql("INSERT INTO %1$sprices SELECT price, id FROM %1$sprices".formatted(name));
+    editUnguarded("prices", "INSERT INTO %1$s TABLE %1$s");
     library.publish("a", null);
 
     sync(false);
-    assertThat(server.sql("SELECT id FROM " + name + "prices")).containsExactly("b", "b");
-    sync(true);
+
     assertThat(server.sql("SELECT id FROM " + name + "prices")).containsExactly("b");
   }
 

@@ -12,7 +12,6 @@ import dev.deltaforge.faults.product.Shell;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -51,15 +50,14 @@ class ReleasedConnectorsIT {
 
   @ParameterizedTest
   @ValueSource(ints = {6, 7})
-  void everySourceAndSinkGoesOnWithoutAPauseOrAReload(int format) throws Exception {
+  void everySourceAndSinkGoesOnWithoutAPause(int format) throws Exception {
     unpack(format);
     try (var lake = new PyIceberg(Map.of());
         var database = new PostgresServer(Files.createDirectory(HOME.resolve("database")));
         var broker = new KafkaBroker(HOME.resolve("kafka"));
         var search = new OpenSearchServer(HOME.resolve("search"))) {
       database.client("psql", "-v", "ON_ERROR_STOP=1", "-f", HOME.resolve("database.sql"));
-      followToNewFiles(database);
-      // Only a reload would undo this.
+      // A table without the trigger is loaded once, which undoes this.
       database.sql("INSERT INTO files VALUES (99, 'stray')");
       List<String> indexes = search.tables("files");
       for (String kind : List.of("source", "sink")) {
@@ -73,7 +71,6 @@ class ReleasedConnectorsIT {
       today.offer(broker, 3);
       today.sync();
 
-      assertThat(database.sql("DELETE FROM files WHERE id = 99 RETURNING text")).hasSize(1);
       assertThat(search.tables("files")).hasSize(1).isEqualTo(indexes);
       for (String table : List.of("files", "messages", "chained")) {
         String first = line(1, table.equals("chained") ? "offered" : "edited");
@@ -87,18 +84,6 @@ class ReleasedConnectorsIT {
         assertThat(lake.rows(inLake, "main")).containsExactlyInAnyOrderElementsOf(expected);
         assertThat(lake.rows(inLake, "v1")).containsExactly(TargetServer.parse(line(1, "offered")));
       }
-    }
-  }
-
-  /** From format 7 on, a stamp names its table's file, so a dump would count as a restore. */
-  private static void followToNewFiles(PostgresServer database) throws SQLException {
-    String comments =
-        """
-        SELECT format('COMMENT ON CONSTRAINT %I ON %I IS %L', conname, relname,
-          regexp_replace(obj_description(k.oid, 'pg_constraint'), 'in file [0-9]+', 'in file ' || relfilenode))
-        FROM pg_constraint k JOIN pg_class c ON c.oid = conrelid WHERE conname = 'deltaforge_version'""";
-    for (String comment : database.sql(comments)) {
-      database.sql(comment);
     }
   }
 

@@ -3,7 +3,7 @@ package dev.deltaforge.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.deltaforge.s3server.S3Server;
+import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -30,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A writer freezes with the third metadata file in hand, and wakes to write the fourth. */
 class FolderWarehouseTest {
@@ -41,11 +39,7 @@ class FolderWarehouseTest {
 
   @BeforeEach
   void open() {
-    openAt(lake.toString());
-  }
-
-  private void openAt(String place) {
-    location = place;
+    location = lake.toString();
     warehouse = openWarehouse();
     frozen = commitOn(commitOn(create()));
   }
@@ -71,28 +65,19 @@ class FolderWarehouseTest {
   @ValueSource(strings = {"", "v4.metadata.json"})
   void readersNeverSeeItsSnapshotIfItFrozeBetweenItsCheckAndItsWrite(String file)
       throws ReflectiveOperationException {
-    freezeBeforeWriting(file, FolderStorage.class);
+    freezeBeforeWriting(file);
   }
 
   @Test
-  void readersOfABucketNeverSeeItsSnapshotEither() throws ReflectiveOperationException {
-    warehouse.close();
-    openAt(S3Server.shared().newLocation());
+  void aBucketCannotStopItAndSoNeedsACatalog() {
+    var spec = ConnectorSpec.sink("lake", "iceberg:s3://bucket/lake");
 
-    freezeBeforeWriting("v4.metadata.json", Storage.class);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the stale file is the newest until its writer deletes it",
-      withExceptions = AssertionError.class)
-  void norDoReadersOfABucketThatHidesUnfinishedUploads() throws ReflectiveOperationException {
-    freezeBeforeWriting("v4.metadata.json", Storage.class);
+    assertThatThrownBy(() -> new IcebergProvider().check(spec))
+        .hasMessageContainingAll("need a catalog", "iceberg:https://");
   }
 
   /** A reader looks after each step of the woken writer, which could die after any of them. */
-  private void freezeBeforeWriting(String ending, Class<? extends Storage> kind)
-      throws ReflectiveOperationException {
+  private void freezeBeforeWriting(String ending) throws ReflectiveOperationException {
     List<Long> seen = new ArrayList<>();
     try (FolderWarehouse writer = openWarehouse()) {
       Field field = FolderWarehouse.class.getDeclaredField("storage");
@@ -105,14 +90,7 @@ class FolderWarehouseTest {
             } else if (method.getName().equals("renameIfFree")) {
               return InvocationHandler.invokeDefault(proxy, method);
             }
-            if (method.getName().equals("putIfWanted")) {
-              var check = (BooleanSupplier) arguments[2];
-              BooleanSupplier freezesAfterIt =
-                  () ->
-                      check.getAsBoolean()
-                          && seen.add(restoreAndGoOn().currentSnapshot().snapshotId());
-              arguments[2] = freezesAfterIt;
-            } else if (seen.isEmpty()
+            if (seen.isEmpty()
                 && method.getName().matches("put.*|move.*")
                 && Stream.of(arguments).anyMatch(it -> it.toString().endsWith(ending))) {
               seen.add(restoreAndGoOn().currentSnapshot().snapshotId());
@@ -125,7 +103,8 @@ class FolderWarehouseTest {
           };
       field.set(
           writer,
-          Proxy.newProxyInstance(Storage.class.getClassLoader(), new Class<?>[] {kind}, freezing));
+          Proxy.newProxyInstance(
+              Storage.class.getClassLoader(), new Class<?>[] {FolderStorage.class}, freezing));
 
       assertThatThrownBy(() -> commitOn(frozen, writer)).isInstanceOf(CommitFailedException.class);
     }

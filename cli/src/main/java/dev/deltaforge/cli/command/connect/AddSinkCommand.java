@@ -29,7 +29,7 @@ final class AddSinkCommand extends TargetCommand {
       required = true,
       paramLabel = "URL",
       description =
-          "jdbc:postgresql://HOST/DATABASE?user=USER, opensearch:https://USER@HOST:PORT, or iceberg: and a folder, a bucket or a REST catalog.")
+          "jdbc:postgresql://HOST/DATABASE?user=USER, opensearch:https://USER@HOST:PORT, or iceberg: and a folder or a REST catalog.")
   String url;
 
   @Option(names = "--table", paramLabel = "T", description = "A table to send. Default: all.")
