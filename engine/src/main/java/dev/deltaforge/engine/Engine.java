@@ -26,6 +26,7 @@ import dev.deltaforge.protocol.Verification;
 import dev.deltaforge.store.Draft;
 import dev.deltaforge.store.OpenDrafts;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
@@ -339,6 +340,9 @@ public final class Engine {
               ? commit.get()
               : source.takeOver(run.job(), commit);
       hasPublished = true;
+      if (choice.isFullOnRequest()) {
+        forgetFailedRuns();
+      }
       compactionBudget.addAndGet(Compactor.budgetFor(report.bytesWritten()));
       return report;
     } catch (DeltaForgeException e) {
@@ -357,6 +361,14 @@ public final class Engine {
       throw e;
     } finally {
       run.tracker().close();
+    }
+  }
+
+  private void forgetFailedRuns() {
+    try {
+      store.storage().delete(List.of(Folders.FAILED_RUNS));
+    } catch (DeltaForgeException e) {
+      LOG.warn("{}/ may still quote deleted records. {}", Folders.FAILED_RUNS, e.getMessage());
     }
   }
 

@@ -3,12 +3,13 @@ package dev.deltaforge.engine;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.compaction.Compactor;
-import dev.deltaforge.engine.input.DictionaryRenewal;
+import dev.deltaforge.engine.input.Erasure;
 import dev.deltaforge.engine.input.LapsedOrder;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.SampleReport;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.Arrivals;
+import dev.deltaforge.engine.report.ShardRunner;
 import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.RunPhase;
@@ -34,6 +35,7 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -151,9 +153,10 @@ public final class NextVersion implements AutoCloseable {
       RunResult result = phases.around(start, this::run);
       RunResult compacted =
           result.withOverdueCompactions(start.run().compactor(), lastStart, destination());
-      return compacted.storedAs(
-          dictionaryRenewal(start.run())
-              .after(start.state(), start.batches(), choice.isFullOnRequest(), compacted.state()));
+      RunResult noted =
+          compacted.storedAs(
+              Erasure.notedIfFirst(start.state(), start.batches(), compacted.state()));
+      return choice.isFullOnRequest() ? erased(start.run(), noted) : noted;
     } catch (DamagedFileException e) {
       draft.checkNotOvertaken();
       start.store().damagedBodies().note(e);
@@ -172,13 +175,15 @@ public final class NextVersion implements AutoCloseable {
     }
   }
 
-  private DictionaryRenewal dictionaryRenewal(Run run) {
-    return new DictionaryRenewal(
-        run.store(),
-        run.runner().thresholds().blobs(),
-        draft.inputFolder(),
-        () -> run.store().storage().freeBytes().orElse(Long.MAX_VALUE),
-        (bodies, before) -> run.compactor().run(bodies, before, destination()));
+  private RunResult erased(Run run, RunResult result) {
+    var tasks = new ShardRunner(run.runner(), run.job(), run.tracker());
+    List<String> obstacles = new ArrayList<>();
+    State state =
+        new Erasure(run.store(), run.runner(), tasks, destination())
+            .of(result.state(), obstacles::add);
+    return obstacles.isEmpty()
+        ? result.storedAs(state)
+        : result.remarking("removed data was NOT erased: " + obstacles.get(0));
   }
 
   /** Publishes the result of the batches that follow the base, or throws {@code LOST_RACE}. */

@@ -144,8 +144,7 @@ public final class Compactor {
     return dead.notedIn(edit.finish());
   }
 
-  /** Returns a state with the same records. */
-  public State run(InputCompaction bodies, State state, Destination destination) {
+  private State run(InputCompaction bodies, State state, Destination destination) {
     return bodies.isEmpty()
         ? state
         : bodies.run(

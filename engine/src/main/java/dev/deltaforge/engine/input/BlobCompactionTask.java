@@ -6,30 +6,20 @@ import dev.deltaforge.engine.state.StateEdit.Addition;
 import dev.deltaforge.engine.state.TaskFiles;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
-import dev.deltaforge.store.blob.BlobDictionary;
 import dev.deltaforge.store.blob.BlobPointer;
 import dev.deltaforge.store.blob.BlobReader;
-import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BiConsumer;
 
 /**
  * One shard's share of emptying some blob files. It scans the rows that may point into them, copies
  * each live body to a new file, and replaces its row with one that points there.
- *
- * @param dictionaries the sets whose bodies are packed again, with their new dictionary or null
  */
 record BlobCompactionTask(
-    int shard,
-    Destination destination,
-    long segmentBytes,
-    List<BlobCompactionJob> jobs,
-    Map<String, BlobDictionary> dictionaries)
+    int shard, Destination destination, long segmentBytes, List<BlobCompactionJob> jobs)
     implements Task<BlobCompactionTask.Result> {
   private static final int ROWS_BETWEEN_CHECKS = 1 << 8;
 
@@ -44,14 +34,7 @@ record BlobCompactionTask(
         TaskFiles bodies = new TaskFiles(context.files(), destination, shard, segmentBytes)) {
       for (BlobCompactionJob job : jobs) {
         SetWriter rows = files.writer(job.set());
-        BlobDictionary dictionary = dictionaries.get(job.set());
-        RecordWriter records =
-            new RecordWriter(
-                job.set(),
-                rows,
-                bodies,
-                result.blobs(),
-                () -> dictionary == null ? null : dictionary.loadOriginal(context.files()));
+        RecordWriter records = new RecordWriter(job.set(), rows, bodies, result.blobs());
         moveBodies(job, records, context);
         records.finish();
         rows.finish().forEach(segment -> result.segments().add(new Addition(job.set(), segment)));
@@ -67,8 +50,6 @@ record BlobCompactionTask(
       ZSetCursor rows = reader.set(job.segments());
       BlobReader bodies =
           new BlobReader(reader, job.files(), RecordDecoder.namer(job.set(), context.graph()));
-      BiConsumer<Cursor, BlobReader> move =
-          dictionaries.containsKey(job.set()) ? records::repack : records::move;
       long count = 0;
       for (int partition : job.partitions().stream().toArray()) {
         for (rows.selectPartition(partition); rows.next(); ) {
@@ -77,7 +58,7 @@ record BlobCompactionTask(
           }
           if (BlobPointer.isIn(rows.row(), rows.length())
               && job.empties(bodies.fileOf(BlobPointer.in(rows.row(), rows.length())))) {
-            move.accept(rows, bodies);
+            records.move(rows, bodies);
           }
         }
         // Files that later partitions need are opened again; the rest must not pile up.

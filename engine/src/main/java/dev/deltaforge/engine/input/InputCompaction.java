@@ -7,13 +7,10 @@ import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.Thresholds;
-import dev.deltaforge.store.blob.BlobDictionary;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.model.State;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 
 /**
  * One round of compacting the bodies of kept records, which the compaction of segments leaves where
@@ -22,15 +19,8 @@ import java.util.Map;
 public final class InputCompaction {
   private final State state;
   private final List<BlobCompactionJob> jobs;
-  private final Map<String, BlobDictionary> dictionaries;
 
   private InputCompaction(State state, List<BlobCompactionJob> jobs) {
-    this(state, jobs, Map.of());
-  }
-
-  private InputCompaction(
-      State state, List<BlobCompactionJob> jobs, Map<String, BlobDictionary> dictionaries) {
-    this.dictionaries = dictionaries;
     this.state = state;
     this.jobs = jobs;
   }
@@ -47,17 +37,6 @@ public final class InputCompaction {
     List<BlobCompactionJob> jobs =
         BlobCompactionPolicy.choose(kept, /* overdue= */ true, budgetBytes, thresholds);
     return new InputCompaction(state, jobs.stream().map(job -> job.in(state)).toList());
-  }
-
-  /**
-   * Chooses some files of a set, to pack their bodies with another dictionary, or null for none.
-   */
-  static InputCompaction repacking(
-      State state, String set, List<BlobFile> files, BlobDictionary dictionary) {
-    return new InputCompaction(
-        state,
-        List.of(BlobCompactionJob.of(state, set, files)),
-        Collections.singletonMap(set, dictionary));
   }
 
   /** Chooses all bodies. In a dry run, that checks each of them and each file's count. */
@@ -102,7 +81,7 @@ public final class InputCompaction {
               .map(job -> job.within(first, last))
               .toList();
       if (!own.isEmpty()) {
-        tasks.add(new BlobCompactionTask(shard, destination, segmentBytes, own, dictionaries));
+        tasks.add(new BlobCompactionTask(shard, destination, segmentBytes, own));
       }
     }
     return tasks;

@@ -28,7 +28,6 @@ final class RecordWriter {
   private final Supplier<DictionaryCodec> codec;
   private final RowWriter oldRow = new RowWriter();
   private final RowWriter newRow = new RowWriter();
-  private final RowWriter unpacked = new RowWriter();
   private BlobWriter blobs;
   private SegmentFile ownFile;
   private int partition;
@@ -92,13 +91,6 @@ final class RecordWriter {
     } else {
       rows.add(stored);
     }
-  }
-
-  /** As {@link #move}, but the record is packed again, whole and with this writer's dictionary. */
-  void repack(Cursor stored, BlobReader from) {
-    oldRow.truncate(0).writeBytes(stored.row(), 0, stored.length());
-    int headEnd = BlobPointer.in(stored.row(), stored.length()).headEnd(stored.length());
-    replaceWithBlob(oldRow, from.read(stored.row(), stored.length(), unpacked), headEnd);
   }
 
   /** Adds a stored row whose weight is -1. */

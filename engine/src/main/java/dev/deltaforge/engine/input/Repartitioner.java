@@ -38,7 +38,8 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
- * Moves the rows of a state's sources of truth to another number of partitions.
+ * Moves the rows of a state's sources of truth to new files, and perhaps to another number of
+ * partitions.
  *
  * <p>A partition is a range of hashes, so each new shard finds its rows in a range of the old
  * partitions, and nothing is shuffled.
@@ -48,37 +49,68 @@ import java.util.function.Function;
 public record Repartitioner(
     int oldPartitions, Shards shards, Destination destination, long segmentBytes)
     implements Serializable {
+  private static final int ROWS_BETWEEN_CHECKS = 1 << 8;
+
   /** Returns the moved state, which has nothing derived. */
   public State apply(State state, Function<String, Shape> keyOfInput, ShardRunner runner) {
     State old = StateEdit.inputOf(state);
-    StateEdit edit = new StateEdit(old);
-    DeadBytes dead = new DeadBytes(old);
     Map<String, Shape> keys = new TreeMap<>();
     for (String set : old.sets().keySet()) {
-      edit.remove(set, old.segments(set));
-      dead.add(old.segments(set));
       keys.put(
           set,
           AnswerSets.includes(set)
               ? AnswerSets.KEYS.shape()
               : keyOfInput.apply(SetNames.inputOf(set)));
     }
+    return move("repartition", old, keys, dictionariesIn(old), runner);
+  }
+
+  /** Writes the rows again where they are, with these dictionaries by set. Derived sets stay. */
+  State rewrite(State state, Map<String, BlobDictionary> dictionaries, ShardRunner runner) {
+    return move("erase removed data", state, Map.of(), dictionaries, runner);
+  }
+
+  /** Returns a dictionary of each set that has one. */
+  static Map<String, BlobDictionary> dictionariesIn(State state) {
+    Map<String, BlobDictionary> found = new TreeMap<>();
+    for (String set : state.blobs().keySet()) {
+      state.blobFiles(set).stream()
+          .map(BlobFile::dictionary)
+          .filter(Objects::nonNull)
+          .forEach(it -> found.put(set, it));
+    }
+    return found;
+  }
+
+  private State move(
+      String stage,
+      State state,
+      Map<String, Shape> keys,
+      Map<String, BlobDictionary> dictionaries,
+      ShardRunner runner) {
+    State old = StateEdit.inputOf(state);
+    StateEdit edit = new StateEdit(state);
+    DeadBytes dead = new DeadBytes(state);
+    for (String set : old.sets().keySet()) {
+      edit.remove(set, old.segments(set));
+      dead.add(old.segments(set));
+    }
     List<Move> tasks = new ArrayList<>();
     for (int shard = 0; shard < shards.count(); shard++) {
       State own = old.within(firstOld(shard), lastOld(shard));
-      tasks.add(new Move(this, shard, own.sets(), own.blobs(), keys));
+      tasks.add(new Move(this, shard, own.sets(), own.blobs(), keys, dictionaries));
     }
     old.blobs().values().forEach(dead::addBlobs);
     edit.changeBlobs(before -> Map.of());
-    for (Written written : runner.run("repartition", shards.count(), tasks).results()) {
+    for (Written written : runner.run(stage, shards.count(), tasks).results()) {
       written.blobs.applyTo(edit.addAll(written.segments));
     }
     State moved = edit.finish();
-    for (String set : keys.keySet()) {
+    for (String set : old.sets().keySet()) {
       if (!moved.contentDigest(set).equals(old.contentDigest(set))) {
         throw new DeltaForgeException(
             ErrorCode.AUDIT_FAILED,
-            "The rows of %s were %s, but are %s in their new partitions."
+            "The rows of %s were %s, but are %s in their new files."
                 .formatted(set, old.contentDigest(set), moved.contentDigest(set)));
       }
     }
@@ -100,7 +132,8 @@ public record Repartitioner(
       int shard,
       Map<String, List<Segment>> sets,
       Map<String, List<BlobFile>> blobs,
-      Map<String, Shape> keys)
+      Map<String, Shape> keys,
+      Map<String, BlobDictionary> dictionaries)
       implements Task<Written> {
     @Override
     public Written run(TaskContext context) {
@@ -109,8 +142,13 @@ public record Repartitioner(
         for (String set : sets.keySet()) {
           try (var reader = new SegmentReader(context.files());
               var sort = new ExternalSort(plan.shards.partitions(), context.memoryBytes() / 2)) {
-            addOwnRows(set, reader, sort);
-            write(set, sort.finish(), reader, files, written);
+            Cursor rows =
+                new ShardScan(reader.set(sets.get(set)), plan.firstOld(shard), plan.lastOld(shard));
+            if (reroutes()) {
+              addOwnRows(keys.get(set), rows, sort);
+              rows = sort.finish();
+            }
+            write(set, rows, reader, files, written, context);
           }
         }
         files.finish();
@@ -118,13 +156,14 @@ public record Repartitioner(
       return written;
     }
 
+    private boolean reroutes() {
+      return plan.oldPartitions != plan.shards.partitions();
+    }
+
     /** Each row ends with its old partition, which the checksums of a pointer and a body cover. */
-    private void addOwnRows(String set, SegmentReader reader, ExternalSort sort) {
-      Shape key = keys.get(set);
+    private void addOwnRows(Shape key, Cursor old, ExternalSort sort) {
       RowReader in = new RowReader();
       RowWriter row = new RowWriter();
-      Cursor old =
-          new ShardScan(reader.set(sets.get(set)), plan.firstOld(shard), plan.lastOld(shard));
       while (old.next()) {
         row.truncate(0).writeBytes(old.row(), 0, old.length());
         row.writeBytes(old.row(), 0, Partitions.PREFIX);
@@ -137,11 +176,15 @@ public record Repartitioner(
     }
 
     private void write(
-        String set, Cursor sorted, SegmentReader reader, TaskFiles files, Written written) {
+        String set,
+        Cursor sorted,
+        SegmentReader reader,
+        TaskFiles files,
+        Written written,
+        TaskContext context) {
       List<BlobFile> oldBlobs = blobs.getOrDefault(set, List.of());
       BlobReader bodies = new BlobReader(reader, oldBlobs);
-      Optional<BlobDictionary> dictionary =
-          oldBlobs.stream().map(BlobFile::dictionary).filter(Objects::nonNull).findAny();
+      Optional<BlobDictionary> dictionary = Optional.ofNullable(dictionaries.get(set));
       SetWriter rows = files.writer(set);
       RecordWriter records =
           new RecordWriter(
@@ -153,9 +196,13 @@ public record Repartitioner(
       RowWriter none = new RowWriter();
       RowWriter stored = new RowWriter();
       RowWriter record = new RowWriter();
-      while (sorted.next()) {
-        int length = sorted.length() - Partitions.PREFIX;
-        stored.truncate(0).writeBytes(sorted.row(), length, sorted.length());
+      for (long count = 0; sorted.next(); ) {
+        if (count++ % ROWS_BETWEEN_CHECKS == 0) {
+          context.checkWanted();
+        }
+        int length = sorted.length() - (reroutes() ? Partitions.PREFIX : 0);
+        int oldPartition = reroutes() ? length : 0;
+        stored.truncate(0).writeBytes(sorted.row(), oldPartition, oldPartition + Partitions.PREFIX);
         stored.writeBytes(sorted.row(), Partitions.PREFIX, length);
         if (!oldBlobs.isEmpty() && BlobPointer.isIn(stored.bytes(), length)) {
           bodies.read(stored.bytes(), length, record);

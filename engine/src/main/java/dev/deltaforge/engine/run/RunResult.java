@@ -163,6 +163,12 @@ public final class RunResult {
         .after(slices);
   }
 
+  /** Returns the same result, with more to say in its reason. */
+  public RunResult remarking(String remark) {
+    ModeChoice both = new ModeChoice(choice.mode(), choice.reason() + "; " + remark);
+    return new RunResult(kept, state, both, totals, tasks, prelude, laterBatches);
+  }
+
   public RunResult withState(State noted) {
     return new RunResult(kept, noted, choice, totals, tasks, prelude, laterBatches);
   }

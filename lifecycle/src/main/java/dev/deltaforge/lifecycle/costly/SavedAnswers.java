@@ -48,17 +48,20 @@ public final class SavedAnswers {
    */
   public static RunResult around(Start start, Function<Start, RunResult> rest) {
     return new SavedAnswers(start.run(), start.destination())
-        .compute(start.state(), state -> rest.apply(start.with(state).keepingAnswers()));
+        .compute(
+            start.state(),
+            start.choice().isFullOnRequest(),
+            state -> rest.apply(start.with(state).keepingAnswers()));
   }
 
-  private RunResult compute(State state, Function<State, RunResult> compute) {
+  private RunResult compute(State state, boolean erases, Function<State, RunResult> compute) {
     AnswerPassRunner passes = new AnswerPassRunner(run, destination);
     Version head = store.head();
     State published = store.state(head.number());
     AnswerImport importer = new AnswerImport(passes, users);
     State start =
         store.kept().reading(head.number(), () -> importer.addPublished(published, state));
-    start = new UnusedAnswers(passes, users).sweep(start, head, store.kept().oldest());
+    start = new UnusedAnswers(passes, users).sweep(start, head, store.kept().oldest(), erases);
     UncommittedAnswers uncommitted =
         new UncommittedAnswers(
             store.storage(), head.number(), store.numberAfter(head.number()), run.job());

@@ -39,7 +39,8 @@ record UnusedAnswers(AnswerPassRunner passes, Map<String, List<AnswerLookup<?>>>
   /** No version from {@code since} on has used the set's marked answers. */
   record PendingSweep(String set, long since) {}
 
-  State sweep(State start, Version head, long oldestKept) {
+  /** If {@code erases}, it does not wait for more answers to become unused. */
+  State sweep(State start, Version head, long oldestKept, boolean erases) {
     if (!head.job().equals(passes.run().job().identity())) {
       // Another job's versions may use marked answers, without this state's marks being removed.
       return PENDING_SWEEPS.savedIn(start, List.of());
@@ -50,11 +51,14 @@ record UnusedAnswers(AnswerPassRunner passes, Map<String, List<AnswerLookup<?>>>
     for (String set : AnswerSets.in(start)) {
       Optional<PendingSweep> pending = before.stream().filter(it -> it.set.equals(set)).findAny();
       try {
-        if (pending.isPresent() && pending.get().since <= oldestKept) {
+        if (erases && head.number() <= oldestKept) {
+          state =
+              users.containsKey(set) ? deleteMarked(set, mark(set, state)) : without(set, state);
+        } else if (pending.isPresent() && pending.get().since <= oldestKept) {
           state = users.containsKey(set) ? deleteMarked(set, state) : without(set, state);
         } else if (pending.isPresent()) {
           after.add(pending.get());
-        } else if (!users.containsKey(set) || isWorthMarking(set, state)) {
+        } else if (!users.containsKey(set) || erases || isWorthMarking(set, state)) {
           state = users.containsKey(set) ? mark(set, state) : state;
           after.add(new PendingSweep(set, head.number()));
         }

@@ -43,7 +43,7 @@ public final class AccessCheck {
     }
     AccessRole held = needed;
     if (needed != AccessRole.ANYONE) {
-      held = tokens.isEmpty() ? requireOwnUser(request) : requireToken(request, needed);
+      held = tokens.isEmpty() ? requireOwnUser(request, needed) : requireToken(request, needed);
     }
     anonymous.passed(request, held);
     return held;
@@ -60,9 +60,24 @@ public final class AccessCheck {
         && connection.getAttribute(OF_OWN_USER) == null;
   }
 
-  private static AccessRole requireOwnUser(Request request) {
+  /** Returns the role of a program on this machine whose user the system does not tell. */
+  static AccessRole ofAnyLocalUser(AccessRole needed) {
+    if (needed == AccessRole.ADMIN) {
+      throw new ForbiddenResponse(
+          """
+          This system does not say which user is asking, so this request needs a token. Start the \
+          server with one in %s, and give it to clients in DELTAFORGE_TOKEN."""
+              .formatted(needed.variable()));
+    }
+    return AccessRole.WRITE;
+  }
+
+  private static AccessRole requireOwnUser(Request request, AccessRole needed) {
     ConnectionMetaData connection = request.getConnectionMetaData();
     if (hasUnknownUser(connection)) {
+      if (!SocketOwners.areKnown()) {
+        return ofAnyLocalUser(needed);
+      }
       if (!SocketOwners.isOwnUser(
           (InetSocketAddress) connection.getRemoteSocketAddress(),
           (InetSocketAddress) connection.getLocalSocketAddress())) {

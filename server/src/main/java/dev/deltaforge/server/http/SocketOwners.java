@@ -29,7 +29,12 @@ final class SocketOwners {
 
   private SocketOwners() {}
 
-  /** Returns whether the client is root or this process's user, or the system never tells. */
+  /** Only Linux tells. */
+  static boolean areKnown() {
+    return !TABLES.isEmpty();
+  }
+
+  /** Returns whether the client is root or this process's user. */
   static boolean isOwnUser(InetSocketAddress client, InetSocketAddress server) {
     try {
       for (int read = 0; read < READS; read++) {
@@ -42,7 +47,7 @@ final class SocketOwners {
           }
         }
       }
-      return TABLES.isEmpty();
+      return false;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

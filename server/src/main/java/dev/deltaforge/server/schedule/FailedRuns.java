@@ -5,6 +5,7 @@ import static dev.deltaforge.protocol.json.Json.WIRE;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.server.election.Activity.Failure;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
 public record FailedRuns(Store store) {
   static final int KEPT = 20;
 
-  private static final String FOLDER = "failed-runs";
+  private static final String FOLDER = Folders.FAILED_RUNS;
   private static final int RECORDS_KEPT = 5;
 
   /**

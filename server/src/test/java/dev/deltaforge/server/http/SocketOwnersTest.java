@@ -1,6 +1,7 @@
 package dev.deltaforge.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.InetSocketAddress;
 import java.util.stream.Stream;
@@ -22,6 +23,13 @@ class SocketOwnersTest {
               ROW.formatted(host + ":C350", host + ":1F90", 3, 9));
       assertThat(SocketOwners.ownerIn(rows, CLIENT, SERVER)).contains(3L);
     }
+  }
+
+  @Test
+  void nobodyIsAnAdminWhereTheSystemTellsNoOwners() {
+    assertThat(AccessCheck.ofAnyLocalUser(AccessRole.READ)).isEqualTo(AccessRole.WRITE);
+    assertThatThrownBy(() -> AccessCheck.ofAnyLocalUser(AccessRole.ADMIN))
+        .hasMessageContaining("DELTAFORGE_ADMIN_TOKEN");
   }
 
   @Test

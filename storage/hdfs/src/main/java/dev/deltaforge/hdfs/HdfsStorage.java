@@ -7,6 +7,7 @@ import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.ParallelCalls;
+import dev.deltaforge.store.io.Privacy;
 import dev.deltaforge.store.io.Provenance;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.io.NewFile;
@@ -95,6 +96,11 @@ final class HdfsStorage implements FolderStorage {
   @Override
   public void makeRoot() {
     hdfs.call("create", "", false, () -> hdfs.client().mkdirs(hdfs.root()));
+  }
+
+  @Override
+  public Optional<Privacy.Modes> modes() {
+    return Optional.of(new HdfsModes(hdfs));
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Privacy;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.LogStore;
 import dev.deltaforge.store.metadata.ArchivedIds;
@@ -128,6 +129,7 @@ record Backup(
   }
 
   private FolderCopier makeFolders(Optional<Set<String>> inUse, boolean ownsTarget) {
+    Privacy.protect(target);
     Folders.DATA.forEach(target::prepare);
     copy.begin();
     return new FolderCopier(store.storage(), target, this::isLeftOut, inUse, ownsTarget);

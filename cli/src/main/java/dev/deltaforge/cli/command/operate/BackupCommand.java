@@ -35,6 +35,7 @@ public final class BackupCommand extends Subcommand {
   Integer partitions;
 
   @Mixin RecordBudgetOption recordBudget;
+  @Mixin GroupOption group;
 
   record Copied(long version, long inputVersion, String copy) {}
 
@@ -47,7 +48,7 @@ public final class BackupCommand extends Subcommand {
               partitions == null ? store.partitions() : partitions,
               Runtime.getRuntime().availableProcessors(),
               recordBudget.budget());
-      Version head = store.copyTo(target, BackupCheck::run, change);
+      Version head = store.copyTo(group.appliedTo(target), BackupCheck::run, change);
       return report(
           new Copied(head.number(), head.inputVersion(), target.location()),
           () ->

@@ -27,6 +27,7 @@ public final class InitCommand extends Subcommand {
   String pipeline;
 
   @Mixin JobOptions job;
+  @Mixin GroupOption group;
 
   @Option(
       names = "--partitions",
@@ -63,7 +64,7 @@ public final class InitCommand extends Subcommand {
       if (e.code() != ErrorCode.NOT_FOUND) {
         throw e;
       }
-      return Store.create(storage, partitions);
+      return Store.create(group.appliedTo(storage), partitions);
     }
     if (store.deployment().isPresent() || store.partitions() != partitions) {
       store.close();

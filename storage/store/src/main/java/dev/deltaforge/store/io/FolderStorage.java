@@ -17,6 +17,10 @@ public interface FolderStorage extends Storage, Inbox {
   /** Makes the directory itself, with its parents, unless it exists. */
   void makeRoot();
 
+  default Optional<Privacy.Modes> modes() {
+    return Optional.empty();
+  }
+
   /** Throws {@code BAD_USAGE} if a store here would share a folder with its copies. */
   default void requireOwnFolders() {}
 

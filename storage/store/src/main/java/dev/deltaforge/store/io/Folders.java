@@ -33,6 +33,9 @@ public final class Folders {
   /** For repeats, the URLs that recent batches left to fetch again. No log names these files. */
   public static final String REFETCH = "refetch";
 
+  /** Why the latest runs on a server failed. Only notes, but they may quote records. */
+  public static final String FAILED_RUNS = "failed-runs";
+
   /** Where the processes that map a local store's records were when they died. Only hints. */
   public static final String CRASH_NOTES = "crash-notes";
 

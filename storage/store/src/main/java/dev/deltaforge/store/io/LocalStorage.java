@@ -92,6 +92,11 @@ public final class LocalStorage implements FolderStorage {
   }
 
   @Override
+  public Optional<Privacy.Modes> modes() {
+    return Optional.of(new LocalModes(this::resolve));
+  }
+
+  @Override
   public void requireOwnFolders() {
     ownership.requireOwnFolders();
   }

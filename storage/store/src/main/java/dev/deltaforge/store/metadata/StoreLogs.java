@@ -5,6 +5,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Privacy;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.io.Watch;
 import dev.deltaforge.store.log.CommitLog;
@@ -123,6 +124,7 @@ public record StoreLogs(
     storage.prepare("");
     refuseIfUsed(storage);
     storage.folders().ifPresent(FolderStorage::requireOwnFolders);
+    Privacy.protect(storage);
     Folders.DATA.forEach(storage::prepare);
     String home = logs.newHome();
     storage.prepare(home);

@@ -1,0 +1,80 @@
+package dev.deltaforge.store.io;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import java.io.IOException;
+import java.util.Optional;
+
+/**
+ * Keeps other users out of a new store or backup, by the mode of its directory. What lies inside
+ * follows the umask. A bucket has no modes, and its policy decides.
+ */
+public final class Privacy {
+  private static final int PRIVATE = 0700;
+  private static final int SHARED = 0770;
+  private static final int STICKY = 01000;
+
+  /** The modes and groups of a storage's folders. */
+  public interface Modes {
+    int of(String folder) throws IOException;
+
+    /** Sets the mode, and any group. New files in a folder that its group can write inherit it. */
+    void set(String folder, int mode, Optional<String> group) throws IOException;
+  }
+
+  private Privacy() {}
+
+  /** Opens an empty directory to a group, before a store is made in it. */
+  public static void shareWith(String group, Storage storage) {
+    Modes modes =
+        modesOf(storage).orElseThrow(() -> refusal(storage, "it has no groups of users", null));
+    storage.prepare("");
+    if (!storage.list("").isEmpty()) {
+      throw refusal(storage, "it is not empty", null);
+    }
+    try {
+      modes.set("", SHARED, Optional.of(group));
+    } catch (IOException e) {
+      throw refusal(storage, "it cannot be given to the group '%s'".formatted(group), e);
+    }
+  }
+
+  /**
+   * Must come before the store's first data. A directory with the mode 770 was shared on purpose,
+   * and its group may write to the inbox. Any other is closed to all but its owner.
+   */
+  public static void protect(Storage storage) {
+    Optional<Modes> modes = modesOf(storage);
+    if (modes.isEmpty()) {
+      return;
+    }
+    try {
+      int mode = modes.get().of("");
+      if ((mode & 0777) == SHARED) {
+        storage.prepare(Folders.INBOX);
+        modes.get().set(Folders.INBOX, SHARED, Optional.empty());
+      } else if ((mode & STICKY) != 0) {
+        throw refusal(storage, "it is meant for all users", null);
+      } else if ((mode & 0777) != PRIVATE) {
+        modes.get().set("", PRIVATE, Optional.empty());
+      }
+    } catch (IOException e) {
+      throw refusal(storage, "it cannot be closed to other users", e);
+    }
+  }
+
+  private static Optional<Modes> modesOf(Storage storage) {
+    return storage.folders().flatMap(FolderStorage::modes);
+  }
+
+  private static DeltaForgeException refusal(Storage storage, String problem, IOException cause) {
+    return new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        "No store was made in %s, since %s%s. Choose a new folder, and a group only if you are in it."
+            .formatted(
+                storage.location(),
+                problem,
+                cause == null ? "" : " (%s)".formatted(cause.toString().lines().findFirst().get())),
+        cause);
+  }
+}
