@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
@@ -136,21 +137,21 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html) {
    * Reads a record whose URL is on the web. Only damage to the archive itself throws, or {@code
    * outgrow}, which is told its size before a large page is taken into memory.
    */
-  static WarcCapture of(WarcRecord record, LongConsumer outgrow, BlockCheck check)
+  static WarcCapture of(WarcRecord record, String url, LongConsumer outgrow, BlockCheck check)
       throws IOException {
     return switch (record.headers().first("WARC-Type").orElse("")) {
-      case "response" -> ofResponse(record, false, outgrow, check);
-      case "revisit" -> ofResponse(record, true, outgrow, check);
+      case "response" -> ofResponse(record, url, false, outgrow, check);
+      case "revisit" -> ofResponse(record, url, true, outgrow, check);
       case "resource" ->
           HTML.contains(mediaType(record.headers()))
-              ? ofResponse(record, false, outgrow, check)
+              ? ofResponse(record, url, false, outgrow, check)
               : SILENT;
       default -> SILENT;
     };
   }
 
   private static WarcCapture ofResponse(
-      WarcRecord record, boolean isRevisit, LongConsumer outgrow, BlockCheck check)
+      WarcRecord record, String url, boolean isRevisit, LongConsumer outgrow, BlockCheck check)
       throws IOException {
     byte[] block = blockOf(record, outgrow);
     check.begin(block);
@@ -159,9 +160,12 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html) {
       Head head = Head.of(record, block);
       int status = head.status();
       String type = mediaType(head.headers());
+      Optional<String> detour = Detours.reasonOf(head, url);
       if (status == 304) {
         return new WarcCapture(Kind.UNCHANGED, "status 304", head, null);
-      } else if (hasNoPage(status, type)) {
+      } else if (detour.isPresent()) {
+ return failed(detour.get());
+} else if (hasNoPage(status, type)) {
         return new WarcCapture(Kind.GONE, "", head, null);
       } else if (status != 200) {
         return failed("status " + status);
@@ -177,7 +181,7 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html) {
       if (type.isEmpty() && !UNTYPED_HTML.matcher(ContentEncoding.startOf(body, 0)).lookingAt()) {
         return failed("it has no Content-Type");
       }
-      byte[] html = Charsets.toUtf8(body, head.headers().all("Content-Type"), type);
+      byte[] html = Charsets.toUtf8(body, head.headers().all("Content-Type"), type, record.headers().all("WARC-Identified-Payload-Type"));
       if (!fits(html)) {
         return failed("it is too large");
       } else if (html.length > body.length && body.length > FieldChunker.LARGE_RECORD) {

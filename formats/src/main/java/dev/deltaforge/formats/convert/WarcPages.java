@@ -245,7 +245,7 @@ public final class WarcPages implements FieldChunker.Records {
           gather.accept(size + READ_AHEAD);
           outgrow.run();
         };
-    WarcCapture capture = WarcCapture.of(record, outgrowOnceArrived, check);
+    WarcCapture capture = WarcCapture.of(record, url, outgrowOnceArrived, check);
     check.finish();
     boolean hasUrl = urls.size() == 1 && key.size() <= LONGEST_URL;
     // The library has replaced the bytes, so several URLs would have this one key.

@@ -6,6 +6,7 @@ import dev.deltaforge.formats.convert.WarcCapture.Kind;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,6 +27,9 @@ record WarcRequest(String method, Wish wish) {
   private static final int LONGEST_METHOD = 16;
   private static final Pattern METHOD = Pattern.compile("[A-Z]+(?= )");
   private static final Pattern UNWANTED = Pattern.compile(";\\s*q=0(\\.0*)?\\s*(;|$)");
+
+  /** The destinations of the Fetch Standard in which a browser shows a page. */
+  private static final Set<String> DOCUMENTS = Set.of("document", "frame", "iframe", "fencedframe", "embed", "object");
 
   enum Wish {
     PAGE,
@@ -67,6 +71,8 @@ record WarcRequest(String method, Wish wish) {
       return Wish.NO_HTML;
     } else if (headers.all("Sec-Fetch-Dest").contains("empty")) {
       return Wish.SCRIPTED;
+    } else if (!DOCUMENTS.containsAll(headers.all("Sec-Fetch-Dest"))) {
+      return Wish.NO_HTML;
     }
     return !namesHtml && types.contains("application/json") ? Wish.RATHER_JSON : Wish.PAGE;
   }

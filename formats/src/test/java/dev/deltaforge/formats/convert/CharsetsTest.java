@@ -195,6 +195,6 @@ class CharsetsTest {
   }
 
   private static String decode(byte[] page, String contentType) {
-    return new String(Charsets.toUtf8(page, List.of(contentType), contentType), UTF_8);
+    return new String(Charsets.toUtf8(page, List.of(contentType), contentType, List.of()), UTF_8);
   }
 }

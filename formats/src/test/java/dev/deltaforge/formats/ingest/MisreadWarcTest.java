@@ -25,6 +25,9 @@ class MisreadWarcTest extends SiteTest {
           Accept: application/json, text/plain, */* | 200 | application/json | page
           Sec-Fetch-Dest: empty                     | 200 | text/x-component | page
           X-Requested-With: XMLHttpRequest          | 200 | text/html        | page
+          Sec-Fetch-Dest: image                     | 200 | image/webp       | page
+          Sec-Fetch-Dest: video                     | 404 | text/html        | page
+          Sec-Fetch-Dest: document                  | 200 | image/webp       |
           HX-Request: true                          | 200 | text/html        | page
           Accept: application/json                  | 200 | text/html        | other
           Sec-Fetch-Dest: empty                     | 200 | text/html        | other
@@ -73,6 +76,46 @@ class MisreadWarcTest extends SiteTest {
 
     assertThat(site.submit("a.warc").skipped()).isOne();
     assertThat(site.publish()).containsEntry(URL, "page");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          403 | cf-mitigated: challenge           | page
+          405 | x-amzn-waf-action: captcha        | page
+          403 | Retry-After: 60                   | page
+          403 | X-RateLimit-Remaining: 0          | page
+          302 | Location: http://SHOP.test/items  | page
+          307 | Location: items#top               | page
+          301 | Location: //shop.test/items       | page
+          403 | X-RateLimit-Remaining: 10         |
+          404 | X-RateLimit-Remaining: 0          |
+          403 | Server: cloudflare                |
+          301 | Location: https://shop.test/items |
+          301 | Location: /items/                 |
+          302 | Location: ?page=1                 |
+          302 | Location: http://[                |
+          """)
+  void onlyTheSitesDefiniteAnswerRemovesAPage(int status, String header, String html)
+      throws IOException {
+    String answer = "HTTP/1.1 %d X\r\n%s\r\n\r\n".formatted(status, header);
+    site.file("a.warc", PAGE + record("response", MARCH, answer));
+
+    assertThat(site.submit("a.warc").skipped()).isEqualTo(html == null ? 0 : 1);
+    assertThat(site.publish().get(URL)).isEqualTo(html);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', Ĺ™", "<meta charset=utf-8>, ř"})
+  void theCrawlersNoteOfAnEncodingCountsUnlessThePageNamesOne(String start, String text)
+      throws IOException {
+    String note = "WARC-Identified-Payload-Type: text/html; charset=windows-1250\r\n";
+    site.file("a.warc", response(MARCH, 200, "text/html", start + "ř").replace("WARC-Date", note + "WARC-Date"));
+    site.submit("a.warc");
+
+    assertThat(site.publish()).containsEntry(URL, start + text);
   }
 
   private static String response(String date, int status, String type, String body) {
