@@ -93,6 +93,7 @@ class Client:
         id: str | None = None,
         snapshot: bool = False,
         confirm: bool = False,
+        reset_order: bool = False,
         skip_revisits: bool = False,
         ignore_table_log: bool = False,
     ) -> Row:
@@ -103,7 +104,7 @@ class Client:
         with self._opened(content, input, ignore_table_log) as (body, name):
             target = _target(
                 "inputs", input, "batches", uuid.uuid4().hex if id is None else id,
-                name=name, snapshot=snapshot, confirm=confirm, skip_revisits=skip_revisits)
+                name=name, snapshot=snapshot, confirm=confirm, reset_order=reset_order, skip_revisits=skip_revisits)
             return self._upload(Request("PUT", target, "input_version", body))
 
     def submit_all(

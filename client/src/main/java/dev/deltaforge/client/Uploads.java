@@ -40,7 +40,8 @@ final class Uploads {
   static Request request(String method, NewBatch batch, String below) {
     return new Request(method, "/v1/inputs/%s/batches/%s" + below, batch.input(), batch.id())
         .with("snapshot", batch.kind().isSnapshot() ? true : null)
-        .with("confirm", batch.kind() == Kind.CONFIRMED_SNAPSHOT ? true : null)
+        .with("confirm", batch.kind().isConfirmed() ? true : null)
+        .with("reset_order", batch.kind().resetsOrder() ? true : null)
         .with("skip_revisits", batch.kind() == Kind.CHANGES_SKIPPING_REVISITS ? true : null);
   }
 

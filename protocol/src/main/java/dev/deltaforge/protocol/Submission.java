@@ -24,12 +24,16 @@ public record Submission(String id, Optional<String> input, Kind kind, boolean i
     /** They stay. The batch is refused if a web archive in it has a revisit of another URL. */
     CHANGES,
     /**
-     * They are deleted, but the batch is refused if they are most of the input, or if a web archive
-     * in it has a failed fetch.
+     * They are deleted, but the batch is refused if they are most of the input, if a web archive in
+     * it has a failed fetch, or if it would undo newer records or deletes.
      */
     SNAPSHOT,
-    /** They are deleted, however many they are. */
+    /** They are deleted, however many they are, unless that would undo newer records or deletes. */
     CONFIRMED_SNAPSHOT,
+    /** As {@link #SNAPSHOT}, but it forgets all earlier order values and deletes. */
+    RESET,
+    /** Both of those: the input becomes what the batch says, unchecked. */
+    CONFIRMED_RESET,
     /** They stay, and revisits of another URL are skipped. */
     CHANGES_SKIPPING_REVISITS;
 
@@ -39,12 +43,31 @@ public record Submission(String id, Optional<String> input, Kind kind, boolean i
         case CHANGES -> "input";
         case SNAPSHOT -> "snapshot_of";
         case CONFIRMED_SNAPSHOT -> "confirmed_snapshot_of";
+        case RESET -> "reset_of";
+        case CONFIRMED_RESET -> "confirmed_reset_of";
         case CHANGES_SKIPPING_REVISITS -> "skip_revisits_of";
       };
     }
 
     public boolean isSnapshot() {
-      return this == SNAPSHOT || this == CONFIRMED_SNAPSHOT;
+      return this == SNAPSHOT || isConfirmed() || resetsOrder();
+    }
+
+    public boolean isConfirmed() {
+      return this == CONFIRMED_SNAPSHOT || this == CONFIRMED_RESET;
+    }
+
+    public boolean resetsOrder() {
+      return this == RESET || this == CONFIRMED_RESET;
+    }
+
+    /** Returns this kind of snapshot, with the consent to what it deletes. */
+    public Kind confirmed() {
+      return switch (this) {
+        case SNAPSHOT -> CONFIRMED_SNAPSHOT;
+        case RESET -> CONFIRMED_RESET;
+        default -> this;
+      };
     }
   }
 

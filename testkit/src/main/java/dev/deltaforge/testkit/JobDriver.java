@@ -139,7 +139,7 @@ public final class JobDriver implements AutoCloseable {
 
   /** Submits a batch that is all that the input is now to hold. */
   public void submitSnapshot(String input, List<Change> changes) {
-    submit(input, changes, Submission.Kind.CONFIRMED_SNAPSHOT);
+    submit(input, changes, Submission.Kind.CONFIRMED_RESET);
   }
 
   /**
@@ -150,7 +150,7 @@ public final class JobDriver implements AutoCloseable {
   public void submit(Map<String, List<Change>> changes, String... snapshots) {
     JointBatch batch = JointBatch.withId(Submission.fresh().id());
     for (String name : snapshots) {
-      batch = batch.with(input(name).name(), Submission.Kind.CONFIRMED_SNAPSHOT, List.of());
+      batch = batch.with(input(name).name(), Submission.Kind.CONFIRMED_RESET, List.of());
     }
     List<Ingest.StagedBatch> files = new ArrayList<>();
     new TreeMap<>(changes)

@@ -13,7 +13,8 @@ import org.mozilla.universalchardet.UniversalDetector;
 
 /**
  * Decodes a page as browsers do (the HTML Standard, "Determining the character encoding"): by its
- * byte order mark, its header, its {@code <meta>}, its XML declaration, the crawler's note, or else by a guess.
+ * byte order mark, its header, its {@code <meta>}, its XML declaration, the crawler's note, or else
+ * by a guess.
  */
 final class Charsets {
   private static final int HEAD_BYTES = 1024;
@@ -31,8 +32,12 @@ final class Charsets {
 
   private Charsets() {}
 
-  /** Takes the response's Content-Type headers, and the media type that they name, and the types that the crawler has noted. */
-  static byte[] toUtf8(byte[] page, List<String> contentTypes, String mediaType, List<String> notedTypes) {
+  /**
+   * Takes the response's Content-Type headers, and the media type that they name, and the types
+   * that the crawler has noted.
+   */
+  static byte[] toUtf8(
+      byte[] page, List<String> contentTypes, String mediaType, List<String> notedTypes) {
     String head = new String(page, 0, Math.min(page.length, HEAD_BYTES), ISO_8859_1);
     if (head.startsWith("\u00EF\u00BB\u00BF")) {
       return WebEncoding.UTF_8.toUtf8(page, 3);

@@ -164,8 +164,8 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html) {
       if (status == 304) {
         return new WarcCapture(Kind.UNCHANGED, "status 304", head, null);
       } else if (detour.isPresent()) {
- return failed(detour.get());
-} else if (hasNoPage(status, type)) {
+        return failed(detour.get());
+      } else if (hasNoPage(status, type)) {
         return new WarcCapture(Kind.GONE, "", head, null);
       } else if (status != 200) {
         return failed("status " + status);
@@ -181,7 +181,12 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html) {
       if (type.isEmpty() && !UNTYPED_HTML.matcher(ContentEncoding.startOf(body, 0)).lookingAt()) {
         return failed("it has no Content-Type");
       }
-      byte[] html = Charsets.toUtf8(body, head.headers().all("Content-Type"), type, record.headers().all("WARC-Identified-Payload-Type"));
+      byte[] html =
+          Charsets.toUtf8(
+              body,
+              head.headers().all("Content-Type"),
+              type,
+              record.headers().all("WARC-Identified-Payload-Type"));
       if (!fits(html)) {
         return failed("it is too large");
       } else if (html.length > body.length && body.length > FieldChunker.LARGE_RECORD) {

@@ -29,7 +29,8 @@ record WarcRequest(String method, Wish wish) {
   private static final Pattern UNWANTED = Pattern.compile(";\\s*q=0(\\.0*)?\\s*(;|$)");
 
   /** The destinations of the Fetch Standard in which a browser shows a page. */
-  private static final Set<String> DOCUMENTS = Set.of("document", "frame", "iframe", "fencedframe", "embed", "object");
+  private static final Set<String> DOCUMENTS =
+      Set.of("document", "frame", "iframe", "fencedframe", "embed", "object");
 
   enum Wish {
     PAGE,

@@ -208,14 +208,7 @@ record BatchIngestion(
     // A repeat deletes nothing, and must not be told that it was refused.
     if (isSnapshot() && store.acceptedAs(submission.id()).isEmpty()) {
       lines.gaps().checkNoneUnchanged();
-      if (submission.kind() != Kind.CONFIRMED_SNAPSHOT) {
-        lines.gaps().checkNoneFailed();
-        files.stream()
-            .map(StagedBatch::partialExport)
-            .filter(Objects::nonNull)
-            .forEach(BatchFiles::checkNoPartialExport);
-        upload.require(new SnapshotGuard(store, input, lines, upload));
-      }
+      guardSnapshot(files, lines);
     }
     List<Part> parts = partsOf(lines);
     if (hasRevisits(lines)
@@ -227,6 +220,23 @@ record BatchIngestion(
     upload.checkNotRefused();
     Duration lag = clockLagFor(lines);
     return () -> batch(lines, parts, checkSchemas(files, check), lag);
+  }
+
+  private void guardSnapshot(List<StagedBatch> files, ParsedFile lines) {
+    Kind kind = submission.kind();
+    if (kind.isConfirmed() && !SnapshotGuard.checksOrder(kind, lines)) {
+      return;
+    }
+    SnapshotGuard guard = new SnapshotGuard(store, input, lines, kind, upload);
+    if (!kind.isConfirmed()) {
+      guard.refuseTogether(
+          lines.gaps()::checkNoneFailed,
+          () -> files.stream()
+            .map(StagedBatch::partialExport)
+            .filter(Objects::nonNull)
+            .forEach(BatchFiles::checkNoPartialExport));
+    }
+    upload.require(guard);
   }
 
   /**

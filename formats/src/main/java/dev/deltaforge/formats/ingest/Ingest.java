@@ -344,7 +344,8 @@ public final class Ingest implements AutoCloseable {
   /** Parses files on the ingest processes, or else on the runner, or else here. */
   List<ParsedFile> parse(
       BatchIngestion ingestion, List<FileSource> files, Optional<Runner> runner) {
-    if (ingestion.submission().kind() == Submission.Kind.SNAPSHOT && !ingestion.isRepeat()) {
+Submission.Kind kind = ingestion.submission().kind();
+if (kind.isSnapshot() && !kind.isConfirmed() && !ingestion.isRepeat()) {
       files.forEach(file -> BatchFiles.checkNoPartialExport(file.name()));
     }
     ParseConfig config = ingestion.config(files);

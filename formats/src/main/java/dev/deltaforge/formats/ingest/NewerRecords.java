@@ -242,7 +242,8 @@ final class NewerRecords {
                 """
             This snapshot would undo newer records or deletes of '%s': %,d of them. The log \
             names one. None of it was accepted.
-            If that is what you want, submit it again with --confirm.""",
+            If that is what you want, submit it again with --reset-order, which also forgets all \
+            earlier deletes.""",
                 input.name(),
                 undone),
             new DeltaForgeException(ErrorCode.BAD_USAGE, detail));

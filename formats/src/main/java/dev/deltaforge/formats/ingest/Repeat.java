@@ -37,7 +37,7 @@ record Repeat(Receipt first) {
         recordsOf(lines, kind.isSnapshot())
             + stampsOf(lines, input)
             + READ_NOW
-            + (kind == Submission.Kind.SNAPSHOT ? OrderMark.KEEPS_VALUES : "");
+            + (kind.isSnapshot() && !kind.resetsOrder() ? OrderMark.KEEPS_VALUES : "");
     text =
         ContentNotes.with(
             text, ContentNotes.CASE, LineReader.matchesAnyCase(input) ? "any" : "exact");

@@ -8,6 +8,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
 import dev.deltaforge.formats.ingest.DeletionGuard.Loss;
 import dev.deltaforge.formats.parse.ParsedFile;
+import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.store.PendingReader;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
@@ -19,6 +20,8 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Refuses a snapshot that would delete most of its input, as the wrong folder or half a crawl
@@ -41,6 +44,7 @@ final class SnapshotGuard implements Precondition {
   private final Shape.Struct key;
   private final DeletionGuard guard;
   private final Contents snapshot;
+  private final boolean isConfirmed;
   private final Optional<NewerRecords> newer;
 
   /** The verdict is for the place after this many batches. */
@@ -48,7 +52,8 @@ final class SnapshotGuard implements Precondition {
 
   private long linesToSpare = -1;
 
-  SnapshotGuard(Store store, Input<?> input, ParsedFile snapshot, Upload upload) {
+  SnapshotGuard(Store store, Input<?> input, ParsedFile snapshot, Kind kind, Upload upload) {
+ this.isConfirmed = kind.isConfirmed();
     this.store = store;
     this.reader = new PendingReader(store);
     upload.whenClosed(reader::close);
@@ -57,9 +62,37 @@ final class SnapshotGuard implements Precondition {
     this.guard = new DeletionGuard(store, input.name(), input.keyShape());
     this.snapshot = new Contents(State.EMPTY, snapshot.parts());
     this.newer =
-        snapshot.stamps().lines() == 0
-            ? Optional.empty()
-            : Optional.of(new NewerRecords(store, input, snapshot.parts(), SORT_BYTES));
+        checksOrder(kind, snapshot)
+            ? Optional.of(new NewerRecords(store, input, snapshot.parts(), SORT_BYTES))
+            : Optional.empty();
+  }
+
+  static boolean checksOrder(Kind kind, ParsedFile snapshot) {
+    return !kind.resetsOrder() && snapshot.stamps().lines() > 0;
+  }
+
+  /**
+   * Runs the other checks that {@code --confirm} lifts. If any refuses, the refusal has every
+   * objection, this guard's too, so that the consent covers nothing that was not named.
+   */
+  void refuseTogether(Runnable... checks) {
+    List<BatchRefusedException> refusals = Stream.of(checks).flatMap(SnapshotGuard::refusalBy).toList();
+    if (!refusals.isEmpty()) {
+      throw new BatchRefusedException(
+          refusals.get(0).code(),
+          Stream.concat(refusals.stream(), refusalBy(this::check))
+              .map(BatchRefusedException::getMessage)
+              .collect(Collectors.joining("\n")));
+    }
+  }
+
+  private static Stream<BatchRefusedException> refusalBy(Runnable check) {
+    try {
+      check.run();
+      return Stream.empty();
+    } catch (BatchRefusedException refusal) {
+      return Stream.of(refusal);
+    }
   }
 
   @Override
@@ -67,15 +100,15 @@ final class SnapshotGuard implements Precondition {
     if (snapshot.lineCount() > LINES_THAT_NEED_A_LEASE) {
       reader.lease();
     }
-    Loss loss = reader.read(this::measure);
-    linesToSpare = loss.linesToSpare();
-    if (loss.isOverHalf()) {
+    Optional<Loss> loss = reader.read(this::measure);
+    linesToSpare = loss.map(Loss::linesToSpare).orElse(Long.MAX_VALUE);
+    if (loss.filter(Loss::isOverHalf).isPresent()) {
       throw new BatchRefusedException(
           ErrorCode.BAD_USAGE,
           """
           This snapshot would delete %s of '%s'. None of it was accepted.
           If that is what you want, submit it again with --confirm."""
-              .formatted(loss.description(), input));
+              .formatted(loss.get().description(), input));
     }
   }
 
@@ -88,12 +121,12 @@ final class SnapshotGuard implements Precondition {
     return spareAfter(sameEntry) >= 0;
   }
 
-  private Loss measure(Version head, List<Batch> pending) {
+  /** Returns what the snapshot would delete, unless that is confirmed. */
+  private Optional<Loss> measure(Version head, List<Batch> pending) {
     judgedUpTo = head.inputVersion() + pending.size();
     Contents before = new InputKeys(store, input, key).after(head, pending);
-    Loss loss = guard.measure(before, snapshot);
-    if (!loss.isOverHalf() && newer.isPresent()) {
-
+    Optional<Loss> loss = isConfirmed ? Optional.empty() : Optional.of(guard.measure(before, snapshot));
+    if (loss.filter(Loss::isOverHalf).isEmpty() && newer.isPresent()) {
       newer
           .get()
           .check(

@@ -2,7 +2,11 @@ package dev.deltaforge.formats.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.protocol.Submission.Kind;
 import java.io.IOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -12,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MisreadWarcTest extends SiteTest {
   private static final String URL = "http://shop.test/items";
   private static final String MARCH = "2020-03-01T10:00:00Z";
+  private static final String APRIL = "2020-04-01T10:00:00Z";
   private static final String PAGE = response(MARCH, 200, "text/html", "page");
 
   @ParameterizedTest
@@ -112,10 +117,38 @@ class MisreadWarcTest extends SiteTest {
   void theCrawlersNoteOfAnEncodingCountsUnlessThePageNamesOne(String start, String text)
       throws IOException {
     String note = "WARC-Identified-Payload-Type: text/html; charset=windows-1250\r\n";
-    site.file("a.warc", response(MARCH, 200, "text/html", start + "ř").replace("WARC-Date", note + "WARC-Date"));
+    site.file(
+        "a.warc",
+        response(MARCH, 200, "text/html", start + "ř").replace("WARC-Date", note + "WARC-Date"));
     site.submit("a.warc");
 
     assertThat(site.publish()).containsEntry(URL, start + text);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CONFIRMED_SNAPSHOT, false", "RESET, true", "CONFIRMED_RESET, true"})
+  void onlyAResetForgetsDeletes(Kind kind, boolean returns) throws IOException {
+    String other = PAGE.replace(URL, URL + "/2");
+    site.file("a.warc", other + response(APRIL, 404, "text/html", ""));
+    site.submit("a.warc");
+    site.file("a.warc", other);
+    site.submit(Submission.fresh().withKind(kind), "a.warc");
+    site.file("a.warc", PAGE);
+    site.submit("a.warc");
+
+    assertThat(site.publish().containsKey(URL)).isEqualTo(returns);
+  }
+
+  @Test
+  void aConsentCoversOnlyWhatItsRefusalNamed() throws IOException {
+    site.file("a.warc", response(APRIL, 200, "text/html", "newer"));
+    site.submit("a.warc");
+    site.file("a.warc", PAGE.replace(URL, URL + "/2") + response(MARCH, 503, "text/html", ""));
+
+    assertThatThrownBy(() -> site.submit(Submission.fresh().withKind(Kind.RESET), "a.warc"))
+        .hasMessageContainingAll("status 503", "If that is what you want", "--confirm");
+    assertThatThrownBy(() -> site.submit(Submission.fresh().withKind(Kind.CONFIRMED_SNAPSHOT), "a.warc"))
+        .hasMessageContaining("--reset-order");
   }
 
   private static String response(String date, int status, String type, String body) {
@@ -127,6 +160,6 @@ class MisreadWarcTest extends SiteTest {
 
   private static String record(String type, String date, String block) {
     return "WARC/1.1\r\nWARC-Type: %s\r\nWARC-Target-URI: %s\r\nWARC-Date: %s\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n"
-        .formatted(type, URL, date, block.length(), block);
+        .formatted(type, URL, date, block.getBytes(UTF_8).length, block);
   }
 }

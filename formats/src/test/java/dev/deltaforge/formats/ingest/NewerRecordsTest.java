@@ -49,7 +49,7 @@ class NewerRecordsTest {
         List<Part> late = submit(site, line(url, "b", url + 1));
         assertThat(guard.isUnaffectedBy(late)).isFalse();
         assertThatThrownBy(() -> guard.check(state, lastBatchOf(site)))
-            .hasMessageContainingAll("1 of them", "--confirm")
+            .hasMessageContainingAll("1 of them", "--reset-order")
             .hasMessageNotContaining("at " + (url + 1))
             .rootCause()
             .hasMessageContaining("at " + (url + 1));
@@ -140,7 +140,7 @@ class NewerRecordsTest {
       try (Site slow = new Site(folder, Store.open(busy), INPUT, "url")) {
         Submission snapshot = Submission.fresh().withKind(Submission.Kind.SNAPSHOT);
         assertThatThrownBy(() -> slow.submit(snapshot, "dump.jsonl"))
-            .hasMessageContaining("--confirm");
+            .hasMessageContaining("--reset-order");
       }
 
       assertThat(versionsLeft).hasValueBetween(1, 29);

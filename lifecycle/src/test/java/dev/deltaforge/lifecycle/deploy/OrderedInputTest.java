@@ -183,7 +183,7 @@ class OrderedInputTest {
 
     assertThatThrownBy(
             () -> site.submit(snapshot(), "{'id':1,'v':'old','at':4}", others[0], others[1]))
-        .hasMessageContainingAll("1 of them", "--confirm")
+        .hasMessageContainingAll("1 of them", "--reset-order")
         .rootCause()
         .hasMessageContaining("at 5");
     assertThatThrownBy(() -> site.submit(snapshot(), others))
@@ -492,7 +492,7 @@ class OrderedInputTest {
     assertThat(published()).containsExactly("{'id':1,'v':'a'}");
 
     site.submit(
-        Submission.fresh().withKind(Submission.Kind.CONFIRMED_SNAPSHOT), "{'id':1,'v':'a','at':5}");
+        Submission.fresh().withKind(Submission.Kind.CONFIRMED_RESET), "{'id':1,'v':'a','at':5}");
     site.submit(late);
     assertThat(published()).containsExactly("{'id':1,'v':'late'}", "{'id':2,'v':'late'}");
   }

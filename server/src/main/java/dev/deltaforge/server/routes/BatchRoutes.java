@@ -187,10 +187,12 @@ public final class BatchRoutes {
 
   static Submission submission(Context request) {
     var given = new RequestParameters(request);
-    if (given.flag("confirm") && !given.flag("snapshot")) {
-      throw new BadRequestResponse("'confirm' goes with 'snapshot=true'. Nothing was accepted.");
+    if ((given.flag("confirm") || given.flag("reset_order")) && !given.flag("snapshot")) {
+      throw new BadRequestResponse(
+          "'confirm' and 'reset_order' go with 'snapshot=true'. Nothing was accepted.");
     }
-    Kind snapshot = given.flag("confirm") ? Kind.CONFIRMED_SNAPSHOT : Kind.SNAPSHOT;
+    Kind unconfirmed = given.flag("reset_order") ? Kind.RESET : Kind.SNAPSHOT;
+    Kind snapshot = given.flag("confirm") ? unconfirmed.confirmed() : unconfirmed;
     Kind changes = given.flag("skip_revisits") ? Kind.CHANGES_SKIPPING_REVISITS : Kind.CHANGES;
     return new Submission(
         given.pathId(),

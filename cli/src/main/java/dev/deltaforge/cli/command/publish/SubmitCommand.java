@@ -69,6 +69,12 @@ public final class SubmitCommand extends WorkCommand {
   boolean confirmed;
 
   @Option(
+      names = "--reset-order",
+      description =
+          "Let a snapshot undo newer records, and forget all earlier order values and deletes.")
+  boolean resetsOrder;
+
+  @Option(
       names = "--skip-revisits",
       description =
           "Accept changes whose revisit records are of other pages than the store has, and list the URLs to fetch again.")
@@ -143,8 +149,8 @@ public final class SubmitCommand extends WorkCommand {
 
   private JointBatch batch() {
     require(
-        snapshot || !replaced.isEmpty() || !confirmed,
-        "--confirm goes with --snapshot. Nothing was accepted.");
+        snapshot || !replaced.isEmpty() || !(confirmed || resetsOrder),
+        "--confirm and --reset-order go with --snapshot. Nothing was accepted.");
     require(
         paths.isEmpty() != into.isEmpty(),
         "Name the files either as PATH or with --into INPUT=PATH. Nothing was accepted.");
@@ -168,7 +174,8 @@ public final class SubmitCommand extends WorkCommand {
 
   private Kind kindOf(String name) {
     if (snapshot || replaced.contains(name)) {
-      return confirmed ? Kind.CONFIRMED_SNAPSHOT : Kind.SNAPSHOT;
+      Kind kind = resetsOrder ? Kind.RESET : Kind.SNAPSHOT;
+      return confirmed ? kind.confirmed() : kind;
     }
     return skipsRevisits ? Kind.CHANGES_SKIPPING_REVISITS : Kind.CHANGES;
   }

@@ -503,7 +503,7 @@ final class StoreIntake implements Intake, AutoCloseable {
         return Submission.Kind.CHANGES;
       }
     }
-    return reloads() ? Submission.Kind.CONFIRMED_SNAPSHOT : Submission.Kind.SNAPSHOT;
+    return reloads() ? Submission.Kind.CONFIRMED_RESET : Submission.Kind.SNAPSHOT;
   }
 
   /** Format 6, whose points have no subject, kept the order even if it refused the reload. */

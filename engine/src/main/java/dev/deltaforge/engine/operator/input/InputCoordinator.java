@@ -185,7 +185,7 @@ public final class InputCoordinator
   private void assignParts(String input, PendingOperations operations) {
     boolean needsAll = operations.supersededParts() > 0 && quarantineOutlasts(input, operations);
     List<Part> all = pending.allParts(input);
-    // A snapshot keeps the stamps of earlier lines. A confirmed one also cures their damage.
+    // A snapshot keeps the stamps of earlier lines. One that resets them cures their damage.
     int[] numbers =
         IntStream.range(0, all.size())
             .filter(

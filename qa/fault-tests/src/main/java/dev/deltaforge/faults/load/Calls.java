@@ -143,7 +143,7 @@ final class Calls {
   }
 
   Acknowledged accept(String server, Sent batch, List<String> receipts) {
-    String query = batch.snapshot() ? "?snapshot=true&confirm=true" : "";
+    String query = batch.snapshot() ? "?snapshot=true&confirm=true&reset_order=true" : "";
     return acknowledge(batch, offer(server, batch.id() + query, receipts));
   }
 
