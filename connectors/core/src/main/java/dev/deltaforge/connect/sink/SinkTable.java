@@ -16,7 +16,14 @@ public record SinkTable(String name, Shape.Struct shape, int keyFields, long gen
     implements Serializable {
   /** Returns a short text that differs between tables with other fields, types or keys. */
   public String layout() {
-    return keyFields + "-" + UUID.nameUUIDFromBytes(SavedJson.write(shape));
+    // A target whose keys have the digits of some JDK must be loaded again.
+    boolean hasFloatingKey =
+        shape.fields().stream()
+            .limit(keyFields)
+            .map(Shape.Field::shape)
+            .anyMatch(it -> it.holds(Shape.Scalar.FLOAT) || it.holds(Shape.Scalar.DOUBLE));
+    String digits = hasFloatingKey ? "-shortest" : "";
+    return keyFields + "-" + UUID.nameUUIDFromBytes(SavedJson.write(shape)) + digits;
   }
 
   /** Returns the type of a field's values, be the field optional or descending. */

@@ -20,6 +20,8 @@ public final class RowJson {
   /** What a failed read leaves behind must not be completed into JSON that looks whole. */
   private static final JsonFactory JSON =
       JsonFactory.builder()
+          // The JDK's own digits changed in Java 19, and sinks make ids of them.
+          .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
           .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
           .build()

@@ -1,5 +1,6 @@
 package dev.deltaforge.store.text;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Scales;
@@ -41,8 +42,8 @@ public final class ScalarText {
     return switch (scalar) {
       case BOOLEAN -> String.valueOf(in.readBoolean());
       case INT, LONG -> String.valueOf(in.readLong());
-      case FLOAT -> String.valueOf(in.readFloat());
-      case DOUBLE -> String.valueOf(in.readDouble());
+      case FLOAT -> NumberOutput.toString(in.readFloat(), /* useFastWriter= */ true);
+      case DOUBLE -> NumberOutput.toString(in.readDouble(), /* useFastWriter= */ true);
       case DECIMAL -> in.readDecimal().toString();
       case STRING -> in.readString();
       case DATE -> in.readDate().toString();
