@@ -74,8 +74,8 @@ public record Input<T extends Record>(
    * 2027-01-31T09:30:00Z}, or whole numbers. A time over a day ahead is refused.
    *
    * <p>Of equal values the last line wins, and a line whose value is null takes its key's. A line
-   * that lacks the field is refused. A delete is remembered until a snapshot with {@code --reset-order} resets the
-   * order.
+   * that lacks the field is refused. A delete is remembered until a snapshot with {@code
+   * --reset-order} resets the order.
    *
    * <p>The record need not declare the field. Steps then never see the field, and a line that
    * differs in nothing else moves the order on and maps nothing.

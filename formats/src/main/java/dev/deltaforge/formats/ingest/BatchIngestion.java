@@ -231,10 +231,11 @@ record BatchIngestion(
     if (!kind.isConfirmed()) {
       guard.refuseTogether(
           lines.gaps()::checkNoneFailed,
-          () -> files.stream()
-            .map(StagedBatch::partialExport)
-            .filter(Objects::nonNull)
-            .forEach(BatchFiles::checkNoPartialExport));
+          () ->
+              files.stream()
+                  .map(StagedBatch::partialExport)
+                  .filter(Objects::nonNull)
+                  .forEach(BatchFiles::checkNoPartialExport));
     }
     upload.require(guard);
   }

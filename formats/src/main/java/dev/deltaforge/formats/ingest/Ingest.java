@@ -344,8 +344,8 @@ public final class Ingest implements AutoCloseable {
   /** Parses files on the ingest processes, or else on the runner, or else here. */
   List<ParsedFile> parse(
       BatchIngestion ingestion, List<FileSource> files, Optional<Runner> runner) {
-Submission.Kind kind = ingestion.submission().kind();
-if (kind.isSnapshot() && !kind.isConfirmed() && !ingestion.isRepeat()) {
+    Submission.Kind kind = ingestion.submission().kind();
+    if (kind.isSnapshot() && !kind.isConfirmed() && !ingestion.isRepeat()) {
       files.forEach(file -> BatchFiles.checkNoPartialExport(file.name()));
     }
     ParseConfig config = ingestion.config(files);

@@ -53,7 +53,7 @@ final class SnapshotGuard implements Precondition {
   private long linesToSpare = -1;
 
   SnapshotGuard(Store store, Input<?> input, ParsedFile snapshot, Kind kind, Upload upload) {
- this.isConfirmed = kind.isConfirmed();
+    this.isConfirmed = kind.isConfirmed();
     this.store = store;
     this.reader = new PendingReader(store);
     upload.whenClosed(reader::close);
@@ -76,7 +76,8 @@ final class SnapshotGuard implements Precondition {
    * objection, this guard's too, so that the consent covers nothing that was not named.
    */
   void refuseTogether(Runnable... checks) {
-    List<BatchRefusedException> refusals = Stream.of(checks).flatMap(SnapshotGuard::refusalBy).toList();
+    List<BatchRefusedException> refusals =
+        Stream.of(checks).flatMap(SnapshotGuard::refusalBy).toList();
     if (!refusals.isEmpty()) {
       throw new BatchRefusedException(
           refusals.get(0).code(),
@@ -125,7 +126,8 @@ final class SnapshotGuard implements Precondition {
   private Optional<Loss> measure(Version head, List<Batch> pending) {
     judgedUpTo = head.inputVersion() + pending.size();
     Contents before = new InputKeys(store, input, key).after(head, pending);
-    Optional<Loss> loss = isConfirmed ? Optional.empty() : Optional.of(guard.measure(before, snapshot));
+    Optional<Loss> loss =
+        isConfirmed ? Optional.empty() : Optional.of(guard.measure(before, snapshot));
     if (loss.filter(Loss::isOverHalf).isEmpty() && newer.isPresent()) {
       newer
           .get()

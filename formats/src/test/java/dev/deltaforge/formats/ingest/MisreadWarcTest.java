@@ -1,12 +1,12 @@
 package dev.deltaforge.formats.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Kind;
 import java.io.IOException;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -147,7 +147,8 @@ class MisreadWarcTest extends SiteTest {
 
     assertThatThrownBy(() -> site.submit(Submission.fresh().withKind(Kind.RESET), "a.warc"))
         .hasMessageContainingAll("status 503", "If that is what you want", "--confirm");
-    assertThatThrownBy(() -> site.submit(Submission.fresh().withKind(Kind.CONFIRMED_SNAPSHOT), "a.warc"))
+    assertThatThrownBy(
+            () -> site.submit(Submission.fresh().withKind(Kind.CONFIRMED_SNAPSHOT), "a.warc"))
         .hasMessageContaining("--reset-order");
   }
 

@@ -72,8 +72,7 @@ public final class ServerDriver {
 
   /** Deletes every page by a snapshot without lines, off the meter. */
   public void empty(Path noLines) {
-    client.submit(
-        NewBatch.of("crawl").withKind(Submission.Kind.CONFIRMED_RESET), List.of(noLines));
+    client.submit(NewBatch.of("crawl").withKind(Submission.Kind.CONFIRMED_RESET), List.of(noLines));
     client.run("full");
     clean(1);
     meter.awaitRest();
