@@ -1,21 +1,20 @@
 package dev.deltaforge.examples.webindex;
 
+import dev.deltaforge.examples.webindex.html.Addresses;
 import java.util.Optional;
-import org.jsoup.nodes.Element;
-import org.jsoup.parser.Tag;
 
 /**
  * Finds where the links of one page lead: the normal form of jsoup's {@code absUrl("href")}.
  *
  * <p>That call costs as much as parsing the page does. So a <i>plain</i> link on a plain base,
- * which resolves by joining two strings, is resolved here, and any other is left to jsoup. Plain
- * means no space or control character, a lower-case scheme and host with no port or user, and no
- * dot segment, except for leading ones that climb no higher than the root. A base has no empty
- * segment either. A link such as {@code //example.com/a} takes the base's scheme first.
+ * which resolves by joining two strings, is resolved here, and any other is left to {@link
+ * Addresses}. Plain means no space or control character, a lower-case scheme and host with no port
+ * or user, and no dot segment, except for leading ones that climb no higher than the root. A base
+ * has no empty segment either. A link such as {@code //example.com/a} takes the base's scheme
+ * first.
  */
 final class Targets {
   private static final int NOT_PLAIN = -1;
-  private static final Tag ANCHOR = Tag.valueOf("a");
 
   private final String base;
   private final int basePathStart;
@@ -38,7 +37,7 @@ final class Targets {
 
   /** Returns the link's target, or nothing if that has no normal form. */
   Optional<String> of(String href) {
-    return plainTargetOf(href).or(() -> leavesTheWeb(href) ? Optional.empty() : askJsoup(href));
+    return plainTargetOf(href).or(() -> leavesTheWeb(href) ? Optional.empty() : resolve(href));
   }
 
   /**
@@ -68,11 +67,10 @@ final class Targets {
         : relative(href, end);
   }
 
-  private Optional<String> askJsoup(String href) {
-    Element link = new Element(ANCHOR, base).attr("href", href);
+  private Optional<String> resolve(String href) {
     String absolute;
     try {
-      absolute = link.absUrl("href");
+      absolute = Addresses.resolve(base, href);
     } catch (RuntimeException e) {
       // By the job's definition, such a link is skipped. jsoup throws on " jar:#x", for example.
       return Optional.empty();

@@ -1,5 +1,6 @@
 package dev.deltaforge.examples.webindex;
 
+import dev.deltaforge.examples.webindex.html.Unicode13;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -69,7 +70,7 @@ final class Terms {
     int end = start;
     int codePoints = 0;
     for (int c;
-        end < text.length() && Character.isLetterOrDigit(c = text.codePointAt(end));
+        end < text.length() && Unicode13.isLetterOrDigit(c = text.codePointAt(end));
         codePoints++) {
       end += Character.charCount(c);
     }

@@ -1,6 +1,6 @@
 package dev.deltaforge.examples.webindex;
 
-import java.util.Locale;
+import dev.deltaforge.examples.webindex.html.Unicode13;
 import java.util.Optional;
 
 /** An http or https address that has a host, cut into its parts without copying them. */
@@ -49,7 +49,7 @@ final class Url {
 
   /** Returns the host, in lower case. */
   String host() {
-    return text.substring(hostStart, hostEnd).toLowerCase(Locale.ROOT);
+    return Unicode13.toLowerCase(text.substring(hostStart, hostEnd));
   }
 
   /** Returns the one spelling that links to this address are filed under. */
