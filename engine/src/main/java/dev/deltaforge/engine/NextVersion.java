@@ -130,7 +130,8 @@ public final class NextVersion implements AutoCloseable {
    * body, since a full run reads none that it replaces. Other damaged input stops it. A lost block
    * that no retry of a task could replace makes it start again.
    */
-  public RunResult compute(Start start, RunPhase phases) {
+  public RunResult compute(Start asked, RunPhase phases) {
+    Start start = asked.with(asked.choice().orFullForZoneRules(asked.job(), asked.state()));
     for (int attempt = 1; ; attempt++) {
       try {
         return attempt(start, phases);

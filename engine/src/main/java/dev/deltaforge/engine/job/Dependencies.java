@@ -3,10 +3,13 @@ package dev.deltaforge.engine.job;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.state.Note;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.model.State;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +22,8 @@ import java.util.stream.IntStream;
  * there, and so would make the same state. For one thread.
  */
 public final class Dependencies {
+  public static final String ZONE_RULES = "the rules for time zones";
+
   private static final Note<Saved> NOTE = new Note<>("dependencies", Codec.of(Saved.class));
   private static final int MOST_NAMES = 3;
 
@@ -26,6 +31,10 @@ public final class Dependencies {
   record Saved(Map<String, Map<Integer, Long>> hashes) {}
 
   private final Map<String, Map<Integer, Long>> hashes = new HashMap<>();
+
+  /** This JVM's, by their keys. */
+  private final Map<Integer, Long> zoneRules = new HashMap<>();
+
   private final JobCode job;
   private BundleIndex index;
 
@@ -34,6 +43,11 @@ public final class Dependencies {
    */
   public Dependencies(JobCode job, State state) {
     this.job = job;
+    if (job.graph().loader() instanceof JobLoader loader) {
+      for (TimeZoneRules rules : TimeZoneRules.values()) {
+        zoneRules.put(rules.key(), rules.hashFor(loader.bundle()));
+      }
+    }
     NOTE.readFrom(state)
         .ifPresent(
             saved -> saved.hashes.forEach((module, own) -> hashes.put(module, new HashMap<>(own))));
@@ -46,6 +60,9 @@ public final class Dependencies {
     /** Each array is sorted. */
     private final HashMap<String, int[]> keys = new HashMap<>();
 
+    /** The hashes of the {@link TimeZoneRules} among them, as each process has those rules. */
+    private final HashSet<Long> zoneRules = new HashSet<>();
+
     /**
      * Returns all that the job has asked for in this process, since any of that may shape a row.
      */
@@ -54,12 +71,19 @@ public final class Dependencies {
       if (graph.loader() instanceof JobLoader loader) {
         loader.records().forEach((module, record) -> report.keys.put(module, record.keys()));
         report.keys.values().forEach(Arrays::sort);
+        for (TimeZoneRules rules : TimeZoneRules.values()) {
+          if (report.keys.values().stream()
+              .anyMatch(keys -> Arrays.binarySearch(keys, rules.key()) >= 0)) {
+            report.zoneRules.add(rules.hashFor(loader.bundle()));
+          }
+        }
       }
       return report;
     }
 
     public void add(Report other) {
       other.keys.forEach((module, more) -> keys.merge(module, more, Report::union));
+      zoneRules.addAll(other.zoneRules);
     }
 
     private static int[] union(int[] known, int[] more) {
@@ -73,11 +97,19 @@ public final class Dependencies {
 
   /** Adds what a run of the job has asked for. */
   public Dependencies add(Report report) {
+    if (!zoneRules.values().containsAll(report.zoneRules)) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          """
+          The job uses time zones, and a worker's Java has other rules for them than this process, \
+          which has %s. Nothing was published. Give all machines the same release of Java."""
+              .formatted(TimeZoneRules.edition()));
+    }
     report.keys.forEach(
         (module, keys) -> {
           Map<Integer, Long> own = hashes.computeIfAbsent(module, none -> new HashMap<>());
           for (int key : keys) {
-            own.computeIfAbsent(key, fresh -> index().hashOf(fresh));
+            own.computeIfAbsent(key, this::hashOf);
           }
         });
     return this;
@@ -102,18 +134,14 @@ public final class Dependencies {
     }
     List<Integer> changed =
         hashes.get(module).entrySet().stream()
-            .filter(it -> index().hashOf(it.getKey()) != it.getValue())
+            .filter(it -> hashOf(it.getKey()) != it.getValue())
             .map(Map.Entry::getKey)
             .toList();
     if (changed.isEmpty()) {
       return Optional.empty();
     }
     List<String> names =
-        changed.stream()
-            .flatMap(key -> index().describe(key).stream())
-            .distinct()
-            .sorted()
-            .toList();
+        changed.stream().flatMap(key -> describe(key).stream()).distinct().sorted().toList();
     if (names.isEmpty()) {
       return Optional.of("something that it uses was removed, or something that it lists changed");
     }
@@ -122,6 +150,24 @@ public final class Dependencies {
         String.join(" and ", names.subList(0, shown))
             + (shown < names.size() ? " and %d more".formatted(names.size() - shown) : "")
             + " changed");
+  }
+
+  /** Returns whether any module has used rules for time zones that this JVM does not have. */
+  public boolean usedOtherZoneRules() {
+    return zoneRules.entrySet().stream()
+        .anyMatch(
+            now ->
+                hashes.values().stream()
+                    .map(own -> own.get(now.getKey()))
+                    .anyMatch(then -> then != null && !then.equals(now.getValue())));
+  }
+
+  private long hashOf(int key) {
+    return zoneRules.containsKey(key) ? zoneRules.get(key) : index().hashOf(key);
+  }
+
+  private Optional<String> describe(int key) {
+    return zoneRules.containsKey(key) ? Optional.of(ZONE_RULES) : index().describe(key);
   }
 
   /** Most runs ask for nothing new, and need no index. */

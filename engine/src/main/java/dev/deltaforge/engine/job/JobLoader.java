@@ -389,6 +389,14 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
     }
   }
 
+  @Override
+  protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+    if (TimeZoneRules.areReachedThrough(name)) {
+      record.note(TimeZoneRules.OF_ANY_ZONE);
+    }
+    return super.loadClass(name, resolve);
+  }
+
   /** The API is always ours, even if a jar has a copy. */
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {

@@ -5,6 +5,7 @@ import dev.deltaforge.guard.Declared;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /**
  * All that one module has asked of its bundle in this process, including what the bundle lacks.
@@ -27,6 +28,8 @@ final class LoadRecord {
     PARAMETER,
     VARIABLE,
     PROPERTY,
+    /** One of the JVM's {@link TimeZoneRules}. */
+    ZONE_RULES,
     /** What every module depends on without asking, such as the time zone. */
     DEFAULT;
 
@@ -44,6 +47,7 @@ final class LoadRecord {
 
   LoadRecord() {
     note(Kind.DEFAULT, Declared.ALL);
+    note(TimeZoneRules.OF_DEFAULT_ZONE);
   }
 
   /** Must be called before the module gets the answer. */
@@ -51,6 +55,10 @@ final class LoadRecord {
     if (keys.size() < MOST_KEYS) {
       keys.add(kind.keyOf(name));
     }
+  }
+
+  void note(TimeZoneRules rules) {
+    keys.add(rules.key());
   }
 
   void note(Declared kind, String name) {
@@ -66,6 +74,9 @@ final class LoadRecord {
   int[] keys() {
     return keys.size() < MOST_KEYS
         ? keys.stream().mapToInt(Integer::intValue).toArray()
-        : Arrays.stream(Kind.values()).mapToInt(kind -> kind.keyOf(Declared.ALL)).toArray();
+        : IntStream.concat(
+                Arrays.stream(Kind.values()).mapToInt(kind -> kind.keyOf(Declared.ALL)),
+                Arrays.stream(TimeZoneRules.values()).mapToInt(TimeZoneRules::key))
+            .toArray();
   }
 }

@@ -42,6 +42,8 @@ public final class Explainer {
     ModeChoice next = ModeChoice.before(version, pending, job, Mode.AUTO);
     if (next.jobChanged()) {
       next = phases.foresee(job, state, next);
+    } else if (!pending.isEmpty()) {
+      next = next.orFullForZoneRules(job, state);
     }
     PendingRollback rollback = PendingRollback.of(pending);
     String reason = next.reason();

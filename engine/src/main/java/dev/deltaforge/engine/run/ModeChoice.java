@@ -4,6 +4,7 @@ import dev.deltaforge.engine.cost.CostModel;
 import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.cost.MapWork.InputVolume;
 import dev.deltaforge.engine.input.InputChange;
+import dev.deltaforge.engine.job.Dependencies;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.protocol.Mode;
@@ -52,6 +53,13 @@ public record ModeChoice(Mode mode, String reason, boolean jobChanged, boolean i
   private static ModeChoice afterJobChange(String oldIdentity, JobCode job, Mode requested) {
     String reason = "the job changed: " + JobIdentity.difference(oldIdentity, job.identity());
     return requested == Mode.FULL ? fullOnRequest(reason) : new ModeChoice(requested, reason, true);
+  }
+
+  /** A changed job's backfill rebuilds only the modules that have used those rules. */
+  public ModeChoice orFullForZoneRules(JobCode job, State state) {
+    return jobChanged || isFull() || !new Dependencies(job, state).usedOtherZoneRules()
+        ? this
+        : full(Dependencies.ZONE_RULES + " changed");
   }
 
   public static ModeChoice afterDamage(String file, State state) {

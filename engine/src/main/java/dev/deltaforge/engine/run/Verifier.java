@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.engine.job.Dependencies;
 import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.scan.VersionScan;
 import dev.deltaforge.engine.state.StateEdit;
@@ -31,7 +32,9 @@ public record Verifier(Store store, Run run, Phases phases, UnaryOperator<State>
   public Verification verify(long number) {
     Version version = store.version(number);
     if (number > 0 && !version.job().equals(run.job().identity())) {
-      throw cannotRecompute(version);
+      throw cannotRecompute(version, JobIdentity.difference(version.job(), run.job().identity()));
+    } else if (new Dependencies(run.job(), store.state(number)).usedOtherZoneRules()) {
+      throw cannotRecompute(version, Dependencies.ZONE_RULES + " changed");
     }
     DamagedBodies bodies = store.damagedBodies();
     boolean endsSuspicion = bodies.areSuspected() && number == store.head().number();
@@ -48,11 +51,10 @@ public record Verifier(Store store, Run run, Phases phases, UnaryOperator<State>
   }
 
   /** The files are checked all the same, since a backup made before an upgrade has no later one. */
-  private DeltaForgeException cannotRecompute(Version version) {
+  private DeltaForgeException cannotRecompute(Version version, String difference) {
     String refusal =
         "Version %d was computed by other code than the job's present one (%s). Verify a later one."
-            .formatted(
-                version.number(), JobIdentity.difference(version.job(), run.job().identity()));
+            .formatted(version.number(), difference);
     if (version.number() < store.head().number()) {
       return new DeltaForgeException(ErrorCode.BAD_USAGE, refusal);
     }

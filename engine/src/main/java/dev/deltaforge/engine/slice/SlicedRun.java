@@ -4,6 +4,7 @@ import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.cost.CostModel;
 import dev.deltaforge.engine.input.MapShare;
 import dev.deltaforge.engine.input.PendingInput;
+import dev.deltaforge.engine.job.TimeZoneRules;
 import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.run.RunResult;
@@ -249,7 +250,11 @@ public final class SlicedRun {
             .toList();
     List<String> inputs =
         start.job().graph().storedInputs().stream().map(InputLayout::name).toList();
-    return start.job().identity() + inputs + start.choice().isFull() + kept;
+    return start.job().identity()
+        + TimeZoneRules.edition()
+        + inputs
+        + start.choice().isFull()
+        + kept;
   }
 
   private static long keptBytes(Start start) {

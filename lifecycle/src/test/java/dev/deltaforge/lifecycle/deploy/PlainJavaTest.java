@@ -15,11 +15,17 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneRules;
+import java.time.zone.ZoneRulesProvider;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -185,6 +191,50 @@ class PlainJavaTest {
 
     zone = Optional.of(ZoneId.of("-03:00"));
     assertPublishes("-180", OFFSET);
+  }
+
+  @Test
+  void newZoneRulesRebuildAJobThatUsesThem() throws IOException {
+    String id = "Test/" + UUID.randomUUID();
+    assertPublishes(
+        "false", "java.time.ZoneId.getAvailableZoneIds().contains(\"%s\")".formatted(id));
+    addZone(id);
+    assertThatThrownBy(words::verifyHead).hasMessageContaining("time zones changed");
+
+    words.submit("notes", "dog");
+    assertThat(words.publish(Mode.INCREMENTAL).reason()).contains("time zones changed");
+    assertThat(words.words()).contains("[{\"word\":\"true\",\"count\":2}]");
+    words.submit("notes", "cat");
+    assertThat(words.publish(Mode.INCREMENTAL).mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  @Test
+  void newZoneRulesSpareAJobThatUsesNone() throws IOException {
+    assertPublishes("1970-01-01T00:00:00Z", "java.time.Instant.EPOCH");
+    addZone("Test/" + UUID.randomUUID());
+
+    words.submit("notes", "dog");
+    assertThat(words.publish(Mode.INCREMENTAL).mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  private static void addZone(String id) {
+    ZoneRulesProvider.registerProvider(
+        new ZoneRulesProvider() {
+          @Override
+          protected Set<String> provideZoneIds() {
+            return Set.of(id);
+          }
+
+          @Override
+          protected ZoneRules provideRules(String zone, boolean forCaching) {
+            return ZoneRules.of(ZoneOffset.UTC);
+          }
+
+          @Override
+          protected NavigableMap<String, ZoneRules> provideVersions(String zone) {
+            return new TreeMap<>(Map.of("1", provideRules(zone, false)));
+          }
+        });
   }
 
   private Optional<String> changeBy(JobCode job) {
