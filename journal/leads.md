@@ -16,7 +16,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - If a row's last reader changes an object that the row's producer emits again, later rows have the change. That breaks the rule against changing an argument.
 - Read: a CSV file whose every row has a stray separator, with no space after it, passes for one with trailing separators. `deploy --file` and `--jar` do not ask for a file's writers.
 - Read: a snapshot does not repair a damaged set of order values.
-- Read: a crash just after a commit can lose URLs that a racing batch added to the list to fetch again.
 - Read: a watched file that is overwritten with new data, and of which no copy is left, replays as a correction.
 - Seen: once a batch is accepted for a job that is then cancelled, its field types can refuse batches until the live job is deployed again.
 - Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.

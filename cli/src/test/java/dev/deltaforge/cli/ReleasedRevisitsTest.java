@@ -39,8 +39,10 @@ class ReleasedRevisitsTest {
   void pagesWithoutDigestsStayAndAreNamedUntilTheyAreFetchedAgain(int format) throws IOException {
     open(format);
 
+    Path revisits = file(fetches("revisit", 2));
+    run("submit", store.path(), revisits).failed(2, "--skip-revisits");
     assertThat(
-            json("submit", store.path(), file(fetches("revisit", 2))).at("/refetch/count").asInt())
+            json("submit", store.path(), revisits, "--skip-revisits").at("/refetch/count").asInt())
         .isEqualTo(4);
     assertThat(changedRecords()).isZero();
 

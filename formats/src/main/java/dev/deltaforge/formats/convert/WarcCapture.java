@@ -150,6 +150,13 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html) {
     };
   }
 
+  /**
+   * Returns whether it is one of the {@link Detours}, after which a crawler often gets the page.
+   */
+  boolean isDetour() {
+    return kind == Kind.FAILED && head != null;
+  }
+
   private static WarcCapture ofResponse(
       WarcRecord record, String url, boolean isRevisit, LongConsumer outgrow, BlockCheck check)
       throws IOException {
@@ -164,7 +171,7 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html) {
       if (status == 304) {
         return new WarcCapture(Kind.UNCHANGED, "status 304", head, null);
       } else if (detour.isPresent()) {
-        return failed(detour.get());
+        return new WarcCapture(Kind.FAILED, detour.get(), head, null);
       } else if (hasNoPage(status, type)) {
         return new WarcCapture(Kind.GONE, "", head, null);
       } else if (status != 200) {

@@ -8,8 +8,11 @@ import dev.deltaforge.formats.stream.HeapLimits;
 import dev.deltaforge.formats.stream.StreamCompression;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.netpreserve.jwarc.MessageHeaders;
@@ -32,6 +35,8 @@ public final class WarcPages implements FieldChunker.Records {
 
   private static final int LONGEST_NOTE = 64 << 10;
 
+  private static final int MOST_DETOURS = 4_000;
+
   private final LongConsumer gather;
   private final String deleteMarker;
   private final Consumer<SkippedRecords> onSkipped;
@@ -41,6 +46,9 @@ public final class WarcPages implements FieldChunker.Records {
   private InputStream in;
   private WarcRecord.Reader archive;
   private final DistantRequests requests = new DistantRequests();
+
+  /** By its URL, each detour that is a failed fetch unless another answer follows. */
+  private final Map<UUID, SkippedRecords> detours = new LinkedHashMap<>();
 
   /** The record before the current one, unless that is a request whose response has been seen. */
   private Entry before = Entry.NONE;
@@ -132,6 +140,7 @@ public final class WarcPages implements FieldChunker.Records {
       Entry entry = ahead != null ? ahead : begin();
       ahead = null;
       if (entry.record() == null) {
+        reportDetoursBeyond(0);
         return null;
       }
       List<String> urls = urlsIn(entry.record(), TARGET);
@@ -272,6 +281,13 @@ public final class WarcPages implements FieldChunker.Records {
 
   private List<NamedValue> lineOf(
       WarcRecord record, String url, NamedValue key, WarcCapture capture) {
+    if (capture.isDetour()) {
+      detours.put(hashOf(url), SkippedRecords.ofFailed(capture.reason(), url));
+      reportDetoursBeyond(MOST_DETOURS);
+      return List.of();
+    } else if (!detours.isEmpty() && capture.kind() != WarcCapture.Kind.SILENT) {
+      detours.remove(hashOf(url));
+    }
     MessageHeaders warc = record.headers();
     return switch (capture.kind()) {
       case PAGE ->
@@ -295,6 +311,16 @@ public final class WarcPages implements FieldChunker.Records {
       }
       case SILENT -> List.of();
     };
+  }
+
+  private void reportDetoursBeyond(int kept) {
+    for (var oldest = detours.values().iterator(); detours.size() > kept; oldest.remove()) {
+      onSkipped.accept(oldest.next());
+    }
+  }
+
+  private static UUID hashOf(String url) {
+    return UUID.nameUUIDFromBytes(url.getBytes(UTF_8));
   }
 
   /** Some writers of WARC 1.0 put a URL in angle brackets. */

@@ -168,6 +168,16 @@ record BatchIngestion(
             : isSnapshot() ? Reading.NEW_SNAPSHOT : Reading.NEW);
   }
 
+  List<StagedBatch> staged(List<ParsedFile> parsed, List<FileSource> files) {
+    String partialExport =
+        files.stream()
+            .map(FileSource::name)
+            .filter(BatchFiles::isPartialExport)
+            .findFirst()
+            .orElse(null);
+    return parsed.stream().map(lines -> staged(lines, partialExport, null)).toList();
+  }
+
   StagedBatch staged(ParsedFile lines, String partialExport, FileKey fileKey) {
     return new StagedBatch(
         input.name(),

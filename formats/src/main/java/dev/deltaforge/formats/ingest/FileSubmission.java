@@ -116,10 +116,7 @@ record FileSubmission(
       List<List<StagedBatch>> staged = new ArrayList<>();
       for (int i = 0; i < shares.size(); i++) {
         BatchIngestion share = shares.get(i);
-        staged.add(
-            ingest.parse(share, files.get(i), runner).stream()
-                .map(it -> share.staged(it, null, null))
-                .toList());
+        staged.add(share.staged(ingest.parse(share, files.get(i), runner), files.get(i)));
       }
       sources.checkUnchanged();
       LateChecks checks = ingest.ingestions().checksSince(deployment);

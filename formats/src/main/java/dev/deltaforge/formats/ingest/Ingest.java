@@ -188,8 +188,7 @@ public final class Ingest implements AutoCloseable {
         ingestion -> {
           BatchIngestion only = ingestion.savingRefetch().shares().get(0);
           List<ParsedFile> parsed = parse(only, files, runner);
-          List<List<StagedBatch>> staged =
-              List.of(parsed.stream().map(it -> only.staged(it, null, null)).toList());
+          List<List<StagedBatch>> staged = List.of(only.staged(parsed, files));
           LateChecks checks = ingestions.checks();
           Batch batch =
               ingestion.batch(staged, orderKinds, file -> checks.run(file, ErrorCode.UNAVAILABLE));
@@ -344,10 +343,6 @@ public final class Ingest implements AutoCloseable {
   /** Parses files on the ingest processes, or else on the runner, or else here. */
   List<ParsedFile> parse(
       BatchIngestion ingestion, List<FileSource> files, Optional<Runner> runner) {
-    Submission.Kind kind = ingestion.submission().kind();
-    if (kind.isSnapshot() && !kind.isConfirmed() && !ingestion.isRepeat()) {
-      files.forEach(file -> BatchFiles.checkNoPartialExport(file.name()));
-    }
     ParseConfig config = ingestion.config(files);
     if (runner.isEmpty() || files.isEmpty() || !ingestion.hasDeclaredInput()) {
       return parse(ingestion, config, files);

@@ -35,9 +35,7 @@ final class JointIngestion implements AutoCloseable {
     shares.add(shares.isEmpty() ? share : share.movedTo(upload()));
   }
 
-  /**
-   * Keeps the saved URLs to fetch again true up to the commit, since no repeat may find them anew.
-   */
+  /** Answers a repeat with the saved URLs to fetch again, since it may not find them anew. */
   JointIngestion savingRefetch() {
     reliesOnSavedRefetch = true;
     return this;
@@ -79,9 +77,7 @@ final class JointIngestion implements AutoCloseable {
   /** As the other {@code accept}. Throws with this code if the files must be read again. */
   Accepted accept(Batch batch, Function<Batch, Accepted> append, ErrorCode code) {
     if (!shares.get(0).isRepeat() && shares.stream().anyMatch(it -> it.revisits().hasJudged())) {
-      if (reliesOnSavedRefetch) {
-        skippedRevisits().forEach(it -> upload().require(it.listingOnly()));
-      }
+      skippedRevisits().forEach(it -> upload().require(it.listingOnly()));
       upload().require(new RefetchIsSaved());
     }
     Accepted accepted;
@@ -122,10 +118,6 @@ final class JointIngestion implements AutoCloseable {
   }
 
   private Refetch refetchOnceAccepted(Accepted accepted) {
-    skippedRevisits().forEach(it -> it.judgeIfOvertaken(accepted.inputVersion()));
-    if (!accepted.duplicate()) {
-      saveRefetch();
-    }
     Refetch now = refetch();
     return accepted.duplicate() && now.count() == 0 && reliesOnSavedRefetch
         ? shares.get(0).refetchLists().all()

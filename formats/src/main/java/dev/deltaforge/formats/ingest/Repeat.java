@@ -21,9 +21,12 @@ record Repeat(Receipt first) {
   private static final String OFFERED = "+";
   private static final String STAMPS = OrderMark.DELIMITER;
 
+  /** A release that makes other records of the same bytes must change this. */
+  private static final String RULES_NOW = "8";
+
   /**
-   * Marks a receipt with the way in which files are read. A release that makes other records of the
-   * same bytes takes another mark. Release 0.2 wrote {@code !}, and earlier ones nothing.
+   * Marks a receipt with the way in which files are read. Release 0.2 wrote {@code !}, and earlier
+   * ones nothing.
    */
   private static final String READ_NOW = OrderMark.SINCE_FORMAT_6;
 
@@ -41,6 +44,7 @@ record Repeat(Receipt first) {
     text =
         ContentNotes.with(
             text, ContentNotes.CASE, LineReader.matchesAnyCase(input) ? "any" : "exact");
+    text = ContentNotes.with(text, ContentNotes.RULES, RULES_NOW);
     if (lines.offeredStamps().lines() > 0) {
       text = ContentNotes.with(text, ContentNotes.STAMPS, lines.offeredStamps().text());
     }
@@ -77,7 +81,7 @@ record Repeat(Receipt first) {
   }
 
   Reading reading() {
-    return isOfEarlierRelease()
+    return !first.content().contains(READ_NOW)
         ? Reading.REPEAT_OF_RELEASE_0_2
         : ContentNotes.in(first.content(), ContentNotes.CASE)
             .map(it -> it.equals("any") ? Reading.REPEAT_IN_ANY_CASE : Reading.REPEAT_IN_EXACT_CASE)
@@ -102,7 +106,7 @@ record Repeat(Receipt first) {
    * Returns whether an earlier release accepted it, which may have read the same files otherwise.
    */
   boolean isOfEarlierRelease() {
-    return !first.content().contains(READ_NOW);
+    return ContentNotes.in(first.content(), ContentNotes.RULES).filter(RULES_NOW::equals).isEmpty();
   }
 
   /** Returns whether these are the lines that were accepted. Their order values count too. */

@@ -26,15 +26,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Tells the sender of a batch which URLs to fetch again, because their revisit records or 304s do
- * not match the kept pages. As a precondition, it refuses the batch if such a page is known to
- * differ.
+ * not match the kept pages. As a precondition, it refuses the batch if there is any such URL.
  *
  * <p>Suppose that a page goes from A to B and back to A, and the crawler writes a revisit of the
  * first fetch. The store has B and cannot bring A back, so only the crawler can mend that page.
@@ -55,12 +53,6 @@ final class RevisitGuard implements Precondition {
 
   /** Later batches are decoded so many at a time. */
   private static final int LATE_BATCHES = 1000;
-
-  /**
-   * A list is kept true through so many checks. If batches keep changing it, the rest waits for the
-   * commit.
-   */
-  private static final int MOST_CHECKS_OF_A_LIST = 3;
 
   private final Store store;
   private final PendingReader reader;
@@ -123,18 +115,14 @@ final class RevisitGuard implements Precondition {
    */
   Precondition listingOnly() {
     return new Precondition() {
-      private final AtomicInteger checks = new AtomicInteger();
-
       @Override
       public void check() {
-        checks.incrementAndGet();
         catchUp();
       }
 
       @Override
       public boolean holdsAfter(long logged, List<Batch> sameEntry) {
-        return checks.get() > MOST_CHECKS_OF_A_LIST
-            || RevisitGuard.this.holdsAfter(logged, sameEntry);
+        return RevisitGuard.this.holdsAfter(logged, sameEntry);
       }
     };
   }
@@ -146,24 +134,6 @@ final class RevisitGuard implements Precondition {
   private synchronized void catchUp() {
     if (!stillHoldsAfter(store.accepted())) {
       reader.read((head, pending) -> judgeAt(head, pending, early -> false));
-    }
-  }
-
-  /**
-   * Judges a batch again that was accepted without this precondition, if another batch has changed
-   * its pages between the first judgement and its place in the log.
-   */
-  synchronized void judgeIfOvertaken(long place) {
-    if (found.isEmpty() || stillHoldsAfter(place - 1)) {
-      return;
-    }
-    try {
-      reader.read((head, pending) -> judgeAt(head, pending, early -> true));
-    } catch (DeltaForgeException e) {
-      throw new DeltaForgeException(
-          ErrorCode.UNAVAILABLE,
-          "The batch was accepted, but its revisits could not be compared. Repeat it under its id.",
-          e);
     }
   }
 
@@ -185,18 +155,20 @@ final class RevisitGuard implements Precondition {
   @Override
   public synchronized void check() {
     catchUp();
-    if (stale() > 0) {
+    Refetch open = refetch();
+    if (open.count() > 0) {
       throw new BatchRefusedException(
           ErrorCode.BAD_INPUT,
           """
           This batch would leave pages missing or out of date, because their revisit records or \
-          304s repeat a fetch whose page the store does not have. None of it was accepted. \
+          304s repeat a fetch whose page the store does not have, or cannot recognize. None of it \
+          was accepted. \
           It has %,d such, among them:
           %s
           %s"""
               .formatted(
-                  stale(),
-                  found.orElseThrow().stale.first.stream()
+                  open.count(),
+                  open.urls().stream()
                       .limit(MOST_URLS_IN_A_MESSAGE)
                       .map(url -> "  " + SkippedRecords.printable(url))
                       .collect(joining("\n")),

@@ -152,6 +152,18 @@ class MisreadWarcTest extends SiteTest {
         .hasMessageContaining("--reset-order");
   }
 
+  @Test
+  void aDetourThatEndsAtThePageIsNoFailedFetch() throws IOException {
+    String cookie = record("response", MARCH, "HTTP/1.1 302 X\r\nLocation: " + URL + "\r\n\r\n");
+    Submission snapshot = Submission.fresh().withKind(Kind.SNAPSHOT);
+    site.file("a.warc", cookie + PAGE.replace(URL, URL + "/2") + PAGE);
+    assertThat(site.submit(snapshot, "a.warc").lost()).isEmpty();
+
+    site.file("a.warc", cookie + PAGE.replace(URL, URL + "/2"));
+    assertThatThrownBy(() -> site.submit(Submission.fresh().withKind(Kind.SNAPSHOT), "a.warc"))
+        .hasMessageContaining("it redirects to itself");
+  }
+
   private static String response(String date, int status, String type, String body) {
     return record(
         "response",

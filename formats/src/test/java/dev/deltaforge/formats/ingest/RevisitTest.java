@@ -212,6 +212,19 @@ class RevisitTest {
   }
 
   @Test
+  void noBatchIsAcceptedBeforeItsListIsSaved() throws IOException {
+    send(response(URL, "a", "open", 1));
+    mode = null;
+    site.file("revisit.warc", revisit(URL, "a", 1));
+    site.file("store/refetch", "");
+
+    assertThatThrownBy(
+            () -> submitOvertakenBy(response(URL, "b", "closed", 2), skipping(), "revisit.warc"))
+        .isInstanceOf(DeltaForgeException.class);
+    assertThat(site.store.accepted()).isEqualTo(2);
+  }
+
+  @Test
   void aPendingBatchWithOtherKeysIsReadForOnlyOneUpload() throws IOException {
     send(response(URL, "a", "open", 1));
     mode = null;
@@ -268,7 +281,7 @@ class RevisitTest {
   @ParameterizedTest
   @NullSource
   @ValueSource(strings = "INCREMENTAL")
-  void whatCannotBeComparedIsAcceptedAndNamed(Mode each) throws IOException {
+  void whatCannotBeComparedIsRefusedUnlessItIsSkipped(Mode each) throws IOException {
     mode = each;
     assertStale(revisit(URL, "a", 1));
     assertUnconfirmed(record("revisit", URL, digest("a"), ""));
@@ -627,7 +640,9 @@ class RevisitTest {
   }
 
   private void assertUnconfirmed(String archive) throws IOException {
-    assertThat(send(archive).refetch().urls()).containsExactly(URL);
+    assertStale(archive);
+    assertThat(site.submit(skipping(), "crawl.warc").refetch().urls()).containsExactly(URL);
+    publish();
   }
 
   private static Submission skipping() {

@@ -256,7 +256,8 @@ class WarcTest extends SiteTest {
           BAD_INPUT,
           "unchanged");
     }
-    assertThat(site.submit("crawl.warc").skipped()).isOne();
+    Submission skipping = Submission.fresh().withKind(Submission.Kind.CHANGES_SKIPPING_REVISITS);
+    assertThat(site.submit(skipping, "crawl.warc").skipped()).isOne();
     assertThat(site.publish()).containsEntry(url("a"), "kept").containsEntry(url("1"), "one");
   }
 

@@ -101,17 +101,14 @@ class RevisitsAcrossPhasesTest {
     undo(byRollback);
 
     assertThat(urlsToRefetchAfterRevisitOf("b", 2)).hasSize(1);
-    if (byRollback) {
-      assertRefusesRevisitOf("b", 2);
-    }
+    assertRefusesRevisitOf("b", 2);
     site.publish(Mode.AUTO);
     site.store.clean(1);
 
     assertThat(urlsToRefetchAfterRevisitOf("b", 2)).hasSize(1);
-    if (byRollback) {
-      assertRefusesRevisitOf("b", 2);
-    }
-    send("revisit", "a", 1);
+    assertRefusesRevisitOf("b", 2);
+    // A reset forgets by which fetch the page came.
+    assertThat(urlsToRefetchAfterRevisitOf("a", 1)).hasSize(byRollback ? 0 : 1);
   }
 
   /** A folder in a file's place cannot be opened, and is not taken for damage. */
@@ -135,7 +132,7 @@ class RevisitsAcrossPhasesTest {
       site.store.rollBack("back", 1, true);
     } else {
       submit(
-          Submission.fresh().withKind(Submission.Kind.CONFIRMED_SNAPSHOT),
+          Submission.fresh().withKind(Submission.Kind.CONFIRMED_RESET),
           "all.jsonl",
           "{\"url\":\"http://a.test/\",\"html\":\"a\"}");
     }

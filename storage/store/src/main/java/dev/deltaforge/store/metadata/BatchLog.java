@@ -144,8 +144,7 @@ public final class BatchLog implements AutoCloseable {
         ErrorCode.UNAVAILABLE,
         """
         Cannot accept batch '%s': other batches kept changing its input while it was checked. \
-        Send it again. If it needs no check, give --confirm --reset-order, or --skip-revisits with \
-        one file from outside the inbox."""
+        Send it again. If it needs no check, give a snapshot --confirm --reset-order."""
             .formatted(batch.id()));
   }
 
