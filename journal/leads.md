@@ -14,7 +14,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: only a later list deletes the lists in `refetch/`. A day's lists share a folder, which HDFS limits to a million names.
 - Read: an unconfirmed snapshot that races constant refetches gets 503 after 20 checks. That check is quadratic for a dump that changes most order values.
 - If a row's last reader changes an object that the row's producer emits again, later rows have the change. That breaks the rule against changing an argument.
-- Read: a CSV file whose every row has a stray separator, with no space after it, passes for one with trailing separators. `deploy --file` and `--jar` do not ask for a file's writers.
 - Read: a snapshot does not repair a damaged set of order values.
 - Read: a watched file that is overwritten with new data, and of which no copy is left, replays as a correction.
 - Seen: once a batch is accepted for a job that is then cancelled, its field types can refuse batches until the live job is deployed again.

@@ -1,6 +1,7 @@
 package dev.deltaforge.client;
 
 import dev.deltaforge.protocol.FileState;
+import dev.deltaforge.protocol.ReadLeases;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,23 +15,43 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Finds the writers that Linux's {@code /proc} shows. Unlike a store, a client goes by names alone,
- * so that it needs no native code, and another program's hung mount cannot block it.
+ * Refuses files that have a writer. A read lease clears most. For the others, the client searches
+ * Linux's {@code /proc} by names alone, so that another program's hung mount cannot block it.
  */
 final class VisibleWriters {
   private VisibleWriters() {}
 
   static void refuseAmong(List<Path> files) {
+    refuseAmong(files, new File("/proc"));
+  }
+
+  static void refuseAmong(List<Path> files, File proc) {
     List<FileState> states = FileState.ofAllButPipes(files);
-    Set<Path> names = states.stream().map(FileState::file).collect(Collectors.toSet());
+    ReadLeases leases = new ReadLeases();
+    Set<Path> names =
+        states.stream()
+            .map(FileState::file)
+            .filter(file -> mayHaveWriter(file, leases))
+            .collect(Collectors.toSet());
+    if (names.isEmpty()) {
+      return;
+    }
     FileState.checkClosed(
         states,
         () ->
-            entriesOf(new File("/proc"))
+            entriesOf(proc)
                 .filter(process -> Character.isDigit(process.getName().charAt(0)))
                 .flatMap(process -> entriesOf(new File(process, "fd")))
                 .flatMap(descriptor -> writtenBy(descriptor.toPath(), names))
                 .findAny());
+  }
+
+  private static boolean mayHaveWriter(Path file, ReadLeases leases) {
+    try {
+      return leases.writerOf(file) != ReadLeases.Writer.NONE;
+    } catch (IOException unknown) {
+      return true;
+    }
   }
 
   private static Stream<File> entriesOf(File folder) {

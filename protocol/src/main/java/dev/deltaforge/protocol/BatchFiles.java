@@ -30,8 +30,15 @@ public final class BatchFiles {
   private static final Pattern PARTIAL_EXPORT =
       Pattern.compile("v[0-9]+-[0-9]+-[0-9a-f]{8}" + WITHOUT_QUARANTINED + "\\.[^/]*$");
 
-  private static final Pattern JSON_LINES =
-      Pattern.compile("\\.jsonl(?i)(\\.(gz|gzip|zst|zstd|bz2|xz|lz4|snappy))?$");
+  /**
+   * The markers, logs and unfinished work of Hadoop, Spark, Hive, Impala, Flume and lake tables.
+   */
+  private static final Pattern MARKER =
+      Pattern.compile(
+          """
+          _(SUCCESS|FAILURE|(common_|spark_)?metadata|logs|delta_log|change_data|deltaforge\
+          |symlink_format_manifest|impala_insert_staging|temporary[0-9]*|(started|committed)_(vacuum)?[0-9]+\
+          |_magic(_job-.*)?|(task_)?tmp([._][^=]*)?|\\$folder\\$|[^=]*\\.(tmp|crc|part|inprogress|_COPYING_))""");
 
   private BatchFiles() {}
 
@@ -76,12 +83,11 @@ public final class BatchFiles {
   }
 
   /**
-   * Returns whether a folder's entry is data, unlike {@code _SUCCESS} or {@code .part.crc}. As in
-   * Spark, {@code _day=1} is a partition.
+   * Returns whether a folder's entry is data, and not hidden like {@code .part.crc} or a known
+   * marker like {@code _SUCCESS}. To leave out any other file could delete its records.
    */
   public static boolean isData(String name) {
-    return !name.startsWith(".")
-        && (!name.startsWith("_") || name.contains("=") || JSON_LINES.matcher(name).find());
+    return !name.startsWith(".") && !MARKER.matcher(name).matches();
   }
 
   /** Returns whether a file's name says that an export has left quarantined records out. */

@@ -36,13 +36,18 @@ public record FileState(Path file, long size, FileTime modified) {
   /** Throws if the search finds a file with a writer, unless that soon leaves it as it was. */
   public static void checkClosed(List<FileState> files, Supplier<Optional<Path>> search) {
     if (search.get().isPresent()) {
-      LockSupport.parkNanos(GRACE_NANOS);
-      Optional<Path> open = search.get();
+      Optional<Path> open = afterGrace(search);
       if (open.isPresent()) {
         throw stillOpen(open.get().toString(), "");
       }
       files.forEach(FileState::checkUnchanged);
     }
+  }
+
+  /** Repeats a search that has found a writer, once that has had time to go. */
+  public static Optional<Path> afterGrace(Supplier<Optional<Path>> search) {
+    LockSupport.parkNanos(GRACE_NANOS);
+    return search.get();
   }
 
   /** Says that a file of any storage has a writer, and ends with the advice. */

@@ -2,10 +2,11 @@ package dev.deltaforge.formats.convert;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.DecimalMark;
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.api.input.TrustedCsv;
 import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.schema.InputSchema;
+import dev.deltaforge.formats.json.RecordReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,6 +21,10 @@ import java.util.stream.Stream;
  * get its value from a folder's name. If not, that is reported.
  */
 public final class Columns {
+  /** Is passed on only so that the line's reader can refuse a change feed. */
+  private static final Shape.Field CHANGE_TYPE =
+      new Shape.Field(RecordReader.CHANGE_TYPE, new Shape.Maybe(Shape.Scalar.STRING));
+
   private final Shape.Struct wanted;
   private final InputSchema schema;
   private final List<String> key;
@@ -33,8 +38,8 @@ public final class Columns {
   private final Map<Shape.Field, String> fromFolders = new LinkedHashMap<>();
   private final String order;
   private final boolean declaresOrder;
-  private boolean isStrict = true;
-  private boolean isTrusted;
+  private CsvDeclarations csv;
+  private boolean isRepeat;
 
   /** The required fields that the file lacks, though it cannot be one of deletes. */
   private List<String> lacking = List.of();
@@ -48,10 +53,12 @@ public final class Columns {
       Input<?> input, InputSchema schema, List<String> folderNames, Consumer<String> warnings) {
     this.warnings = warnings;
     this.schema = schema;
-    isTrusted = input.type().isAnnotationPresent(TrustedCsv.class);
+    csv = CsvDeclarations.of(input);
     deleteMarker = input.deleteMarker();
     special =
-        Stream.concat(Stream.of(deleteMarker, Stamp.ARCHIVE_DATE), input.orderField().stream())
+        Stream.concat(
+                Stream.of(deleteMarker, Stamp.ARCHIVE_DATE, RecordReader.CHANGE_TYPE),
+                input.orderField().stream())
             .toList();
     List<String> declared = schema.current().names();
     order = input.orderField().orElse(null);
@@ -65,35 +72,39 @@ public final class Columns {
     if (!declared.contains(deleteMarker)) {
       fields.add(new Shape.Field(deleteMarker, new Shape.Maybe(Shape.Scalar.BOOLEAN)));
     }
+    if (fields.stream().noneMatch(it -> it.name().equalsIgnoreCase(RecordReader.CHANGE_TYPE))) {
+      fields.add(CHANGE_TYPE);
+    }
     wanted = new Shape.Struct(fields);
     folders = new PartitionFolders(folderNames, wanted.names(), deleteMarker);
   }
 
-  /**
-   * Says whether the file repeats a batch of release 0.3.0 or earlier. It is then only compared,
-   * and must be read as that was.
-   */
-  public Columns ofEarlierRelease(boolean isOfEarlierRelease) {
-    isStrict = !isOfEarlierRelease;
+  /** Says whether the file repeats an accepted batch, whose job may have settled its doubts. */
+  public Columns asRepeat(boolean repeats) {
+    isRepeat = repeats;
     return this;
   }
 
-  /** Says whether the file is trusted even if the input's record is not marked so. */
-  public Columns trusted(boolean isVouchedFor) {
-    isTrusted |= isVouchedFor;
+  /** Adds what the input's second job declares. */
+  public Columns obeying(CsvDeclarations other) {
+    csv = csv.or(other);
     return this;
   }
 
   /** Refuses a CSV file for looks that a sound one can have too, unless the job vouches for it. */
   void doubt(String problem) throws IOException {
-    if (isStrict && !isTrusted) {
+    if (!isRepeat && !csv.isTrusted()) {
       throw new IOException(
           problem + ". To take such files as they are, mark the input's record @TrustedCsv");
     }
   }
 
-  boolean isStrict() {
-    return isStrict;
+  boolean isRepeat() {
+    return isRepeat;
+  }
+
+  Optional<DecimalMark.Mark> decimalMark() {
+    return Optional.ofNullable(csv.decimalMark());
   }
 
   boolean isOrder(String column) {
@@ -152,8 +163,7 @@ public final class Columns {
 
   /** Returns whether a column stands for two jobs' fields that have different types. */
   boolean hasSeveralTypes(String column, List<String> all) {
-    return isStrict
-        && schema.currentReaders().size() > 1
+    return schema.currentReaders().size() > 1
         && fieldsOf(column, all).stream()
                 .map(it -> ParquetValues.plain(it.shape()))
                 .distinct()
@@ -190,7 +200,7 @@ public final class Columns {
       }
       if (folders.gives(field.name())) {
         fromFolders.put(field, folders.valueOf(field.name()));
-      } else if (!field.name().equals(deleteMarker)) {
+      } else if (!field.name().equals(deleteMarker) && !field.equals(CHANGE_TYPE)) {
         absent.add(field);
       }
     }
@@ -230,6 +240,9 @@ public final class Columns {
       out.writeFieldName(given.getKey().name());
       if (given.getValue() == null) {
         out.writeNull();
+      } else if (TextCells.isVerbatim(given.getValue(), given.getKey().shape())) {
+        // Even an empty one is a value, since writers have another name for none.
+        out.writeString(given.getValue());
       } else {
         TextCells.write(given.getValue(), given.getKey().shape(), out);
       }

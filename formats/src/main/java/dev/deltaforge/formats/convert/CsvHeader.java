@@ -57,9 +57,7 @@ record CsvHeader(char separator, int rowsAbove, boolean isPadded, long knownName
           boolean isPadded =
               names.size() > 1 && row.cells().stream().skip(1).allMatch(it -> it.startsWith(" "));
           best = new CsvHeader(separator, above, isPadded, known.size());
-          if (!columns.isStrict()
-              || known.size() > 1
-              || names.stream().filter(it -> !it.isEmpty()).count() == 1) {
+          if (known.size() > 1 || names.stream().filter(it -> !it.isEmpty()).count() == 1) {
             break;
           }
         }

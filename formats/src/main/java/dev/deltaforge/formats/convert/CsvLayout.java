@@ -23,18 +23,15 @@ final class CsvLayout {
   private final List<String> names;
   private final Columns columns;
   private final List<String> key;
+  private final String separator;
+  private final boolean quotesAll;
   private int fewestCells;
 
   /** How many empty cells each record has beyond the header's; or -1 before the first record. */
   private int surplus = -1;
 
-  /** Whether each record so far has a cell that starts with a space, as the rest of a text does. */
+  /** Whether each record so far would also fit with its surplus inside a cell. */
   private boolean mayAllBeSplit = true;
-
-  /** Whether a row above the header was taken for a title only by its looks. */
-  private boolean hasDoubtfulTitle;
-
-  private boolean hasDoubtfulComment;
 
   record Column(
       int position,
@@ -44,7 +41,10 @@ final class CsvLayout {
       boolean isKey,
       boolean hasSeveralTypes) {}
 
-  CsvLayout(List<String> names, Columns columns) throws IOException {
+  CsvLayout(List<String> names, Columns columns, char separator, boolean quotesAll)
+      throws IOException {
+    this.separator = String.valueOf(separator);
+    this.quotesAll = quotesAll;
     this.names = names;
     this.columns = columns;
     key = columns.keyInFile();
@@ -70,9 +70,17 @@ final class CsvLayout {
     columns.begin(names);
   }
 
-  /** Where folders give the whole key, a row of empty cells is a record without values. */
+  /** A row of empty cells is a record if folders give its whole key, or that is an empty text. */
   boolean takesBlank(CsvRow row) {
-    return key.isEmpty() && row.cells().size() == names.size() && columns.isStrict();
+    return row.cells().size() == names.size()
+        && (key.isEmpty() || (!quotesAll && hasQuotedKey(row)));
+  }
+
+  /** Quotes tell the empty text from a cell that was left out. */
+  private boolean hasQuotedKey(CsvRow row) {
+    return read.stream()
+        .anyMatch(
+            it -> it.isKey && row.quoted().get(it.position) && TextCells.isVerbatim("", it.shape));
   }
 
   /** Returns false only for cells that cannot be a record, by their number or their numbers. */
@@ -87,32 +95,35 @@ final class CsvLayout {
 
   /** Refuses rows above the header that may be records, as after a sort. */
   void checkAbove(List<CsvRow> above) throws IOException {
-    boolean isSetApart = false;
-    for (int i = above.size() - 1; i >= 0; i--) {
+    for (int i = 0; i < above.size(); i++) {
       CsvRow row = above.get(i);
-      isSetApart |= row.isBlank();
-      if ((i == 0 && row.namesSeparator())
-          || !mayBeRecord(row.cells())
-          || lacksRequired(row.cells())
-          || (isSetApart && (row.isCaption() || !hasNumber(row.cells())))) {
-        continue;
-      }
-      if (row.isComment() && row.isCaption()) {
-        hasDoubtfulComment = true;
-      } else if (row.isPhrase()) {
-        hasDoubtfulTitle = true;
-      } else {
+      if (!row.isBlank() && !(i == 0 && row.namesSeparator()) && fits(row.cells())) {
         columns.doubt(
-            "it is the header, but row %d above it may be a record. Make the header the first row%s"
-                .formatted(
-                    i + 1, hasNumber(row.cells()) ? "" : ", or leave a blank row under a title"));
+            "it is the header, but row %d above it may be a record. Make the header the first row"
+                .formatted(i + 1));
       }
     }
   }
 
-  private boolean hasNumber(List<String> cells) {
-    return read.stream()
-        .anyMatch(it -> it.isNumber && !TextCells.isNoValue(cells.get(it.position).strip()));
+  private boolean fits(List<String> cells) {
+    return mayBeRecord(cells) && !lacksRequired(cells);
+  }
+
+  /** Returns whether a row would also fit if one of its cells held the surplus separators. */
+  private boolean fitsShifted(CsvRow row) {
+    List<String> cells = row.cells();
+    // A writer that quotes would have quoted that cell.
+    for (int split = 0; split < fewestCells - 1 && row.quoted().isEmpty(); split++) {
+      List<String> shifted = new ArrayList<>(cells);
+      List<String> parts = shifted.subList(split, split + surplus + 1);
+      String joined = String.join(separator, parts);
+      parts.clear();
+      parts.add(joined);
+      if (fits(shifted)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether an upsert lacks a value that it needs. A spreadsheet pads a title so. */
@@ -135,8 +146,7 @@ final class CsvLayout {
     List<String> cells = row.cells();
     int beyond = Math.max(0, cells.size() - names.size());
     surplus = surplus < 0 ? beyond : surplus;
-    mayAllBeSplit = mayAllBeSplit && cells.stream().anyMatch(it -> it.startsWith(" "));
-    if (!hasWidthOf(cells) || (columns.isStrict() && beyond != surplus)) {
+    if (!hasWidthOf(cells) || beyond != surplus) {
       throw new IOException(
           """
           the header has %d cells, and this row has %d%s. Give all rows as many, and put a cell \
@@ -145,15 +155,14 @@ final class CsvLayout {
                   names.size(),
                   cells.size(),
                   beyond < surplus ? ", but earlier rows have " + (names.size() + surplus) : ""));
-    } else if ((hasDoubtfulTitle && row.isPhrase()) || (hasDoubtfulComment && row.isComment())) {
-      columns.doubt(
-          """
-          it looks like the title above the header, which may thus be a record. Make the header \
-          the first row, or leave a blank row under a title""");
     }
-    if (hasEmptyKey(cells)) {
-      throw new IOException("its key %s is empty".formatted(key));
-    } else if (columns.isStrict() && isHeader(row)) {
+    mayAllBeSplit = mayAllBeSplit && surplus > 0 && fitsShifted(row);
+    if (hasEmptyKey(cells) && !hasQuotedKey(row)) {
+      throw new IOException(
+          "its key %s is empty. Remove the row, or write an empty text as \"\"".formatted(key));
+    } else if (hasEmptyKey(cells) && quotesAll) {
+      columns.doubt("its key %s is empty, or has no value. Remove the row".formatted(key));
+    } else if (isHeader(row)) {
       columns.doubt("it repeats the header. Submit files as they were, not joined");
     }
   }

@@ -37,7 +37,6 @@ public final class CsvLines extends Conversion {
   private CsvNumbers numbers;
   private CsvQuoting quoting;
   private CsvLayout layout;
-  private CsvTotals totals;
   private boolean hasLineEnd;
   private boolean hasRecords;
   private long rows;
@@ -75,7 +74,7 @@ public final class CsvLines extends Conversion {
     } else if (layout == null) {
       readHeader(row);
     } else if (!row.isBlank() || layout.takesBlank(row)) {
-      if (!hasRecords && columns.isStrict()) {
+      if (!hasRecords) {
         layout.checkFirst(row);
       }
       hasRecords = true;
@@ -83,21 +82,16 @@ public final class CsvLines extends Conversion {
       quoting.notice(row, rows, layout);
       row.cells().forEach(numbers::notice);
       write(row, out);
-      if (totals.endsWithTotals(row.cells())) {
-        columns.doubt("it looks like a row of totals. Remove it");
-      }
     }
     return true;
   }
 
   private void checkEnd() throws IOException {
-    numbers.checkEnd(columns::warn);
-    if (columns.isStrict()) {
-      quoting.checkEnd(columns);
-      layout.checkSurplus();
-      if (!hasRecords) {
-        layout.checkWithoutRows(hasLineEnd);
-      }
+    numbers.checkEnd();
+    quoting.checkEnd(columns);
+    layout.checkSurplus();
+    if (!hasRecords) {
+      layout.checkWithoutRows(hasLineEnd);
     }
   }
 
@@ -121,7 +115,7 @@ public final class CsvLines extends Conversion {
     hasLineEnd = first.contains("\n") || first.contains("\r");
     header = CsvHeader.find(first, usualSeparator, columns);
     quoting = new CsvQuoting(header, first);
-    numbers = new CsvNumbers(header.separator());
+    numbers = new CsvNumbers(header.separator(), columns);
     parser =
         header.parse(
             new FilterReader(text) {
@@ -152,12 +146,9 @@ public final class CsvLines extends Conversion {
     for (String name : row.names(columns)) {
       names.add(decoded(name));
     }
-    layout = new CsvLayout(names, columns);
-    totals = new CsvTotals(names.size());
+    layout = new CsvLayout(names, columns, header.separator(), quoting.quotesAll);
     quoting.noticeHeader(row);
-    if (columns.isStrict()) {
-      layout.checkAbove(above);
-    }
+    layout.checkAbove(above);
     if (!above.stream().allMatch(CsvRow::isBlank)) {
       columns.warn("has rows above its header, which were not read");
     }
@@ -169,24 +160,17 @@ public final class CsvLines extends Conversion {
       String cell = decoded(row.cells().get(column.position()));
       Shape shape = column.shape();
       out.writeFieldName(column.name());
-      if (columns.isStrict()) {
-        CsvNumbers.checkNotRounded(
-            cell, shape, column.isKey() || columns.isOrder(column.name()), columns);
-      }
+      CsvNumbers.checkNotRounded(
+          cell, shape, column.isKey() || columns.isOrder(column.name()), columns);
       if (column.hasSeveralTypes()) {
         boolean isAbsent =
             cell.isEmpty() && quoting.isAbsent(cell, row.quoted().get(column.position()));
         out.writeString(isAbsent ? null : TextCells.forAnyType(cell, column.name()));
-        totals.add(column.position(), cell);
       } else if (column.isNumber()) {
-        String number = numbers.read(cell, column.name(), shape);
-        totals.add(column.position(), number);
-        TextCells.write(number, shape, out);
+        TextCells.write(numbers.read(cell, shape), shape, out);
       } else if (columns.isUndeclaredOrder(column.name())) {
         out.writeString(TextCells.isNoValue(cell.strip()) ? null : cell.strip());
-      } else if (columns.isStrict()
-          && TextCells.isOptional(shape)
-          && TextCells.isVerbatim(cell, shape)) {
+      } else if (TextCells.isOptional(shape) && TextCells.isVerbatim(cell, shape)) {
         out.writeString(quoting.isAbsent(cell, row.quoted().get(column.position())) ? null : cell);
       } else {
         TextCells.write(cell, shape, out);

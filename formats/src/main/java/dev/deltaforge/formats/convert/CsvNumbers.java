@@ -1,21 +1,16 @@
 package dev.deltaforge.formats.convert;
 
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.DecimalMark.Mark;
 import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Reads the numbers of one CSV file as a spreadsheet wrote them. One that separates cells by
- * semicolons has decimal commas, and any other has points. The other mark may group thousands, so
- * it counts as the decimal mark only if some number of the file rules that out. So does either mark
- * in a whole number. A column in which the usual mark, or another column's, may still group
- * thousands is reported, since a sound file can have the same bytes.
+ * Reads the numbers of one CSV file as a spreadsheet wrote them. A point or a comma may also group
+ * thousands, so it is the decimal mark only if the input declares it, or some number of the file
+ * rules grouping out. Where commas separate the cells, a point in a fraction needs no such proof.
  */
 final class CsvNumbers {
   private static final Set<Shape> WHOLE = Set.of(Shape.Scalar.INT, Shape.Scalar.LONG);
@@ -34,17 +29,19 @@ final class CsvNumbers {
   /** Other programs round too. But R writes an exact 100000 as {@code 1e+05}, without a mark. */
   private static final Pattern SCIENTIFIC = Pattern.compile("-?\\d[.,](\\d+)[eE]\\+(\\d{1,3})");
 
-  private static final String READ_AS_DECIMALS =
-      """
-      has numbers such as %s in the column '%s', which were read as decimals. If that mark groups \
-      thousands, save the file without it and submit it again""";
+  private static final Pattern GROUPED_WHOLE =
+      Pattern.compile("[-+]?[1-9]\\d{0,2}([.,'\\h])\\d{3}(\\1\\d{3}){0,11}");
 
   /** As C's {@code %g} leaves. A quantity with fewer, such as {@code 1.5e+07}, is a round one. */
   private static final int FEWEST_ROUNDED_DECIMALS = 5;
 
   private static final int LONGEST_NOTICED = 32;
 
-  private final char unusualMark;
+  private final boolean hasCommasBetweenCells;
+  private final Columns columns;
+
+  /** The decimal mark that the input declares, or 0. */
+  private final char declaredMark;
 
   /** The file's first cell like {@code 1.234,5}, or null. */
   private String withBothMarks;
@@ -58,11 +55,10 @@ final class CsvNumbers {
   /** The first number that needs {@link #isMarkDecimal}, or null. */
   private String doubted;
 
-  /** By column, its first number with a mark, or nothing once any of them cannot be grouped. */
-  private final Map<String, Optional<String>> ambiguous = new LinkedHashMap<>();
-
-  CsvNumbers(char separator) {
-    unusualMark = separator == ';' ? '.' : ',';
+  CsvNumbers(char separator, Columns columns) {
+    this.columns = columns;
+    hasCommasBetweenCells = separator == ',';
+    declaredMark = columns.decimalMark().map(it -> it == Mark.POINT ? '.' : ',').orElse('\0');
   }
 
   static boolean isNumber(Shape declared) {
@@ -95,13 +91,21 @@ final class CsvNumbers {
   }
 
   /** Returns a cell of a numeric column, with a decimal point if it has a mark. */
-  String read(String cell, String column, Shape declared) throws IOException {
+  String read(String cell, Shape declared) throws IOException {
     String text = cell.strip();
     int at = Math.max(text.lastIndexOf('.'), text.lastIndexOf(','));
     if (at < 0) {
       return text;
     }
     char mark = text.charAt(at);
+    if (declaredMark != 0 && mark != declaredMark) {
+      if (!GROUPED_WHOLE.matcher(text).matches()) {
+        throw new IOException(
+            "the input declares the decimal mark '%c', which does not fit the number %s"
+                .formatted(declaredMark, shown(text)));
+      }
+      return text.replace(String.valueOf(mark), "");
+    }
     char grouper = at > 4 ? text.charAt(at - 4) : mark;
     boolean isGrouped =
         grouper != mark && !Character.isDigit(grouper) && GROUPED.matcher(text).matches();
@@ -117,12 +121,8 @@ final class CsvNumbers {
           "the file has numbers with a point and with a comma, %s and %s"
               .formatted(shown(first), shown(text)));
     }
-    if (ambiguous.computeIfAbsent(column, none -> Optional.of(text)).isPresent()
-        && !MAYBE_GROUPED.matcher(text).matches()) {
-      ambiguous.put(column, Optional.empty());
-      isMarkDecimal = true;
-    }
-    if (!isMarkDecimal && doubted == null && (mark == unusualMark || isWhole(declared))) {
+    isMarkDecimal = isMarkDecimal || mark == declaredMark || !MAYBE_GROUPED.matcher(text).matches();
+    if (doubted == null && (mark == ',' || !hasCommasBetweenCells || isWhole(declared))) {
       doubted = text;
     }
     return number;
@@ -139,37 +139,34 @@ final class CsvNumbers {
     }
   }
 
-  /** Throws or warns if the whole file has left the meaning of its mark open. */
-  void checkEnd(Consumer<String> warnings) throws IOException {
-    if (doubted != null && !isMarkDecimal) {
-      throw grouped(
-          "the file ends, and no number has shown whether the '%c' in %s marks thousands or decimals"
-              .formatted(firstMark, doubted));
-    } else if (!isMarkDecimal && groupsWith(firstMark)) {
+  /** Throws if the whole file has left the meaning of its mark open. */
+  void checkEnd() throws IOException {
+    if (isMarkDecimal || first == null || columns.isRepeat()) {
+      return;
+    } else if (withBothMarks != null && groupsWith(firstMark)) {
       throw grouped(
           "%s shows that the '%c' in %s marks thousands"
               .formatted(withBothMarks, firstMark, first));
-    } else if (!isMarkDecimal || firstMark == unusualMark) {
-      ambiguous.forEach(
-          (column, number) ->
-              number.ifPresent(it -> warnings.accept(READ_AS_DECIMALS.formatted(it, column))));
+    } else if (withBothMarks == null && doubted != null) {
+      throw grouped(
+          "the file ends, and no number has shown whether the '%c' in %s marks thousands or decimals"
+              .formatted(firstMark, doubted));
     }
   }
 
   private boolean groupsWith(char mark) {
-    return first != null
-        && withBothMarks != null
-        && withBothMarks.lastIndexOf(mark) < withBothMarks.lastIndexOf(mark == '.' ? ',' : '.');
+    return withBothMarks.lastIndexOf(mark) < withBothMarks.lastIndexOf(mark == '.' ? ',' : '.');
   }
 
   private static boolean isWhole(Shape declared) {
     return WHOLE.contains(ParquetValues.plain(declared));
   }
 
-  private IOException grouped(String problem) {
+  private static IOException grouped(String problem) {
     return new IOException(
-        "%s. Save numbers without thousands separators, and with a decimal %s"
-            .formatted(problem, unusualMark == '.' ? "comma" : "point"));
+        problem
+            + ". Mark the input's record @DecimalMark(POINT) or @DecimalMark(COMMA), or save"
+            + " numbers without thousands separators");
   }
 
   private static String shown(String cell) {

@@ -24,7 +24,7 @@ final class CsvQuoting {
   private static final Pattern WINDOWS_PATH = Pattern.compile("([A-Za-z]:|\\.\\.?)\\\\[^\\\\]");
 
   private final String separator;
-  private final boolean quotesAll;
+  final boolean quotesAll;
 
   /** Whether the first line ends in CR LF, as those of RFC 4180's writers do. */
   private final boolean hasCrLf;
@@ -50,6 +50,9 @@ final class CsvQuoting {
 
   /** The first row with what may be an escape in an unquoted cell that is read; or 0. */
   private long escapedRow;
+
+  /** The same for a quoted cell, in which MySQL escapes too. */
+  private long quotedEscapeRow;
 
   CsvQuoting(CsvHeader header, String start) throws IOException {
     separator = String.valueOf(header.separator());
@@ -114,11 +117,15 @@ final class CsvQuoting {
     }
     for (CsvLayout.Column column : layout.read) {
       String cell = cells.get(column.position());
-      if (!row.quoted().get(column.position()) && cell.contains("\\") && !cell.equals(NULL)) {
+      if (cell.contains("\\") && !cell.equals(NULL)) {
         String rest = ESCAPE.matcher(cell).replaceAll(" ");
         hasPlainBackslash |= NO_ESCAPE.matcher(rest).find();
-        if (escapedRow == 0 && mayHaveEscape(cell) && !WINDOWS_PATH.matcher(cell).lookingAt()) {
-          escapedRow = number;
+        if (!mayHaveEscape(cell) || WINDOWS_PATH.matcher(cell).lookingAt()) {
+          continue;
+        } else if (row.quoted().get(column.position())) {
+          quotedEscapeRow = quotedEscapeRow == 0 ? number : quotedEscapeRow;
+        } else {
+          escapedRow = escapedRow == 0 ? number : escapedRow;
         }
       }
     }
@@ -150,6 +157,7 @@ final class CsvQuoting {
     // Between rows that all end in CR LF, a bare LF ends none.
     isQuoting |= rowJoinedByLf > 0 && bareLfs == 0;
     joinedRow = joinedRow == 0 ? rowJoinedByLf : joinedRow;
+    escapedRow = escapedRow == 0 && hasBackslashNull ? quotedEscapeRow : escapedRow;
     boolean mayEscape =
         !hasPlainBackslash && (hasBackslashNull || (separator.equals("\t") && !isQuoting));
     if (joinedRow > 0 && !isQuoting) {
@@ -162,7 +170,8 @@ final class CsvQuoting {
       columns.doubt(
           """
           a backslash in row %d may be an escape, as in a database's text format. Export CSV, as \
-          with COPY's FORMAT csv. If it is only text, put such cells in quotes"""
+          with COPY's FORMAT csv. If it is only text, put such cells in quotes, and leave a cell \
+          without a value empty"""
               .formatted(escapedRow));
     }
     if (tookQuotedForAbsent && hasBareEmptyText) {

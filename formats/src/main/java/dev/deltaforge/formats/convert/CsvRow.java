@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 /** The cells of one row of CSV, and which of them stood in quotes. */
 record CsvRow(List<String> cells, BitSet quoted) {
   private static final Pattern AROUND_A_NAME =
-      Pattern.compile("[\"\\uFEFF]|^[\"\\s\\p{Z}\\p{Cf}]+|[\"\\s\\p{Z}\\p{Cf}]{1,64}$");
+      Pattern.compile("\\uFEFF|^[\\s\\p{Z}\\p{Cf}]+|[\\s\\p{Z}\\p{Cf}]{1,64}$");
 
   boolean isBlank() {
     for (String cell : cells) {
@@ -27,37 +27,28 @@ record CsvRow(List<String> cells, BitSet quoted) {
     return true;
   }
 
-  /** Returns whether it has several words in one cell, and nothing else. */
-  boolean isPhrase() {
-    List<String> filled = cells.stream().filter(it -> !it.isBlank()).toList();
-    return filled.size() == 1 && filled.get(0).strip().contains(" ");
-  }
-
-  /** Returns whether it is one cell, a label with a colon, or a sentence that has commas. */
-  boolean isCaption() {
-    List<String> filled = cells.stream().filter(it -> !it.isBlank()).toList();
-    return filled.stream().skip(1).allMatch(it -> it.startsWith(" "))
-        || filled.get(0).strip().endsWith(":");
-  }
-
-  boolean isComment() {
-    return cells.get(0).startsWith("# ");
-  }
-
   /** Returns whether it is a line like {@code sep=;}, which tells Excel the separator. */
   boolean namesSeparator() {
     return cells.equals(List.of("sep=", ""));
   }
 
   /**
-   * Returns its cells as names, without the spaces and invisible characters around them. Release
-   * 0.3.0 kept the invisible ones, and so does a repeat of its batch.
+   * Returns its cells as names, without the spaces and invisible characters around them. A name
+   * keeps its quotes only if a field has them.
    */
   List<String> names(Columns columns) {
-    if (!columns.isStrict()) {
-      return cells.stream().map(it -> it.replace("\"", "").replace("\uFEFF", "").strip()).toList();
-    }
-    return cells.stream().map(cell -> AROUND_A_NAME.matcher(cell.strip()).replaceAll("")).toList();
+    return cells.stream()
+        .map(CsvRow::trimmed)
+        .map(
+            name ->
+                name.contains("\"") && columns.fieldsNamedIn(List.of(name)).isEmpty()
+                    ? trimmed(name.replace("\"", ""))
+                    : name)
+        .toList();
+  }
+
+  private static String trimmed(String name) {
+    return AROUND_A_NAME.matcher(name.strip()).replaceAll("");
   }
 
   /** Reads rows. The library tells only its subclasses whether a cell was quoted. */

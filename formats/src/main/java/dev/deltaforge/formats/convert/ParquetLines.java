@@ -115,12 +115,6 @@ public final class ParquetLines extends Conversion {
     }
   }
 
-  /** For a repeat, passes the values that only later releases refuse, such as early dates. */
-  public ParquetLines asRepeat(boolean isRepeat) {
-    values = isRepeat ? new ParquetValues() : values;
-    return this;
-  }
-
   @Override
   boolean convertNext(JsonGenerator out) throws IOException {
     while (rowsLeft == 0) {
@@ -238,8 +232,13 @@ public final class ParquetLines extends Conversion {
     ParquetValues.checkNamedOnce(columns);
     checkRowCounts(stored.getNum_rows(), blocks, all);
     checkIsOneFile(blocks, footerStart);
-    values =
-        new ParquetValues(footer.getFileMetaData().getKeyValueMetaData(), declared::warnOfMissing);
+    if (declared.isRepeat()) {
+      values = new ParquetValues();
+    } else {
+      Map<String, String> notes = footer.getFileMetaData().getKeyValueMetaData();
+      ArrowDurations.check(notes, shapes);
+      values = new ParquetValues(notes, declared::warnOfMissing);
+    }
     groups = blocks.iterator();
   }
 

@@ -334,7 +334,7 @@ final class ParquetValues {
     return record instanceof Shape.MapOf map ? plain(map.value()) : UNDECLARED;
   }
 
-  private static Shape elementOf(Shape collection) {
+  static Shape elementOf(Shape collection) {
     if (collection instanceof Shape.Many many) {
       return plain(many.element());
     } else if (collection instanceof Shape.SetOf set) {

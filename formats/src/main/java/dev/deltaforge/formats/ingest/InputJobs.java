@@ -1,10 +1,10 @@
 package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.api.input.TrustedCsv;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.schema.BatchSchema;
+import dev.deltaforge.formats.convert.CsvDeclarations;
 import dev.deltaforge.formats.json.InputChecks;
 import dev.deltaforge.formats.json.UnknownCheck;
 import dev.deltaforge.formats.parse.Parser.OtherJob;
@@ -38,7 +38,7 @@ public record InputJobs(String name, JobCode reader, Optional<JobCode> other, Jo
         job ->
             new OtherJob(
                 InputChecks.existFor(inputOf(job)) ? JobName.of(job) : null,
-                inputOf(job).type().isAnnotationPresent(TrustedCsv.class)));
+                CsvDeclarations.of(inputOf(job))));
   }
 
   void requireKnownChecks() {

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.formats.convert.Columns;
+import dev.deltaforge.formats.convert.CsvDeclarations;
 import dev.deltaforge.formats.convert.CsvLines;
 import dev.deltaforge.formats.convert.ParquetLines;
 import dev.deltaforge.formats.convert.SkippedRecords;
@@ -27,7 +28,7 @@ public final class SourceReader implements Closeable {
   private final FileStart bytes;
   private final SourceFormat format;
   private Columns columns;
-  private boolean isTrusted;
+  private CsvDeclarations ofOtherJob = CsvDeclarations.NONE;
 
   public SourceReader(Source source) throws IOException {
     this.source = source;
@@ -40,9 +41,9 @@ public final class SourceReader implements Closeable {
     }
   }
 
-  /** Has it read CSV as if the input's record were marked {@code TrustedCsv}. */
-  public void trustCsv() {
-    isTrusted = true;
+  /** Has it also obey what the input's second job declares. */
+  public void obey(CsvDeclarations declarations) {
+    ofOtherJob = declarations;
   }
 
   public SourceFormat format() {
@@ -69,9 +70,8 @@ public final class SourceReader implements Closeable {
     HeapLimits limits = buffers.limits();
     columns =
         new Columns(input, schema, source.folders(), warnings)
-            .ofEarlierRelease(reading.isOfEarlierRelease())
-            // The input of a repeat may have been trusted when the batch was accepted.
-            .trusted(isTrusted || reading.isRepeat());
+            .obeying(ofOtherJob)
+            .asRepeat(reading.isRepeat());
     if (bytes.isBlank() && SourceFormat.needsHeader(source.name())) {
       if (reading == Reading.NEW_SNAPSHOT) {
         throw new IOException(
@@ -107,11 +107,10 @@ public final class SourceReader implements Closeable {
           new LineChunker(
               () ->
                   ParquetLines.open(
-                          source.openSeekable(bytes),
-                          columns,
-                          size -> buffers.reserveForReader(size, isUpload),
-                          limits)
-                      .asRepeat(reading.isRepeat()),
+                      source.openSeekable(bytes),
+                      columns,
+                      size -> buffers.reserveForReader(size, isUpload),
+                      limits),
               buffers,
               Borrower.READER);
     };

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.api.input.DecimalMark;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted.Warning;
@@ -111,6 +112,8 @@ class CsvTest extends SiteTest {
           id,amount,shop~1.000,1,a                | 3 | thousands or decimals
           id;amount;shop~1,000;1;a                | 3 | thousands or decimals
           id;amount;shop~1.000;1;a                | 3 | thousands or decimals
+          id;amount;shop~1;1,250;a                | 3 | @DecimalMark
+          id\tamount\tshop~1\t1.250\ta~2\t850\tb  | 4 | @DecimalMark
           id,amount,shop~1,"1,234",a              | 3 | thousands or decimals
           id;amount;shop~1;1.234;a~2;2,5;b        | 3 | with a point and with a comma
           id,amount,shop~1,"1,234,567",a          | 2 | without thousands separators
@@ -137,34 +140,38 @@ class CsvTest extends SiteTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "id\tshop\tamount\n1\ta\t850\n2\tb\t1.234\n",
-        "id,shop,amount\n1,a,1.234\n2,b,12.500\n",
-        "id;shop;amount\n1.0;a;1.234\n"
+        "id\tshop\tamount\n1\ta\t1.234\n2\tb\t0.125\n",
+        "id,shop,amount\n1,a,1.234\n",
+        "id;shop;amount;tax\n1;a;1,234;1.000,5\n",
+        "id;shop;amount\n1;a;1.234\n2;b;2.5\n"
       })
-  void aColumnThatMayBeGroupedIsReported(String text) throws IOException {
+  void anotherNumberOrTheSeparatorSettlesTheMark(String text) throws IOException {
     site.file("a.csv", text);
-    assertThat(site.submit("a.csv").warnings())
-        .asString()
-        .contains("'amount'", "1.234", "thousands");
+    site.submit("a.csv");
+    assertThat(site.records().at("/0/amount").asDouble()).isEqualTo(1.234);
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "id\tshop\tamount\n1\ta\t1.234\n2\tb\t0.125\n",
-        "id,shop,amount\n1.0,a,1.234\n",
-        "id;shop;amount\n1;a;1.234\n2;b;2.5\n"
-      })
-  void anotherNumberShowsThatItIsNot(String text) throws IOException {
-    site.file("a.csv", text);
-    assertThat(site.submit("a.csv").warnings()).asString().doesNotContain("thousands");
+  @CsvSource(
+      delimiter = '|',
+      value = {"1,250|1.25", "1.250|1250", "1.234.567|1234567", "1.234,5|1234.5"})
+  void aDeclaredMarkSettlesIt(String cell, double value, @TempDir Path other) throws IOException {
+    @DecimalMark(DecimalMark.Mark.COMMA)
+    record Price(long id, double amount) {}
+    site.close();
+    site = new Site(other, Input.of("prices", Price.class, "id"), "id");
+    site.file("a.csv", "id;amount\n1;" + cell);
+    site.submit("a.csv");
+    assertThat(site.records().at("/0/amount").asDouble()).isEqualTo(value);
+
+    site.file("b.csv", "id;amount\n1;2.5");
+    assertRefused(() -> site.submit("b.csv"), BAD_INPUT, "declares the decimal mark ','");
   }
 
   @Test
   void aPairOfCoordinatesSaysNothingOfTheMarks() throws IOException {
     site.file("a.csv", "id;shop;amount\n1;35.689,139.691;1,234\n");
-    site.submit("a.csv");
-    assertThat(site.records().at("/0/amount").asDouble()).isEqualTo(1.234);
+    assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "thousands or decimals");
 
     site.file("b.csv", "id|shop|amount|tax\n1|35.689,139.691|1.234| 1.234,5\n");
     assertRefused(() -> site.submit("b.csv"), BAD_INPUT, "in 1.234 marks thousands");

@@ -50,7 +50,7 @@ class InboxLeftoversTest extends SiteTest {
       strings = {
         "_temporary/b.jsonl",
         ".c.inprogress",
-        "x/_d.parquet",
+        "x/_d.parquet.tmp",
         "_SUCCESS",
         ".b.crc",
         "_p.jsonl.inprogress"
@@ -216,18 +216,18 @@ class InboxLeftoversTest extends SiteTest {
 
   @Test
   void whatASnapshotPassedOverComesBackOnceItIsPublished() throws IOException {
-    site.file(DAY + "/_notes", "mine");
+    site.file(DAY + "/_logs", "mine");
     site.submit(Submission.fresh().withKind(Submission.Kind.SNAPSHOT), DAY);
 
     site.publish();
 
     assertThat(site.uploads()).isEmpty();
-    assertThat(site.returned()).containsOnlyKeys("_notes");
+    assertThat(site.returned()).containsOnlyKeys("_logs");
   }
 
   @Test
   void aBackupKnowsWhichOfItsFilesWereAccepted() throws IOException {
-    site.file(DAY + "/_notes", "mine");
+    site.file(DAY + "/_logs", "mine");
     site.submit(DAY);
     Path restored = site.folder.resolve("restored");
     site.store.copyTo(Storage.at(restored.toString()));
@@ -237,7 +237,7 @@ class InboxLeftoversTest extends SiteTest {
     try (Site reopened =
         new Site(site.folder, Store.open(site.store.storage()), Site.PAGES, "url")) {
       assertThat(reopened.publish()).containsOnlyKeys("a");
-      assertThat(reopened.returned()).containsOnlyKeys("_notes");
+      assertThat(reopened.returned()).containsOnlyKeys("_logs");
     }
   }
 
@@ -275,13 +275,13 @@ class InboxLeftoversTest extends SiteTest {
     String folder = "store/inbox/" + "x".repeat(255);
     String file = "store/inbox/" + "y".repeat(246) + ".jsonl.gz";
     site.file(folder + "/b.jsonl", page("b", "taken"));
-    site.file(folder + "/_notes", "mine");
+    site.file(folder + "/_logs", "mine");
     site.file(file, page("c", "taken"));
 
     site.submit(folder, file);
 
     assertThat(site.publish()).containsOnlyKeys("b", "c");
-    assertThat(site.returned()).containsOnlyKeys("_notes");
+    assertThat(site.returned()).containsOnlyKeys("_logs");
   }
 
   @Test

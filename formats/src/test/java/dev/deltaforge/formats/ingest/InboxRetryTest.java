@@ -392,7 +392,7 @@ class InboxRetryTest extends SiteTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void aCleanUpThatDiesLosesNothingAndReturnsNothingThatWasAccepted(int step) throws IOException {
-    site.file("store/inbox/a/_notes", "mine");
+    site.file("store/inbox/a/_logs", "mine");
     submitPausingAfter(0, () -> {});
     new Engine(site.store, site.runner, Phases.NONE).run(site.job, Mode.AUTO);
 
@@ -405,7 +405,7 @@ class InboxRetryTest extends SiteTest {
     cleanAfter(2);
     assertThat(site.uploads()).isEmpty();
     assertThat(inbox()).hasSize(1);
-    assertThat(site.returned()).containsOnlyKeys("_notes");
+    assertThat(site.returned()).containsOnlyKeys("_logs");
   }
 
   @ParameterizedTest

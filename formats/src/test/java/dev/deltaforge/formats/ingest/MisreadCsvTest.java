@@ -3,6 +3,7 @@ package dev.deltaforge.formats.ingest;
 import static dev.deltaforge.errors.ErrorCode.BAD_INPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.api.codec.Named;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.input.TrustedCsv;
 import dev.deltaforge.protocol.Submission;
@@ -14,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files that parse as CSV, but may mean other rows. */
 class MisreadCsvTest extends SiteTest {
@@ -40,19 +40,20 @@ class MisreadCsvTest extends SiteTest {
           id,note,n,deleted~b,x,1,~a,x,5,1,~       | this row has 5
           id,note,n,deleted~a,x,5,1,~b,x,1,~       | earlier rows have 5
           a,~id,n~z,2~                             | row 1 above it may be a record
-          a b,~id,n~y z,~                          | looks like the title
+          a b,~id,n~y z,~                          | row 1 above it may be a record
           `# 1,x~id,note~# 2,y~`                   | row 1 above it may be a record
-          `# 1,~id,note~# 2,y~`                    | looks like the title
+          `# 1,~id,note~# 2,y~`                    | row 1 above it may be a record
           id,notea,xb,y                            | Keep its line ends
+          a,1~,~id,n~z,2~                          | row 1 above it may be a record
+          a,x~,~id,note~z,y~                       | row 1 above it may be a record
+          a b,~id,n~z,2~                           | row 1 above it may be a record
+          id,note,n~a,Main St,5,~                  | each row has 4
+          "id","n"~"","5"~                         | key [id] is empty
+          "id","n"~"c:\\\\logs",4~"home",\\N~     | backslash in row 2
           a,1~id,n~z,2~                            | row 1 above it may be a record
           id,n~4.00638E+12,1~                      | rounded
           id,n~4.0064e+12,1~                       | rounded
           id,n~a,1.23457e+06~                      | rounded
-          id,note,n~a,x,1~b,y,2~,,~Grand total:,,3~| row of totals
-          id,n~a,1.00~b,2.00~TOTAL,3.00~           | row of totals
-          id;n~a;1.000,00~b;2,0~Summe;1.002,00~    | row of totals
-          id,n~a,1~b,2~Subtotal,3~c,4~             | row of totals
-          id,n~a,1~Total,1~                        | row of totals
           id,note~a,"x~y,z"~                       | @TrustedCsv
           id>note~a>CORP\\tom~                   | @TrustedCsv
           id>note^~a>two\\nlines^~               | backslash in row 2
@@ -85,9 +86,13 @@ class MisreadCsvTest extends SiteTest {
           id>note~a>C:\\data\\new~                 | /0/note | "C:\\\\data\\\\new"
           id>note~a>C:\\temp~                      | /0/note | "C:\\\\temp"
           id>note>n~a>AC\\DC>\\N~b>x\\ny>1~        | /1/note | "x\\\\ny"
-          Stock in March,,~id,note,n~a,x,1~        | /0/id   | "a"
-          Stock,,~By,Ada,~,,~id,note,n~a,x,1~      | /0/id   | "a"
-          id,note~a,x,~b, y,~                      | /0/note | "x"
+          Stock in March~id,note,n~a,x,1~          | /0/id   | "a"
+          id,n,note~a,1,x,~b,2,y,~                 | /0/note | "x"
+          id,note~a,"x",~                          | /0/note | "x"
+          id,n~"",5~                               | /0/id   | ""
+          id,n~"",~                                | /0/id   | ""
+          id,n~a,1~Total,1~                        | /0/id   | "Total"
+          id,note~a,"c:\\\\logs"~                  | /0/note | "c:\\\\\\\\logs"
           id,note,~a,x,~b,y~                       | /0/note | "x"
           id,hash~a,NULL~                          | /0/hash | null
           id,note\u00A0~a,x~                       | /0/note | "x"
@@ -95,17 +100,10 @@ class MisreadCsvTest extends SiteTest {
           ID,of March,~id,n,note~a,1,x~            | /0/n    | 1
           id,n~a,1.5e+07~                          | /0/n    | 15000000
           sep=;~id;note~a;x~                       | /0/note | "x"
-          `# by a tool, v1~id,note~a,x~`           | /0/note | "x"
+          `# by a tool, v1~id,n~a,1~`              | /0/n    | 1
           id,note^~a,"x~y,z"^~                     | /0/note | "x\\ny,z"
           id>note^~a>CORP\\bob^~                 | /0/note | "CORP\\\\bob"
           id,n~a,1~b,2~c,3~                        | /2/note | null
-          id,n~a,1~b,2~total,4~                    | /2/note | null
-          id,n~a,0~b,0~total,0~                    | /2/note | null
-          id,n~a,1~b,2~Total Recall,3~             | /2/note | null
-          Stock,~,~id,note~a,~                     | /0/id   | "a"
-          Stock~~id~a~                             | /0/id   | "a"
-          Stock,~By,Ada~,~id,note~a,x~             | /0/id   | "a"
-          By:,Ada~,~id,note~a,x~                   | /0/id   | "a"
           id~id~                                   | /0/id   | "id"
           id,note~a,"x~y,z"~b,"p,q"~               | /0/note | "x\\ny,z"
           "id","note"~a,"x~y,z"~                   | /0/note | "x\\ny,z"
@@ -124,6 +122,59 @@ class MisreadCsvTest extends SiteTest {
   }
 
   @Test
+  void aFolderWithoutAValueIsTheEmptyText() throws IOException {
+    save("in/note=/n=/a.csv", "id~a~");
+    save("in/note=__HIVE_DEFAULT_PARTITION__/a.csv", "id~b~");
+    site.submit("in");
+    assertThat(site.records().findValues("note")).hasToString("[\"\", null]");
+    assertThat(site.records().at("/0/n").isNull()).isTrue();
+  }
+
+  @Test
+  void aNameKeepsItsQuotesIfAFieldHasThem(@TempDir Path other) throws IOException {
+    record Survey(String id, @Named("say \"pop\"?") String pop, @Named("say soda") String soda) {}
+    site.close();
+    site = new Site(other, Input.of("items", Survey.class, "id"), "id");
+    save("a.csv", "id,\"say \"\"pop\"\"?\",say \"soda\"~a,yes,no~");
+    site.submit("a.csv");
+    assertThat(site.records().get(0)).map(it -> it.asText()).containsExactly("a", "yes", "no");
+  }
+
+  @Test
+  void onlyKnownMarkersAndHiddenFilesAreLeftOut() throws IOException {
+    save("in/_other.csv", "id~a~");
+    save("in/_more/b.csv", "id~b~");
+    for (String name :
+        "_SUCCESS _committed_12 _temporary/0/c.csv _c.csv.tmp .c.csv".split(" ", -1)) {
+      save("in/" + name, "id~c~");
+    }
+    site.submit("in");
+    assertThat(site.records().findValuesAsText("id")).containsOnly("a", "b");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a.csv                      | id,_change_type~a,insert~b,delete~
+          a.csv                      | id,_CHANGE_TYPE,deleted~a,UPDATE_BEFORE,false~
+          _change_type=delete/a.csv  | id~a~
+          a.jsonl                    | {"_change_type": "update_preimage", "id": "a"}~
+          """)
+  void aChangeFeedsOldRowsAreRefused(String name, String text) throws IOException {
+    save(name, text);
+    assertRefused(() -> site.submit(name), BAD_INPUT, "change feed", "\"deleted\"");
+  }
+
+  @Test
+  void aChangeFeedWhoseDeletesAreMarkedIsRead() throws IOException {
+    save("a.csv", "id,_change_type,deleted~a,insert,~a,delete,true~b,update_postimage,~c,,~");
+    assertThat(site.submit("a.csv").warnings()).asString().doesNotContain("_change_type");
+    assertThat(site.records().findValuesAsText("id")).containsOnly("b", "c");
+  }
+
+  @Test
   void anEmptyFileRefusesOnlyASnapshotAndOnlyIfItIsNoPartOfSpark() throws IOException {
     Submission snapshot = Submission.fresh().withKind(Submission.Kind.SNAPSHOT);
     save("in/part-00001-c000.csv", "id,note,n,hash~a,x,1,~");
@@ -135,38 +186,6 @@ class MisreadCsvTest extends SiteTest {
     assertThat(site.records()).hasSize(1);
   }
 
-  @Test
-  void aRowOfTotalsIsRefused() throws IOException {
-    save("a.csv", "id,note,n~a,x,1~b,y,2~Total,,3~");
-    assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "a.csv");
-  }
-
-  @Test
-  void aRecordAboveABlankRowAndTheHeaderIsRefused() throws IOException {
-    save("a.csv", "a,1~,~id,n~z,2~");
-    assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "a.csv");
-  }
-
-  @Test
-  void aRecordLikeACommentAboveTheHeaderIsRefused() throws IOException {
-    save("a.csv", "# 1,x~id,note~z,y~");
-    assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "a.csv");
-  }
-
-  @Test
-  @ExpectedToFail(value = "a record has the same bytes", withExceptions = AssertionError.class)
-  void aRowOfTotalsIsRefusedUnderAnyLabel() throws IOException {
-    save("a.csv", "id,n~a,1~b,2~Q1,3~");
-    assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "a.csv");
-  }
-
-  @Test
-  @ExpectedToFail(value = "a title has the same bytes", withExceptions = AssertionError.class)
-  void aRecordOfTextsAboveABlankRowAndTheHeaderIsRefused() throws IOException {
-    save("a.csv", "a,x~,~id,note~z,y~");
-    assertRefused(() -> site.submit("a.csv"), BAD_INPUT, "a.csv");
-  }
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -175,7 +194,6 @@ class MisreadCsvTest extends SiteTest {
           """
           id,note~a,"x~y,z"~                       | /0/note | "x\\ny,z"
           id>note~a>CORP\\tom~                     | /0/note | "CORP\\\\tom"
-          id,n~used,1~free,2~total,3~              | /2/note | null
           Year,2027~,~id,n~z,2~                    | /0/id   | "z"
           By,Ada~id,note~z,y~                      | /0/id   | "z"
           a b,~id,n~y z,~                          | /0/id   | "y z"

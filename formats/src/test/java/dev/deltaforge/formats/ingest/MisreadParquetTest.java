@@ -76,6 +76,35 @@ class MisreadParquetTest extends SiteTest {
     }
   }
 
+  @Test
+  void aChangeFeedIsRefusedButNotADataFileWithItsEmptyColumn() throws Exception {
+    save("select 1 as id, 'delete' as _change_type");
+    assertRefused(() -> site.submit("a.parquet"), BAD_INPUT, "change feed");
+
+    save("select 1 as id, null::varchar as _change_type");
+    site.submit("a.parquet");
+    assertThat(site.records()).hasSize(1);
+  }
+
+  /** pyarrow wrote these, with a duration in seconds where the file's name says. */
+  @ParameterizedTest
+  @CsvSource({"took, 'took'", "laps, 'laps.time'", "undeclared,"})
+  void aDurationMustBeInMicroseconds(String name, String column) throws Exception {
+    record Lap(long time) {}
+    record Race(long id, long took, List<Lap> laps) {}
+    String file =
+        Path.of(getClass().getResource("/durations/" + name + ".parquet").toURI()).toString();
+    site.close();
+    site = new Site(site.folder.resolve("races"), Input.of("races", Race.class, "id"), "id");
+    if (column == null) {
+      site.submit(file);
+      assertThat(site.records().at("/0/took").asLong()).isEqualTo(90_000_000);
+    } else {
+      assertRefused(
+          () -> site.submit(file), BAD_INPUT, "'" + column + "' is a duration in SECONDS");
+    }
+  }
+
   private Path save(String query) throws SQLException {
     Path file = site.folder.resolve("a.parquet");
     try (Connection duck = DriverManager.getConnection("jdbc:duckdb:")) {

@@ -111,22 +111,6 @@ class RepeatTest {
   }
 
   @Test
-  void inABatchOfFormat6AnInvisibleCharacterBelongsToItsName() throws IOException {
-    acceptInFormat6("{\"url\": \"a\"}\n");
-    site.file("a.csv", "url,html\u200B\na,x\n");
-
-    assertThat(site.submit(MONDAY, "a.csv").duplicate()).isTrue();
-  }
-
-  @Test
-  void inABatchOfFormat6ATitleThatNamesTheKeyIsTheHeader() throws IOException {
-    acceptInFormat6("{\"url\": \"url\"}\n{\"url\": \"a\"}\n");
-    site.file("a.csv", "URL,report\nurl,html\na,x\n");
-
-    assertThat(site.submit(MONDAY, "a.csv").duplicate()).isTrue();
-  }
-
-  @Test
   void aMissingInboxPathProvesNoRepeat() throws IOException {
     site.file("a", Site.page(1, "a"));
     site.file("b", Site.page(2, "b"));

@@ -77,13 +77,17 @@ public final class Deployer {
   }
 
   private Deployer(String pipeline, JobSpec spec, Optional<Region> region) {
-    Map<String, LocalCopy> files = new TreeMap<>();
-    spec.files().forEach((name, path) -> files.put(name, LocalCopy.snapshot(name, path)));
-    candidate = new CandidateJob(JobOrigin.of(pipeline, spec), files, region);
+    candidate = BundleWriters.readClosed(spec, () -> read(pipeline, spec, region));
     List<String> names = candidate.jars().stream().map(BundleFile::name).toList();
     DuplicateBuilds.refuse(candidate.className(), candidate.jarFiles(), names);
     CostlyVersions.checkLabels(candidate.graph());
     Plan.check(candidate.graph());
+  }
+
+  private static CandidateJob read(String pipeline, JobSpec spec, Optional<Region> region) {
+    Map<String, LocalCopy> files = new TreeMap<>();
+    spec.files().forEach((name, path) -> files.put(name, LocalCopy.snapshot(name, path)));
+    return new CandidateJob(JobOrigin.of(pipeline, spec), files, region);
   }
 
   /** Lets these costly maps keep their saved answers, although their functions may have changed. */

@@ -53,7 +53,7 @@ import java.util.stream.Stream;
  * @param orderFields likewise the fields by which they are ordered
  * @param caseSensitive likewise those whose records are marked {@code CaseSensitive}
  * @param replacesSurrogates likewise those marked {@code ReplacesSurrogates}
- * @param hasChecks likewise whether each has a check or is marked {@code TrustedCsv}, which older
+ * @param hasChecks likewise whether each has a check or declares how to read CSV, which older
  *     releases did not record
  * @param codes this job's code and that of the latest ones before it, newest first
  * @param rollout whether it is live yet, and the deployments before it

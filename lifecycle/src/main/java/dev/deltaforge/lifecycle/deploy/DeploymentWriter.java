@@ -4,13 +4,13 @@ import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.CaseSensitive;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.input.ReplacesSurrogates;
-import dev.deltaforge.api.input.TrustedCsv;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.schema.InputFormat;
 import dev.deltaforge.engine.schema.SchemaChange;
 import dev.deltaforge.engine.schema.SchemaRetirement;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.convert.CsvDeclarations;
 import dev.deltaforge.formats.json.InputChecks;
 import dev.deltaforge.lifecycle.deploy.Deployment.Rollout;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
@@ -138,7 +138,7 @@ record DeploymentWriter(Store store, CandidateJob job) {
       // A stand-in would lack the mark, and refuse sound files for good.
       checks.put(
           input.name(),
-          InputChecks.existFor(input) || input.type().isAnnotationPresent(TrustedCsv.class));
+          InputChecks.existFor(input) || !CsvDeclarations.of(input).equals(CsvDeclarations.NONE));
       orders.compute(input.name(), (name, before) -> input.orderField().orElse(null));
       inputs.put(input.name(), InputFormat.of(input));
       markers.put(input.name(), input.deleteMarker());

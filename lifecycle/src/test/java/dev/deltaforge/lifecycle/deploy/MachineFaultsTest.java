@@ -38,7 +38,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine's trouble is no verdict on a record, a request or a job. */
 @EnabledOnOs(OS.LINUX)
@@ -242,52 +241,9 @@ class MachineFaultsTest {
     assertThat(words.words()).contains("evicted");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a process that the program has left behind may have deleted it",
-      withExceptions = AssertionError.class)
-  void aJobThatStartsProgramsNoticesALossDuringItsTask() throws Exception {
-    try (var cleaner = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      var cleaning =
-          new FutureTask<>(
-              () -> {
-                try (Socket job = cleaner.accept()) {
-                  return Files.deleteIfExists(
-                      Path.of(new DataInputStream(job.getInputStream()).readUTF()));
-                }
-              });
-      new Thread(cleaning).start();
-      String function =
-          """
-        Path file = Files.createTempFile(null, null);
-        new ProcessBuilder("rm", "-f").start().waitFor();
-        try (var cleaner = new java.net.Socket(java.net.InetAddress.getLoopbackAddress(), %d)) {
-          cleaner.setSoTimeout(60_000);
-          new java.io.DataOutputStream(cleaner.getOutputStream()).writeUTF(file.toString());
-          cleaner.getInputStream().read();
-        }
-        return new Note(note.id(), Files.exists(file) ? "known" : "guess");"""
-              .formatted(cleaner.getLocalPort());
-
-      assertUnavailable(() -> askWithAProgram(function), "Something else has deleted");
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"Files.exists(file)", "program.exitValue() == 0"})
-  void andACleanerThatComesWhileItsProgramRuns(String isRead) throws Exception {
-    assertCleanerIsNoticed("*", isRead);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "nothing shows that the program has not deleted it",
-      withExceptions = AssertionError.class)
-  void andTheLossOfOneChosenFileWhileItsProgramRuns() throws Exception {
-    assertCleanerIsNoticed("*.tmp", "Files.exists(file)");
-  }
-
-  private void assertCleanerIsNoticed(String names, String isRead) throws Exception {
+  void aCleanerThatComesWhileAProgramRunsIsNoticed(String isRead) throws Exception {
     try (var cleaner = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       var cleaning =
           new FutureTask<>(
@@ -295,9 +251,7 @@ class MachineFaultsTest {
                 try (Socket job = cleaner.accept()) {
                   String file = new DataInputStream(job.getInputStream()).readUTF();
                   String top = file.replaceFirst("(deltaforge-scratch-\\d+).*", "$1");
-                  return new ProcessBuilder("find", top, "-type", "f", "-name", names, "-delete")
-                      .start()
-                      .waitFor();
+                  return new ProcessBuilder("find", top, "-type", "f", "-delete").start().waitFor();
                 }
               });
       new Thread(cleaning).start();

@@ -66,18 +66,20 @@ class WaitingJobTest {
     start("record Row(String id, long n) {}", "{'id':'used','n':5}");
     site.deployUnchecked(
         "@dev.deltaforge.api.input.TrustedCsv record Row(String id, long n) {}", "");
-    site.submitCsv("id,n", "used,1", "free,2", "total,3");
+    site.submitCsv("Year,2027", "id,n", "total,3");
 
     assertThat(liveTable()).contains("{'id':'total','n':3}");
   }
 
   @Test
-  void totalsAreRefusedInAColumnThatTheJobsReadInTwoTypes() {
-    start("record Row(String id, long n) {}", "{'id':'a','n':1}");
-    site.deploy("record Row(String id, Optional<Double> N) {}");
+  void aWaitingJobMayDeclareTheDecimalMark() {
+    start("record Row(String id, long n) {}", "{'id':'a','n':5}");
+    String mark = "dev.deltaforge.api.input.DecimalMark";
+    site.deployUnchecked(
+        "@%s(%<s.Mark.POINT) record Row(String id, long n) {}".formatted(mark), "");
+    site.submitCsv("id;n", "a;1,250");
 
-    assertThatThrownBy(() -> site.submitCsv("id,n", "a,10", "b,20", "Total,30"))
-        .hasMessageContaining("row of totals");
+    assertThat(liveTable()).containsExactly("{'id':'a','n':1250}");
   }
 
   @Test

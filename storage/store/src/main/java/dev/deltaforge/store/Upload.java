@@ -223,8 +223,8 @@ public final class Upload implements AutoCloseable {
           Cannot accept batch '%s': that id was accepted before, as input version %d, with other \
           content. None of this batch was accepted. If it is meant to be another batch, submit it \
           under a new id. Do not do that with the same files as before an upgrade: an odd record \
-          of a WARC or Parquet file may only be read otherwise now. But earlier releases skipped \
-          folders such as _day=1, so send just those under a new id."""
+          of a WARC, CSV or Parquet file may only be read otherwise now. But earlier releases \
+          skipped names such as _day=1 and _a.csv, so send just those under a new id."""
               .formatted(batch.id(), receipt.number()));
     }
     return new Accepted(receipt.number(), !own);

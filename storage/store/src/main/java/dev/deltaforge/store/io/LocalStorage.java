@@ -7,6 +7,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.guard.OwnPaths;
 import dev.deltaforge.protocol.LocalPaths;
+import dev.deltaforge.protocol.ReadLeases;
 import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;

@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import dev.deltaforge.store.io.ReadLeases.Writer;
+import dev.deltaforge.protocol.ReadLeases;
+import dev.deltaforge.protocol.ReadLeases.Writer;
 import java.io.IOException;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;

@@ -1,4 +1,4 @@
-package dev.deltaforge.store.io;
+package dev.deltaforge.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * open for writing, even one outside this container. Only the file's owner or root may ask. For one
  * thread.
  */
-final class ReadLeases {
+public final class ReadLeases {
   /** The others have writers that this kernel does not know of, or refuse for other reasons. */
   private static final Set<String> EXACT_FILE_SYSTEMS =
       Set.of("ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "overlay");
@@ -37,13 +37,15 @@ final class ReadLeases {
 
   private final Map<Object, Boolean> isExactByDevice = new HashMap<>();
 
-  enum Writer {
+  /** Whether a file has a writer. */
+  public enum Writer {
     NONE,
     SOME,
     UNKNOWN
   }
 
-  Writer writerOf(Path file) throws IOException {
+  /** Takes a few calls, however many files the machine has open. */
+  public Writer writerOf(Path file) throws IOException {
     if (!System.getProperty("os.name").equals("Linux")
         || !PROCESSORS.contains(System.getProperty("os.arch"))
         || !isExactByDevice.computeIfAbsent(
