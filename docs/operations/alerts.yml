@@ -23,6 +23,11 @@ groups:
         expr: min by (job, input) (deltaforge_last_batch_age_seconds) > 2 * 3600
         annotations:
           summary: This input has had no batch for two hours. Look at its producer.
+      - alert: DeltaForgeConnectorHasStopped
+        expr: deltaforge_connector_failing == 1 or deltaforge_connector_paused == 1
+        for: 5m
+        annotations:
+          summary: A source or sink has stopped, or is paused. `deltaforge status` says why, and what resumes it.
       - alert: DeltaForgeHasQuarantinedRecords
         expr: max by (job) (delta(deltaforge_quarantined_records[1h])) > 0
         annotations:

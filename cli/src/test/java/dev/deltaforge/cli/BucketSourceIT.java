@@ -34,11 +34,11 @@ class BucketSourceIT {
 
       bucket.putIfAbsent("done/1.jsonl", lines(start + "a=2"));
       run("source", "sync", store, "in").failed(2, "done/1.jsonl has the same content");
-      json("source", "sync", store, "in", "--skip-changed");
+      json("source", "sync", store, "in", "--skip", "--confirm=changed");
 
       bucket.putIfAbsent("first.jsonl.gz", SourceCase.gzip(lines(start + "a=1")));
       run("source", "sync", store, "in").failed(2, "first.jsonl.gz has the same", "0.jsonl");
-      json("source", "sync", store, "in", "--skip-changed");
+      json("source", "sync", store, "in", "--skip", "--confirm=changed");
       assertThat(SourceCase.published(store)).isEqualTo("a=3 b=1");
     }
   }

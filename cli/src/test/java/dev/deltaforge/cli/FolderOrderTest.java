@@ -20,6 +20,23 @@ import org.junit.jupiter.api.Test;
 /** A folder's files count once each, and keep their places. */
 class FolderOrderTest extends SourceCase {
   @Test
+  void placesOutlastTheSourceAndDoNotHideASkip() throws IOException {
+    take("1.jsonl", "a=1");
+    take("wrong.jsonl", "a=666");
+    arrive("bad.jsonl", "b=one");
+    arrive("later.jsonl", "b=2");
+    sync(store).failed(2, "bad.jsonl");
+    json("rollback", store, "--to", 1);
+    long undone = json("run", store).get("version").asLong();
+    setRepeats("skip");
+    arrive("bad.jsonl", "b=1");
+    assertThat(synced(store, "--skip")).isEqualTo("a=1 b=2");
+
+    json("rollback", store, "--to", undone, "--confirm");
+    assertThat(synced(store, "--replay")).isEqualTo("a=1 b=2");
+  }
+
+  @Test
   void correctedFilesKeepTheirPlacesAheadOfThoseThatWaited() throws IOException {
     arrive("monday.jsonl", "a=1 c=one");
     sync(store).failed(2, "monday.jsonl");
@@ -27,6 +44,7 @@ class FolderOrderTest extends SourceCase {
     arrive("wednesday.jsonl", "b=3");
     sync(store).failed(2, "monday.jsonl");
     assertThat(run("status", store).out()).contains("wednesday.jsonl waits");
+    assertThat(accepted(store)).as("a stopped source accepts nothing").isZero();
 
     arrive("tuesday.jsonl", "a=2 b=2");
     arrive("monday.jsonl", "a=1 c=1");
@@ -44,7 +62,7 @@ class FolderOrderTest extends SourceCase {
 
     arrive("1.jsonl", "a=1");
     sync(store).failed(2, "1.jsonl has come back");
-    assertThat(synced(store, "--skip-changed")).isEqualTo("a=2");
+    assertThat(synced(store, "--skip", CHANGED)).isEqualTo("a=2");
   }
 
   @Test
@@ -53,14 +71,14 @@ class FolderOrderTest extends SourceCase {
     take("wrong.jsonl", "b=999");
     take("good.jsonl", "a=3");
     Files.delete(drop.resolve("good.jsonl"));
-    sync(store, "--reload").failed(2, "good.jsonl", "--reload-remaining");
+    sync(store, "--reload").failed(2, "good.jsonl", "--reload --confirm missing");
     assertThat(synced(store)).isEqualTo("a=3 b=999");
 
     json("rollback", store, "--to", 1);
     Files.delete(drop.resolve("wrong.jsonl"));
-    sync(store, "--replay").failed(2, "good.jsonl, wrong.jsonl", "--replay-remaining");
+    sync(store, "--replay").failed(2, "good.jsonl, wrong.jsonl", "--replay --confirm missing");
     arrive("good.jsonl", "a=3");
-    assertThat(synced(store, "--replay-remaining")).isEqualTo("a=3");
+    assertThat(synced(store, "--replay", MISSING)).isEqualTo("a=3");
   }
 
   @Test
@@ -80,7 +98,7 @@ class FolderOrderTest extends SourceCase {
     take("1.jsonl", "a=1");
     take("2.jsonl", "a=2");
     arrive("1.jsonl", "a=1 late=9");
-    synced(store, "--skip-changed");
+    synced(store, "--skip", CHANGED);
     Files.move(drop.resolve("1.jsonl"), drop.resolve("archived.jsonl"));
     assertThat(synced(store)).isEqualTo("a=2");
   }
@@ -121,10 +139,10 @@ class FolderOrderTest extends SourceCase {
     arrive("off.jsonl", "a=2");
     arrive("on.jsonl", "a=1");
     sync(store).failed(2, "on.jsonl has changed");
-    assertThat(synced(store, "--skip-changed")).isEqualTo("a=2");
+    assertThat(synced(store, "--skip", CHANGED)).isEqualTo("a=2");
     assertThat(synced(store, "--reload")).isEqualTo("a=2");
     arrive("on.jsonl", "a=1");
-    assertThat(synced(store, "--replay-changed")).isEqualTo("a=1");
+    assertThat(synced(store, "--replay", CHANGED)).isEqualTo("a=1");
   }
 
   @Test
@@ -164,16 +182,6 @@ class FolderOrderTest extends SourceCase {
   }
 
   @Test
-  void aCopyThatAReloadTookIsNotTakenAgainWhenThatIsRolledBack() throws IOException {
-    take("1.jsonl", "a=1");
-    take("2.jsonl", "a=2");
-    Files.move(drop.resolve("1.jsonl"), drop.resolve("archived.jsonl"));
-    synced(store, "--reload");
-    json("rollback", store, "--to", 2);
-    assertThat(synced(store, "--replay")).isEqualTo("a=2");
-  }
-
-  @Test
   void theMarksOfFormat6GoOnAndGiveTheirFilesPlaces() throws IOException {
     seconds = 100;
     take("new.jsonl", "a=1");
@@ -184,27 +192,12 @@ class FolderOrderTest extends SourceCase {
     assertThat(sync(store).succeeded().json().at("/source/batches").asInt()).isEqualTo(2);
     seconds = 200;
     arrive("new.jsonl", "a=1");
-    sync(store, "--skip-changed").succeeded();
+    sync(store, "--skip", CHANGED).succeeded();
     take("next.jsonl", "b=3");
     assertThat(synced(store)).isEqualTo("a=2 b=3");
-    Files.move(drop.resolve("new.jsonl"), drop.resolve("archived.jsonl"));
-    assertThat(synced(store, "--reload")).isEqualTo("a=2 b=3");
-  }
-
-  @Test
-  void aReloadThatWouldStopAtACopyOfFormat6ChangesNothing() throws IOException {
-    for (int i = 1; i <= 1001; i++) {
-      arrive(i + ".jsonl", "a=" + i);
-    }
-    synced(store);
-    arrive("copy.jsonl", "a=7");
-    sync(store, "--skip-changed").succeeded();
-    rewriteInFormat6();
-
-    sync(store, "--reload").failed(2, "copy.jsonl has the same content");
-    assertThat(published(store)).isEqualTo("a=1001");
-    setRepeats("skip");
-    assertThat(synced(store, "--reload")).isEqualTo("a=1001");
+    sync(store, "--reload").failed(2, "are gone: new.jsonl as it was");
+    sync(store, "--reload", MISSING).failed(2, "0.3.0", "--confirm missing --confirm overwrite");
+    assertThat(synced(store, "--reload", MISSING, OVERWRITE)).isEqualTo("a=2 b=3");
   }
 
   private void rewriteInFormat6() {

@@ -19,27 +19,80 @@ class FolderRewindTest extends SourceCase {
   }
 
   @Test
-  void bothContentsOfAReusedNameAreReplayed() throws IOException {
-    take("today.jsonl", "a=1 b=1");
-    move("today.jsonl", "../away");
-    arrive("today.jsonl", "b=2");
-    synced(store, "--replay-changed");
-    rollBack();
-    sync(store, "--replay").failed(2, "today.jsonl as it was");
-    move("../away", "monday.jsonl");
-    assertThat(synced(store, "--replay")).isEqualTo("a=1 b=2 z=1");
-    assertThat(synced(store, "--reload")).isEqualTo("a=1 b=2 z=1");
+  void aLongReloadIsOneBatch() throws IOException {
+    for (int i = 1; i <= 1500; i++) {
+      arrive(i + ".jsonl", "k=" + i);
+    }
+    synced(store);
+    int before = accepted(store);
+    arrive("1500.jsonl", "k=damaged");
+    sync(store, "--reload", "--corrected=1500.jsonl").failed(2, "1500.jsonl");
+    assertThat(accepted(store)).isEqualTo(before);
+
+    arrive("1500.jsonl", "k=1501");
+    assertThat(synced(store, "--reload", "--corrected=" + drop.resolve("1500.jsonl")))
+        .isEqualTo("k=1501 z=1");
+    assertThat(accepted(store)).isEqualTo(before + 1);
   }
 
   @Test
-  void newBytesUnderTheNameOfAnArchivedFileAreNotTakenForItsCorrection() throws IOException {
-    take("today.jsonl", "a=1");
-    move("today.jsonl", "monday.jsonl");
-    arrive("today.jsonl", "b=2");
+  void anOverwrittenFileIsNoCorrectionUnlessItIsNamed() throws IOException {
+    take("monday.jsonl", "a=1");
+    take("tuesday.jsonl", "k=2");
     rollBack();
-    sync(store, "--replay").failed(2, "today.jsonl as monday.jsonl has it");
-    move("today.jsonl", "tuesday.jsonl");
-    assertThat(synced(store, "--replay")).isEqualTo("a=1 b=2 z=1");
+    move("monday.jsonl", "../away");
+    arrive("monday.jsonl", "k=3");
+    sync(store, "--replay").failed(2, "monday.jsonl as it was", "--corrected");
+    sync(store, "--replay", "--corrected=sunday.jsonl").failed(2, "no such file");
+    assertThat(published(store)).isEqualTo("z=1");
+
+    move("monday.jsonl", "next-monday.jsonl");
+    move("../away", "monday.jsonl");
+    assertThat(synced(store, "--replay")).isEqualTo("a=1 k=3 z=1");
+    sync(store, "--replay", "--corrected=monday.jsonl").failed(2, "after a rollback");
+  }
+
+  @Test
+  void otherBytesOfTheSameSizeAndTimeAreNotTaken() throws IOException {
+    take("1.jsonl", "a=1");
+    write("1.jsonl", "a=2", seconds);
+    sync(store, "--reload").failed(2, "1.jsonl has its old size and time");
+    assertThat(published(store)).isEqualTo("a=1 z=1");
+  }
+
+  @Test
+  void aMovedFileIsMissingUntilItHasItsNameAgain() throws IOException {
+    take("1.jsonl", "k=1");
+    take("2.jsonl", "k=2");
+    move("2.jsonl", "archived.jsonl");
+    synced(store);
+    sync(store, "--reload").failed(2, "are gone: 2.jsonl.");
+    move("archived.jsonl", "2.jsonl");
+    assertThat(synced(store, "--reload")).isEqualTo("k=2 z=1");
+  }
+
+  @Test
+  void aFileThatAReplayWentWithoutStopsTheSourceWhenItComesBack() throws IOException {
+    take("1.jsonl", "k=1");
+    take("2.jsonl", "k=2");
+    move("1.jsonl", "../away");
+    rollBack();
+    assertThat(synced(store, "--replay", MISSING)).isEqualTo("k=2 z=1");
+    move("../away", "1.jsonl");
+    sync(store).failed(2, "1.jsonl has come back");
+    assertThat(synced(store, "--skip", CHANGED)).isEqualTo("k=2 z=1");
+  }
+
+  @Test
+  void aFileThatAReloadWentWithoutIsNotForgotten() throws IOException {
+    take("1.jsonl", "k=1 a=1");
+    take("2.jsonl", "k=2");
+    move("1.jsonl", "../away");
+    assertThat(synced(store, "--reload", MISSING)).isEqualTo("a=1 k=2 z=1");
+    rollBack();
+    sync(store, "--replay").failed(2, "are gone: 1.jsonl");
+    move("../away", "1.jsonl");
+    assertThat(synced(store, "--replay")).isEqualTo("a=1 k=2 z=1");
   }
 
   @Test
@@ -49,7 +102,7 @@ class FolderRewindTest extends SourceCase {
     arrive("1.jsonl", "k=1 typo=9");
     sync(store).failed(2, "has changed");
     rollBack();
-    assertThat(synced(store, "--replay")).isEqualTo("k=2 typo=9 z=1");
+    assertThat(synced(store, "--replay", "--corrected=1.jsonl")).isEqualTo("k=2 typo=9 z=1");
   }
 
   @ParameterizedTest
@@ -70,29 +123,6 @@ class FolderRewindTest extends SourceCase {
   }
 
   @Test
-  void anArchivedFileKeepsItsPlaceAmongFilesOfTheSameTime() throws IOException {
-    write("1.jsonl", "k=1", 100);
-    write("2.jsonl", "k=2", 100);
-    synced(store);
-    move("1.jsonl", "archived.jsonl");
-    assertThat(synced(store, "--reload")).isEqualTo("k=2 z=1");
-  }
-
-  @Test
-  void anotherFoldersFilesHaveTheirOwnOrder() throws IOException {
-    take("east.jsonl", "k=1");
-    take("west.jsonl", "k=2");
-    drop = folder.resolve("new");
-    arrive("west.jsonl", "k=3");
-    arrive("east.jsonl", "k=4");
-    setRepeats("skip");
-    sync(store).failed(2, "has changed");
-    sync(store, "--reload").failed(2, "east.jsonl as it was");
-    assertThat(synced(store, "--reload-remaining")).isEqualTo("k=4 z=1");
-    assertThat(synced(store, "--reload")).isEqualTo("k=4 z=1");
-  }
-
-  @Test
   void aFileCanBeCorrectedAfterItsFolderHasMoved() throws IOException {
     take("1.jsonl", "k=1 typo=999");
     take("2.jsonl", "k=2");
@@ -101,20 +131,7 @@ class FolderRewindTest extends SourceCase {
     synced(store);
     arrive("1.jsonl", "k=1 typo=9");
     rollBack();
-    assertThat(synced(store, "--replay")).isEqualTo("k=2 typo=9 z=1");
-  }
-
-  @Test
-  void aFileThatAReloadWentWithoutIsNotForgotten() throws IOException {
-    take("1.jsonl", "k=1 a=1");
-    take("2.jsonl", "k=2");
-    move("1.jsonl", "../away");
-    synced(store, "--reload-remaining");
-    move("../away", "archived.jsonl");
-    sync(store).failed(2, "archived.jsonl has the content");
-    assertThat(synced(store, "--skip-changed")).isEqualTo("a=1 k=2 z=1");
-    rollBack();
-    assertThat(synced(store, "--replay")).isEqualTo("a=1 k=2 z=1");
+    assertThat(synced(store, "--replay", "--corrected=1.jsonl")).isEqualTo("k=2 typo=9 z=1");
   }
 
   @ParameterizedTest
@@ -122,10 +139,10 @@ class FolderRewindTest extends SourceCase {
   void aSkippedChangeStaysOut(String rewind) throws IOException {
     take("1.jsonl", "k=1");
     arrive("1.jsonl", "k=666");
-    synced(store, "--skip-changed");
+    synced(store, "--skip", CHANGED);
     rollBack();
     sync(store, rewind).failed(2, "1.jsonl as it was");
-    assertThat(synced(store, rewind + "-remaining")).isEqualTo("z=1");
+    assertThat(synced(store, rewind, MISSING)).isEqualTo("z=1");
   }
 
   @Test
@@ -137,47 +154,7 @@ class FolderRewindTest extends SourceCase {
     rollBack();
     arrive("3.jsonl", "k=1");
     sync(store, "--replay").failed(2, "1.jsonl");
-    assertThat(synced(store, "--replay-remaining")).isEqualTo("k=1 z=1");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aFileThatIsDeletedDuringAReplayIsMissed(boolean rollsBackAgain) throws IOException {
-    // These fill the replay's first batch.
-    for (int i = 1; i <= 1000; i++) {
-      arrive(i + ".jsonl", "k=" + i);
-    }
-    arrive("wrong.jsonl", "a=999");
-    take("good.jsonl", "b=1");
-    rollBack();
-    arrive("wrong.jsonl", "a=one");
-    sync(store, "--replay").failed(2, "wrong.jsonl");
-    arrive("wrong.jsonl", "a=1");
-    move("good.jsonl", "../away");
-    arrive("new.jsonl", "c=1");
-    if (rollsBackAgain) {
-      rollBack();
-      sync(store, "--replay").failed(2, "are gone: good.jsonl");
-      assertThat(synced(store, "--replay-remaining")).isEqualTo("a=1 c=1 k=1000 z=1");
-    } else {
-      sync(store).failed(2, "1 of the files", "--skip-changed");
-      move("../away", "good.jsonl");
-      assertThat(synced(store)).isEqualTo("a=1 b=1 c=1 k=1000 z=1");
-    }
-  }
-
-  @Test
-  void aLongReloadThatMeetsABadFileChangesNothing() throws IOException {
-    for (int i = 1; i <= 1000; i++) {
-      arrive(i + ".jsonl", "k=" + i);
-    }
-    take("last.jsonl", "k=1001");
-    arrive("last.jsonl", "k=damaged");
-    sync(store, "--reload").failed(2, "last.jsonl");
-    assertThat(published(store)).isEqualTo("k=1001 z=1");
-
-    arrive("last.jsonl", "k=1002");
-    assertThat(synced(store, "--reload")).isEqualTo("k=1002 z=1");
+    assertThat(synced(store, "--replay", MISSING)).isEqualTo("k=1 z=1");
   }
 
   private void rollBack() {

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,11 +34,11 @@ class RandomSourcesTest extends SourceCase {
   private static final class Content {
     String items;
 
-    /** Is null while the folder does not have the content. */
+    /** The name under which it was taken. */
     String path;
 
-    /** Whether a reload has gone without it. */
-    boolean isExcused;
+    /** Whether the folder no longer has the content under that name. */
+    boolean isGone;
 
     /** The second folder's files stay as they are. */
     boolean isOfOther;
@@ -53,6 +52,7 @@ class RandomSourcesTest extends SourceCase {
 
   private final TreeMap<Long, State> versions = new TreeMap<>();
   private final Set<Path> coloured = new HashSet<>();
+  private final Set<String> reused = new HashSet<>();
   private final List<Integer> choices = new ArrayList<>();
   private Map<String, String> rows = new TreeMap<>();
   private Random random;
@@ -105,7 +105,7 @@ class RandomSourcesTest extends SourceCase {
     switch (choice) {
       case 0 -> count(land(random.nextInt(1000)));
       case 1 -> correctABadFile();
-      case 2 -> passCopy(archive(anyOf(present(taken))));
+      case 2 -> archive(anyOf(present(taken)));
       case 3 -> save(anyOf(present(taken)), ++clock);
       case 4, 5, 6 -> rollBack();
       case 7, 8 -> reload();
@@ -115,7 +115,7 @@ class RandomSourcesTest extends SourceCase {
       case 12, 13 -> reuseAName();
       case 14 -> delete(anyOf(present(taken)));
       case 15 -> findALostFile();
-      case 16 -> changeTheFolder();
+      case 16 -> moveTheFolder();
       case 17, 18, 19, 20 -> landInTheOtherFolder();
       default -> landTogether();
     }
@@ -143,9 +143,13 @@ class RandomSourcesTest extends SourceCase {
       count(land(++clock));
       sync(store).failed(2, bad.path);
     }
-    if (random.nextBoolean() && taken.stream().allMatch(it -> it.path != null)) {
-      sync(store, reloadUndoesTheOther() ? "--reload-remaining" : "--reload").failed(2, bad.path);
-      present(taken).forEach(this::apply);
+    if (random.nextBoolean()) {
+      // The reload has a batch of its own, and then the source stops again.
+      List<Content> waiting = taken.subList(taken.indexOf(bad), taken.size());
+      List<Content> later = List.copyOf(waiting);
+      waiting.clear();
+      reloaded().failed(2, bad.path);
+      later.forEach(this::count);
     }
     save(bad, ++clock);
   }
@@ -172,13 +176,14 @@ class RandomSourcesTest extends SourceCase {
   private void reuseAName() throws IOException {
     Content old = anyOf(present(taken));
     String name = old.path;
+    reused.add(name);
     if (random.nextInt(3) == 0) {
       delete(old);
     } else {
       archive(old);
     }
-    if (random.nextBoolean() || old.isExcused) {
-      passCopy(old);
+    if (random.nextBoolean()) {
+      sync(store).succeeded();
     }
     decideOn(land(name, ++clock), "has changed");
   }
@@ -186,72 +191,59 @@ class RandomSourcesTest extends SourceCase {
   private void decideOn(Content file, String reason) {
     sync(store).failed(2, file.path + " " + reason);
     if (random.nextInt(3) == 0) {
-      sync(store, "--skip-changed").succeeded();
+      sync(store, "--skip", CHANGED).succeeded();
     } else {
-      sync(store, "--replay-changed").succeeded();
+      sync(store, "--replay", CHANGED).succeeded();
       count(file);
     }
   }
 
   private void findALostFile() throws IOException {
-    for (Content lost : taken.stream().filter(it -> it.path == null).limit(1).toList()) {
-      lost.path = "found/" + ++clock + ".jsonl";
-      save(lost, ++clock);
-      passCopy(lost);
+    for (Content lost : taken) {
+      if (lost.isGone && !reused.contains(lost.path)) {
+        lost.isGone = false;
+        save(lost, ++clock);
+        return;
+      }
     }
   }
 
-  private void passCopy(Content copy) {
-    Cli.Result result = sync(store);
-    if (copy.isExcused && result.code() != 0) {
-      result.failed(2, copy.path, "went without");
-      result = sync(store, "--skip-changed");
-    }
-    result.succeeded();
-  }
-
-  private void changeTheFolder() throws IOException {
-    Path old = drop;
-    drop = folder.resolve("drop" + ++clock);
-    if (random.nextBoolean()) {
-      Files.move(old, drop);
-      setRepeats("skip");
-      return;
-    }
-    List<String> names = new ArrayList<>(present(taken).stream().map(it -> it.path).toList());
-    Collections.shuffle(names, random);
-    present(taken).forEach(it -> it.path = null);
-    for (String name : names) {
-      count(land(name, ++clock));
-    }
+  private void moveTheFolder() throws IOException {
+    drop = Files.move(drop, folder.resolve("drop" + ++clock));
     setRepeats("skip");
-    if (random.nextBoolean()) {
-      sync(store).failed(2, "has changed");
-    }
-    reload();
   }
 
   private void reload() {
-    List<Content> gone = taken.stream().filter(it -> it.path == null).toList();
-    Cli.Result result = sync(store, "--reload");
-    boolean hasAsked = result.code() != 0;
-    boolean undoesTheOther = reloadUndoesTheOther();
-    assertThat(result.err().contains("'other' has already taken newer"))
-        .as("whether the reload names the other folder: %s", result.err())
-        .isEqualTo(undoesTheOther);
-    // A rollback may have undone the operator's last answer.
-    if (undoesTheOther || gone.stream().anyMatch(it -> !it.isExcused || hasAsked)) {
-      result.failed(2, "--reload-remaining");
-      result = sync(store, "--reload-remaining");
-    }
-    result.succeeded();
-    gone.forEach(it -> it.isExcused = true);
-    present(taken).forEach(this::apply);
+    reloaded().succeeded();
   }
 
-  private boolean reloadUndoesTheOther() {
+  private Cli.Result reloaded() {
     List<Content> own = present(taken);
-    return taken.stream().dropWhile(it -> !own.contains(it)).anyMatch(it -> it.isOfOther);
+    Cli.Result result =
+        rewound(
+            List.of("--reload"),
+            taken.stream().anyMatch(it -> it.isGone),
+            !own.isEmpty() && taken.stream().anyMatch(it -> it.isOfOther));
+    own.forEach(this::apply);
+    return result;
+  }
+
+  /** The source must ask for exactly the consents that the model expects, and change nothing. */
+  private Cli.Result rewound(List<String> first, boolean lacksFiles, boolean hasOtherWriter) {
+    List<String> flags = new ArrayList<>(first);
+    int before = accepted(store);
+    if (lacksFiles) {
+      sync(store, flags.toArray(String[]::new)).failed(2, "are gone", "--confirm missing");
+      flags.add(MISSING);
+    }
+    if (hasOtherWriter) {
+      sync(store, flags.toArray(String[]::new)).failed(2, "another writer", "--confirm overwrite");
+      flags.add(OVERWRITE);
+    }
+    assertThat(accepted(store)).isEqualTo(before);
+    Cli.Result result = sync(store, flags.toArray(String[]::new));
+    assertThat(accepted(store)).as("one batch: %s", result.err()).isEqualTo(before + 1);
+    return result;
   }
 
   private void rollBack() throws IOException {
@@ -260,55 +252,42 @@ class RandomSourcesTest extends SourceCase {
     List<Content> undone = taken.subList(then.files(), taken.size());
     versions.tailMap(version, false).clear();
     int answer = present(undone).isEmpty() ? -1 : random.nextInt(6);
+    List<String> flags = new ArrayList<>(List.of("--replay"));
+    if (answer == 1 || answer == 2) {
+      flags.add("--corrected=" + correct(anyOf(present(undone))).path);
+    }
     if (answer == 1) {
-      correct(anyOf(present(undone)));
       sync(store).failed(2, "has changed");
     }
     json("rollback", store, "--to", version, "--confirm");
     rows = new TreeMap<>(then.rows());
-    if (answer == 0) {
-      // A rollback to before this one would undo the skip too.
-      versions.clear();
-    }
     if (random.nextBoolean()) {
       json("run", store);
       versions.put(versionOf(store), then);
     }
     if (answer == 0) {
+      // A rollback to before this one would undo the skip too.
+      versions.clear();
       undone.clear();
       syncOther("--skip").succeeded();
       sync(store, "--skip").succeeded();
       return;
-    } else if (answer == 2) {
-      correct(anyOf(present(undone)));
+    } else if (answer == 1 || answer == 2) {
+      sync(store, "--replay").failed(2, "are gone", "as it was", "--corrected");
     } else if (answer == 3) {
       delete(anyOf(present(undone)));
-    } else if (answer == 4) {
-      archive(anyOf(present(undone)));
     }
-    boolean isOtherFirst = random.nextBoolean();
-    if (isOtherFirst) {
-      syncOther("--replay").succeeded();
+    boolean hasOtherWriter =
+        !present(undone).isEmpty()
+            && taken.subList(0, then.files()).stream().anyMatch(it -> it.isOfOther);
+    rewound(flags, undone.removeIf(it -> it.isGone), hasOtherWriter).succeeded();
+    present(undone).forEach(this::apply);
+    List<Content> others = undone.stream().filter(it -> it.isOfOther).toList();
+    if (!others.isEmpty()) {
+      syncOther("--replay").failed(2, "another writer");
     }
-    Cli.Result result = sync(store, "--replay");
-    if (undone.removeIf(it -> it.path == null)) {
-      result.failed(2, "are gone", "--replay-remaining");
-      result = sync(store, "--replay-remaining");
-    }
-    if (!isOtherFirst) {
-      // It finishes the first replay too.
-      Cli.Result second = syncOther("--replay");
-      result = result.code() == 0 ? second : result;
-      result = result.code() == 0 ? sync(store) : result;
-    }
-    // The rollback may have undone the operator's answer about a file that was found again.
-    String stop = result.err();
-    if (taken.subList(0, then.files()).stream()
-        .anyMatch(it -> it.isExcused && stop.contains(it.path + " has come back"))) {
-      result = sync(store, "--skip-changed");
-    }
-    result.succeeded();
-    undone.forEach(this::apply);
+    syncOther("--replay", OVERWRITE).succeeded();
+    others.forEach(this::apply);
   }
 
   private void rewindTheChain() {
@@ -348,22 +327,21 @@ class RandomSourcesTest extends SourceCase {
     return file;
   }
 
-  private void correct(Content file) throws IOException {
+  private Content correct(Content file) throws IOException {
     file.items = newItems();
     save(file, ++clock);
+    return file;
   }
 
-  private Content archive(Content file) throws IOException {
-    Path from = drop.resolve(file.path);
-    file.path = "done/" + ++clock + ".jsonl";
+  private void archive(Content file) throws IOException {
     Files.createDirectories(drop.resolve("done"));
-    Files.move(from, drop.resolve(file.path));
-    return file;
+    Files.move(drop.resolve(file.path), drop.resolve("done/" + ++clock + ".jsonl"));
+    file.isGone = true;
   }
 
   private void delete(Content file) throws IOException {
     Files.delete(drop.resolve(file.path));
-    file.path = null;
+    file.isGone = true;
   }
 
   private void save(Content file, long time) throws IOException {
@@ -393,7 +371,7 @@ class RandomSourcesTest extends SourceCase {
   }
 
   private static List<Content> present(List<Content> files) {
-    return files.stream().filter(it -> it.path != null && !it.isOfOther).toList();
+    return files.stream().filter(it -> !it.isGone && !it.isOfOther).toList();
   }
 
   private static long versionOf(Path target) {

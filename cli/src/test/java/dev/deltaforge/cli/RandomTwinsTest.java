@@ -152,8 +152,12 @@ class RandomTwinsTest {
     if (twins.both("source", "sync", twins.stores(), "in").code() != 0) {
       mayDependOnAVersion = true;
       String answer = anyOf("--replay", "--replay", "--skip");
-      twins.both("source", "sync", twins.stores(), "in", answer).succeeded();
-      if (answer.equals("--skip")) {
+      if (answer.equals("--replay")) {
+        twins
+            .both("source", "sync", twins.stores(), "in", answer, "--confirm=overwrite")
+            .succeeded();
+      } else {
+        twins.both("source", "sync", twins.stores(), "in", answer).succeeded();
         versions.clear(); // So that a later replay has only the newest files.
       }
     }

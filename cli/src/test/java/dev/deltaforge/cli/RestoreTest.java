@@ -644,7 +644,7 @@ class RestoreTest {
 
     json("rollback", shop.restored, "--to", newest - 1, "--confirm");
     assertThat(colours()).contains("published=").doesNotContain("pending=");
-    json("source", "sync", shop.restored, "feed", "--replay");
+    json("source", "sync", shop.restored, "feed", "--replay", "--confirm=overwrite");
     assertThat(colours()).contains("published=", "pending=");
   }
 

@@ -25,6 +25,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A store whose source {@code in} watches a folder, through the command and without a server. */
 abstract class SourceCase {
+  static final String MISSING = "--confirm=missing";
+  static final String OVERWRITE = "--confirm=overwrite";
+  static final String CHANGED = "--confirm=changed";
+
   @TempDir Path folder;
   Path store;
   Path drop;
@@ -131,6 +135,10 @@ abstract class SourceCase {
   static String synced(Path target, String... options) {
     sync(target, options).succeeded();
     return published(target);
+  }
+
+  static int accepted(Path target) {
+    return json("status", target).get("accepted").asInt();
   }
 
   static List<Path> marksOf(Path target) throws IOException {

@@ -46,18 +46,12 @@ class SourceRewindTest extends SourceCase {
     Path west = upstream("west", "w=1");
     follow(both, "in", upstream("east", "e=1"));
     follow(both, "other", west);
-    sync(both, "--reload").failed(2, "add it again and reload it");
+    sync(both, "--reload").failed(2, "would delete that writer's records");
 
-    json("source", "remove", both, "other");
-    assertThat(synced(both, "--reload")).isEqualTo("e=1");
-    json("source", "add", both, "other", "--from", "deltaforge:" + west + "#large");
+    assertThat(synced(both, "--reload", OVERWRITE)).isEqualTo("e=1");
     run("source", "sync", both, "other").failed(2, "another source's reload");
-    json("source", "sync", both, "other", "--reload");
+    json("source", "sync", both, "other", "--replay", OVERWRITE);
     assertThat(synced(both)).isEqualTo("e=1 w=1");
-
-    json("rollback", both, "--to", 1);
-    json("source", "sync", both, "other", "--replay");
-    assertThat(synced(both, "--replay")).isEqualTo("e=1 w=1");
   }
 
   @Test

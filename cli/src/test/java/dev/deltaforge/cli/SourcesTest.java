@@ -81,16 +81,17 @@ class SourcesTest extends SourceCase {
     write("a.jsonl", "a=10");
     write("c.jsonl", "c=3");
     sync(store).failed(2, "a.jsonl has changed");
-    assertThat(synced(store, "--skip-changed")).isEqualTo("a=1 b=2 c=3");
+    assertThat(synced(store, "--skip", CHANGED)).isEqualTo("a=1 b=2 c=3");
     write("b.jsonl", "b=20");
     sync(store).failed(2, "b.jsonl has changed");
-    assertThat(synced(store, "--replay-changed")).isEqualTo("a=1 b=20 c=3");
+    assertThat(synced(store, "--replay", CHANGED)).isEqualTo("a=1 b=20 c=3");
     write("edit.jsonl", "c=30");
     Path edit = Files.move(drop.resolve("edit.jsonl"), folder.resolve("edit.jsonl"));
     run("submit", store, edit).succeeded();
     assertThat(synced(store)).isEqualTo("a=1 b=20 c=30");
     sync(store, "--reload").failed(2, "a.jsonl as it was", "b.jsonl as it was");
-    assertThat(synced(store, "--reload-remaining")).isEqualTo("a=1 b=20 c=3");
+    sync(store, "--reload", MISSING).failed(2, "another writer");
+    assertThat(synced(store, "--reload", MISSING, OVERWRITE)).isEqualTo("a=1 b=20 c=3");
   }
 
   @ParameterizedTest
@@ -110,13 +111,14 @@ class SourcesTest extends SourceCase {
     }
     write("c.jsonl", "c=3");
 
-    sync(store).failed(2, name + " has the same content", old.toString(), "--skip-changed");
-    assertThat(synced(store, "--skip-changed")).isEqualTo("a=2 c=3");
+    sync(store)
+        .failed(2, name + " has the same content", old.toString(), "--skip --confirm changed");
+    assertThat(synced(store, "--skip", CHANGED)).isEqualTo("a=2 c=3");
     assertThat(sync(store).succeeded().json().at("/source/position/files").asInt()).isEqualTo(3);
 
     Files.move(drop.resolve(name), drop.resolve("again"));
     sync(store).failed(2, "again has the same content");
-    assertThat(synced(store, "--replay-changed")).isEqualTo("a=1 c=3");
+    assertThat(synced(store, "--replay", CHANGED)).isEqualTo("a=1 c=3");
   }
 
   @Test
@@ -129,7 +131,7 @@ class SourcesTest extends SourceCase {
     Files.copy(drop.resolve("a.jsonl"), drop.resolve("copy.jsonl"));
     sync(store).failed(2, "copy.jsonl has the same content", "a.jsonl", "repeats=skip");
     sync(store, "--reload").failed(2, "copy.jsonl has the same content");
-    assertThat(synced(store, "--skip-changed")).isEqualTo("a=2");
+    assertThat(synced(store, "--skip", CHANGED)).isEqualTo("a=2");
 
     setRepeats("skip");
     Files.createLink(drop.resolve("link.jsonl"), drop.resolve("a.jsonl"));
@@ -169,7 +171,7 @@ class SourcesTest extends SourceCase {
     json("rollback", store, "--to", 2, "--confirm");
     json("run", store);
     json("clean", store, "--keep", 1);
-    assertThat(synced(store, "--replay")).isEqualTo("a=7 b=2 c=3");
+    assertThat(synced(store, "--replay", OVERWRITE)).isEqualTo("a=7 b=2 c=3");
   }
 
   @Test
@@ -216,6 +218,8 @@ class SourcesTest extends SourceCase {
     Files.delete(marksOf(store).get(0));
     sync(store).failed(2, "lost its position", "--reload");
     json("backup", store, folder.resolve("second"));
+    sync(store, "--reload").failed(2, "marks are lost");
+    assertThat(synced(store, "--reload", OVERWRITE)).isEqualTo("a=69");
     assertThat(synced(store, "--reload")).isEqualTo("a=69");
   }
 
@@ -327,6 +331,9 @@ class SourcesTest extends SourceCase {
     run("source", "add", store, "x", "--from", "deltaforge:" + store).failed(2, "#TABLE");
     run("source", "add", store, "x", "--from", drop, "--input", "item").failed(2, "items");
     sync(store, "--skip", "--replay").failed(2, "only one");
+    sync(store, "--skip", MISSING).failed(2, "a replay or a reload");
+    sync(store, "--reload", CHANGED).failed(2, "a replay or a skip");
+    sync(store, "--reload", "--confirm=all").failed(2, "missing, overwrite or changed");
 
     write("a.jsonl", "a=1");
     synced(store);

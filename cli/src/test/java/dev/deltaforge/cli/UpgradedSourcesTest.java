@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.metadata.SourceMarks;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.SourcePosition;
@@ -20,23 +21,44 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A source of format 6 goes on, and takes nothing old over newer records or over a skip. */
+/** An earlier release's source goes on if its position is sound, and otherwise stops or asks. */
 class UpgradedSourcesTest extends SourceCase {
   private Path upstream;
 
   @Test
-  void aTableLeavesSkippedRowsOut() throws IOException {
-    followATable();
-    publishUpstream("a=666 bad=666");
-    synced(store);
+  void aFoldersReloadAsksBeforeItMayUndoASkip() throws IOException {
+    take("good.jsonl", "a=1");
+    take("wrong.jsonl", "a=666");
     rollBack();
     moveInFormat6();
-    widen(store);
+    take("later.jsonl", "b=2");
 
-    publishUpstream("c=3");
-    assertThat(synced(store)).isEqualTo("a=1 c=3");
+    sync(store, "--reload").failed(2, "0.3.0", "--confirm overwrite");
+    Files.delete(drop.resolve("wrong.jsonl"));
+    assertThat(synced(store, "--reload", MISSING, OVERWRITE)).isEqualTo("a=1 b=2");
+  }
+
+  @Test
+  void aReloadThatFormat7LeftHalfDoneStopsTheSourceUntilItIsReloaded() throws IOException {
+    seconds = 100;
+    take("1.jsonl", "a=1");
+    take("2.jsonl", "a=2");
+    seconds = 0;
+    take("3.jsonl", "a=3");
+    try (Store opened = Store.open(Storage.at(store.toString()))) {
+      SourcePosition at = opened.sources().of("in").orElseThrow();
+      try (var marks = new SourceMarks(opened.storage(), at.marks())) {
+        var point = new SourcePoint(4, Map.of("files", "1"), false, at.point().of(), null);
+        var dropped = marks.plus("in", 4, Map.of("/owed", "2", "2.jsonl", "", "3.jsonl", ""));
+        var to = new SourcePosition("old", at.at(), "", at.input(), point, dropped, null, null);
+        assertThat(opened.sources().note(new SourceMove("in", at, to))).isTrue();
+      }
+    }
+
+    sync(store).failed(2, "did not finish", "--reload");
+    assertThat(synced(store, "--reload")).isEqualTo("a=3");
+    assertThat(synced(store)).isEqualTo("a=3");
   }
 
   @Test
@@ -63,14 +85,14 @@ class UpgradedSourcesTest extends SourceCase {
   }
 
   @Test
-  @ExpectedToFail(value = "it passes for an old field", withExceptions = AssertionError.class)
   void aFieldThatIsDeployedBeforeTheFirstReadIsFilledIn() throws IOException {
     json("submit", store, Files.write(folder.resolve("other.jsonl"), lines("z=1")));
     followATable();
     moveInFormat6();
     widen(store);
 
-    synced(store);
+    sync(store).failed(2, "new field", "--replay --confirm overwrite");
+    assertThat(synced(store, "--replay", OVERWRITE)).isEqualTo("a=1 z=1");
     assertThat(run("get", store, "large").out()).contains("red");
   }
 
@@ -81,9 +103,9 @@ class UpgradedSourcesTest extends SourceCase {
     synced(store);
     json("rollback", store, "--to", 3, "--confirm");
 
-    sync(store, "--replay").failed(2, "earlier release", "--replay-remaining");
+    sync(store, "--replay").failed(2, "earlier release", "--replay --confirm overwrite");
     assertThat(published(store)).isEqualTo("a=1");
-    assertThat(synced(store, "--replay-remaining")).isEqualTo("a=666 bad=666 c=3");
+    assertThat(synced(store, "--replay", OVERWRITE)).isEqualTo("a=666 bad=666 c=3");
   }
 
   @Test
@@ -91,49 +113,6 @@ class UpgradedSourcesTest extends SourceCase {
     skipRowsInFormat6();
     rollBack();
     assertThat(synced(store, "--replay")).isEqualTo("a=666 bad=666");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"3, a=1 b=2", "1, a=666 b=2"})
-  void aFoldersSkipLastsUntilARollbackToBeforeIt(int version, String rows) throws IOException {
-    take("good.jsonl", "a=1");
-    take("wrong.jsonl", "a=666");
-    rollBack();
-    json("run", store);
-    moveInFormat6();
-    take("later.jsonl", "b=2");
-
-    for (int again = 0; again < 2; again++) {
-      json("rollback", store, "--to", version, "--confirm");
-      assertThat(synced(store, "--replay")).isEqualTo(rows);
-      assertThat(synced(store, "--reload")).isEqualTo(rows);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(value = "it passes for a skipped copy", withExceptions = AssertionError.class)
-  void aReloadTakesASkippedFilesCopyThatWasTakenOnPurpose() throws IOException {
-    take("good.jsonl", "a=1");
-    take("wrong.jsonl", "a=666");
-    rollBack();
-    moveInFormat6();
-    arrive("again.jsonl", "a=666");
-    assertThat(synced(store, "--replay-changed")).isEqualTo("a=666");
-    moveInFormat6();
-
-    assertThat(synced(store, "--reload")).isEqualTo("a=666");
-  }
-
-  @Test
-  void aTableLeavesANewerRecordAlone() throws IOException {
-    followATable();
-    json("submit", store, Files.write(folder.resolve("newer.jsonl"), lines("a=2")));
-    widen(store);
-    moveInFormat6();
-
-    assertThat(synced(store)).isEqualTo("a=2");
-    publishUpstream("c=3");
-    assertThat(synced(store)).isEqualTo("a=2 c=3");
   }
 
   @Test
@@ -156,51 +135,13 @@ class UpgradedSourcesTest extends SourceCase {
 
     sync(store).failed(2, "earlier release", "--reload");
     assertThat(published(store)).isEqualTo("a=1 manual=2");
-    assertThat(synced(store, "--reload")).isEqualTo("a=1");
+    assertThat(synced(store, "--reload", OVERWRITE)).isEqualTo("a=1");
     publishUpstream("c=3");
     assertThat(synced(store)).isEqualTo("a=1 c=3");
   }
 
   @ParameterizedTest
-  @CsvSource({"--skip, 2", "--replay, 3"})
-  void theAnswerToARollbackIsNoSuchOrder(String answer, int version) throws IOException {
-    followATable();
-    json("submit", store, Files.write(folder.resolve("manual.jsonl"), lines("manual=2")));
-    json("run", store);
-    for (int again = 0; again < 2; again++) {
-      orderAReloadInFormat6();
-      json("run", store);
-    }
-    json("rollback", store, "--to", version, "--confirm");
-
-    sync(store, answer).failed(2, "earlier release");
-    // A refused replay leaves the source paused.
-    sync(store, "--skip").failed(2, "earlier release");
-    sync(store).failed(2, "earlier release");
-    assertThat(published(store)).isEqualTo("a=1 manual=2");
-
-    publishUpstream("c=3");
-    json("source", "remove", store, "in");
-    json("source", "add", store, "other", "--from", "deltaforge:" + upstream + "#large");
-    syncOther().succeeded();
-    assertThat(published(store)).isEqualTo("a=1 c=3 manual=2");
-  }
-
-  @Test
-  void aNewOrderHoldsUntilTheTableHasAVersion() throws IOException {
-    followATable();
-    orderAReloadInFormat6();
-    upstream = init("empty");
-    json("source", "remove", store, "in");
-    json("source", "add", store, "in", "--from", "deltaforge:" + upstream + "#large");
-    assertThat(synced(store, "--reload")).isEqualTo("a=1");
-
-    publishUpstream("c=3");
-    assertThat(synced(store)).isEqualTo("c=3");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"--skip-changed, a=2 b=3", "--replay-changed, a=1 b=3"})
+  @CsvSource({"--skip, a=2 b=3", "--replay, a=1 b=3"})
   void anIgnoredFileThatMissedItsTurnNeedsAChoice(String choice, String rows) throws IOException {
     seconds = 100;
     take("event=mail.click/2.jsonl", "a=2");
@@ -212,57 +153,9 @@ class UpgradedSourcesTest extends SourceCase {
       sync(store).failed(2, "1.jsonl", "newer files");
       assertThat(published(store)).isEqualTo("a=2");
     }
-    assertThat(synced(store, choice)).isEqualTo(rows);
+    assertThat(synced(store, choice, CHANGED)).isEqualTo(rows);
     take("event=mail.open/4.jsonl", "c=4");
     assertThat(published(store)).isEqualTo(rows + " c=4");
-  }
-
-  @Test
-  void anIgnoredFileThatIsNewerThanAllRecordsIsTaken() throws IOException {
-    take("event=mail.click/1.jsonl", "a=1");
-    moveInFormat6();
-    write("event=mail.open/2.jsonl", "a=2", 1000);
-    assertThat(synced(store)).isEqualTo("a=2");
-  }
-
-  @Test
-  void aReloadLeavesASkippedFileOut() throws IOException {
-    take("good.jsonl", "a=1");
-    take("wrong.jsonl", "a=666");
-    rollBack();
-    moveInFormat6();
-
-    assertThat(synced(store, "--reload")).isEqualTo("a=1");
-    assertThat(synced(store, "--reload")).isEqualTo("a=1");
-  }
-
-  @Test
-  void aReloadTellsTheArchivedCopiesOfSkippedAndTakenFilesApart() throws IOException {
-    setRepeats("skip");
-    take("first.jsonl", "a=0");
-    take("good.jsonl", "a=1");
-    Files.move(drop.resolve("good.jsonl"), drop.resolve("old-good.jsonl"));
-    take("wrong.jsonl", "a=666");
-    json("rollback", store, "--to", 2, "--confirm");
-    moveInFormat6();
-    Files.move(drop.resolve("wrong.jsonl"), drop.resolve("old-wrong.jsonl"));
-    take("last.jsonl", "b=1");
-    moveInFormat6();
-
-    assertThat(synced(store, "--reload")).isEqualTo("a=1 b=1");
-    assertThat(synced(store, "--reload")).isEqualTo("a=1 b=1");
-  }
-
-  @Test
-  void aReloadTakesAFileWhoseSkipWasRolledBack() throws IOException {
-    take("1.jsonl", "a=1");
-    take("2.jsonl", "a=2");
-    rollBack();
-    moveInFormat6();
-    json("rollback", store, "--to", 2, "--confirm");
-    moveInFormat6();
-
-    assertThat(synced(store, "--reload")).isEqualTo("a=2");
   }
 
   @Test

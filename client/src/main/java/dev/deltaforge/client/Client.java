@@ -29,6 +29,7 @@ import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.protocol.Submitted.Refetch;
+import dev.deltaforge.protocol.SyncRequest;
 import dev.deltaforge.protocol.TableLogs;
 import dev.deltaforge.protocol.TableSchema;
 import dev.deltaforge.protocol.Verification;
@@ -571,8 +572,12 @@ public final class Client implements Service {
   }
 
   @Override
-  public ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, Resume choice) {
-    var request = new Request("POST", "/v1/%ss/%s/syncs", kind, name);
+  public ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, SyncRequest sync) {
+    Resume choice = sync.choice();
+    var request =
+        new Request("POST", "/v1/%ss/%s/syncs", kind, name)
+            .withEach("confirm", sync.confirmed().stream().map(SyncRequest.Consent::word).toList())
+            .withEach("corrected", sync.corrected());
     return choice == Resume.NONE
         ? askAtRevisionIfNeeded(request, ConnectorStatus.class)
         : servers.ask(atRevision(request.with(choice.flag(), true)), ConnectorStatus.class);

@@ -22,6 +22,7 @@ import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.protocol.Submitted.Refetch;
+import dev.deltaforge.protocol.SyncRequest;
 import dev.deltaforge.protocol.TableSchema;
 import dev.deltaforge.protocol.Verification;
 import java.io.IOException;
@@ -197,7 +198,12 @@ public interface Service extends AutoCloseable {
    *
    * @param choice how it goes on. A sink knows only {@code NONE} and {@code RELOAD}
    */
-  ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, Resume choice);
+  default ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, Resume choice) {
+    return syncConnector(kind, name, SyncRequest.of(choice));
+  }
+
+  /** As the other {@code syncConnector}, with what a source's replay or reload has asked for. */
+  ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, SyncRequest request);
 
   /** Describes the named consumers, those of sinks too. */
   List<ConsumerStatus> consumers();

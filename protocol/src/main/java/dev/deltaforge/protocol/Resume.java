@@ -13,18 +13,10 @@ public enum Resume {
   NONE,
   /** A source takes again what a rollback undid. */
   REPLAY,
-  /** As {@link #REPLAY}, although some of that is no longer there. */
-  REPLAY_REMAINING,
   /** A source goes on without what a rollback undid. */
   SKIP,
-  /** A source takes again what has changed since it was taken. */
-  REPLAY_CHANGED,
-  /** A source goes on without those changes. */
-  SKIP_CHANGED,
   /** Start over: a sink loads all its tables, and a source takes all that there is. */
-  RELOAD,
-  /** As {@link #RELOAD} for a source, although some of what it took is no longer there. */
-  RELOAD_REMAINING;
+  RELOAD;
 
   /** Returns the choice whose flag is given, and refuses more than one. */
   public static Resume of(Predicate<Resume> isGiven) {

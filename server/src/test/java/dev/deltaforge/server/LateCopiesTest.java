@@ -14,6 +14,7 @@ import dev.deltaforge.protocol.Headers;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.protocol.SyncRequest;
 import dev.deltaforge.server.service.LocalService;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
@@ -249,11 +250,11 @@ class LateCopiesTest extends ServerCase {
 
   private void sourceReload() throws IOException {
     addSourceOf("old");
-    client.syncConnector(SOURCE, "files", Resume.RELOAD);
+    client.syncConnector(SOURCE, "files", overwriting(Resume.RELOAD));
     publish("new");
 
     assertWordsAfterCopies("new");
-    client.syncConnector(SOURCE, "files", Resume.RELOAD);
+    client.syncConnector(SOURCE, "files", overwriting(Resume.RELOAD));
     assertWordsAfterCopies("old");
   }
 
@@ -264,9 +265,13 @@ class LateCopiesTest extends ServerCase {
     client.run("auto");
     client.rollBack("undo", 1, true);
     sendCopies();
-    client.syncConnector(SOURCE, "files", Resume.REPLAY);
+    client.syncConnector(SOURCE, "files", overwriting(Resume.REPLAY));
 
     assertWordsAfterCopies("good");
+  }
+
+  private static SyncRequest overwriting(Resume choice) {
+    return SyncRequest.of(choice).confirming(SyncRequest.Consent.OVERWRITE);
   }
 
   private void sinkReload() {

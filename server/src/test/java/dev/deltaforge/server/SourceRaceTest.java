@@ -9,6 +9,7 @@ import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConnectorStatus;
 import dev.deltaforge.protocol.Headers;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.protocol.SyncRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,28 +96,20 @@ class SourceRaceTest extends ServerCase {
   }
 
   @Test
-  void aReplayThatCannotKeepTheOrderOfTwoSourcesAsksFirst() throws Exception {
+  void theReloadOfAUsersSourceAsksOnceAnotherWriterHasUsedItsInput() throws Exception {
     Client client = Rig.client(rig.start());
-    Rig.submit(client, "1", "first");
-    client.run("auto");
     QueueSource.TEXTS.add("queued");
     client.addConnector(ConnectorSpec.source("queue", "list:texts"), null);
-    land("1.jsonl", "filed");
-    addFolder(client);
-    List<String> both = List.of("queue", "files");
-    both.forEach(it -> client.syncConnector(SOURCE, it, Resume.NONE));
-    client.rollBack("undo", 1, true);
+    client.syncConnector(SOURCE, "queue", Resume.NONE);
+    client.syncConnector(SOURCE, "queue", Resume.RELOAD);
+    Rig.submit(client, "1", "submitted");
 
-    for (String name : both) {
-      assertRefused(ErrorCode.BAD_USAGE, () -> client.syncConnector(SOURCE, name, Resume.REPLAY))
-          .hasMessageContaining("their first order");
-    }
-    client.syncConnector(SOURCE, "queue", Resume.REPLAY_REMAINING);
-    assertRefused(ErrorCode.BAD_USAGE, () -> client.syncConnector(SOURCE, "files", Resume.REPLAY))
-        .hasMessageContaining("'queue' has already taken newer");
-    client.syncConnector(SOURCE, "files", Resume.REPLAY_REMAINING);
+    assertRefused(ErrorCode.BAD_USAGE, () -> client.syncConnector(SOURCE, "queue", Resume.RELOAD))
+        .hasMessageContaining("--confirm overwrite");
+    client.syncConnector(
+        SOURCE, "queue", SyncRequest.of(Resume.RELOAD).confirming(SyncRequest.Consent.OVERWRITE));
     client.run("auto");
-    assertThat(words(client)).containsOnlyKeys("queued", "filed");
+    assertThat(words(client)).containsKey("queued");
   }
 
   @AfterEach

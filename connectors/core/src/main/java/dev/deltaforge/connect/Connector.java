@@ -1,7 +1,6 @@
 package dev.deltaforge.connect;
 
 import dev.deltaforge.protocol.ConnectorSpec;
-import java.util.List;
 
 /**
  * Moves rows between the store and one other system. Any number of processes may run the same
@@ -28,11 +27,6 @@ public interface Connector {
    * @param order what the operator has asked for
    */
   void catchUp(SyncOrder order);
-
-  /** Returns the other sources whose replays are under way, and take turns with this one. */
-  default List<String> partners() {
-    return List.of();
-  }
 
   /** Makes the work under way, and all later work, fail soon. Any thread may call this. */
   void stop();

@@ -6,18 +6,16 @@ import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConnectorStatus;
 import dev.deltaforge.protocol.ConsumerLimit;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.protocol.SyncRequest;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Watch;
 import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.metadata.Revisions;
-import dev.deltaforge.store.model.SourcePosition;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,13 +57,13 @@ public final class Connectors implements AutoCloseable {
   }
 
   /** Catches a connector up on the caller's thread, and ends its pause if it has one. */
-  public ConnectorStatus sync(ConnectorSpec.Kind kind, String name, Resume choice, long seen) {
+  public ConnectorStatus sync(
+      ConnectorSpec.Kind kind, String name, SyncRequest request, long seen) {
     ConnectorSpec spec = registry.status(kind, name).spec();
     if (kind == ConnectorSpec.Kind.SINK) {
-      syncSink(spec, choice, seen);
+      syncSink(spec, request, seen);
     } else {
-      syncSource(spec, choice, seen);
-      takeTurns(spec);
+      syncSource(spec, request, seen);
     }
     return registry.status(kind, name);
   }
@@ -89,8 +87,8 @@ public final class Connectors implements AutoCloseable {
   }
 
   /** Only an open order ends a sink's pause, since a late copy would take the target back. */
-  private void syncSink(ConnectorSpec spec, Resume choice, long seen) {
-    SyncOrder order = SyncOrder.place(registry.store(), spec, choice, seen);
+  private void syncSink(ConnectorSpec spec, SyncRequest request, long seen) {
+    SyncOrder order = SyncOrder.place(registry.store(), spec, request, seen);
     if (order.mayTakeOver()) {
       registry.resume(spec);
       carryOut(spec, order);
@@ -115,17 +113,17 @@ public final class Connectors implements AutoCloseable {
   }
 
   /** Gives no final answer to a choice while another process could still carry it out. */
-  private void syncSource(ConnectorSpec spec, Resume choice, long seen) {
+  private void syncSource(ConnectorSpec spec, SyncRequest request, long seen) {
     SyncOrder order = SyncOrder.NONE;
     try {
-      order = SyncOrder.place(registry.store(), spec, choice, seen);
+      order = SyncOrder.place(registry.store(), spec, request, seen);
       registry.resume(spec);
       carryOut(spec, order);
-      if (choice != Resume.NONE) {
+      if (request.choice() != Resume.NONE) {
         registry.fence(spec.kind(), spec.name());
       }
     } catch (DeltaForgeException e) {
-      if (choice == Resume.NONE || e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
+      if (request.choice() == Resume.NONE || e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
         throw e;
       }
       registry.fence(spec.kind(), spec.name());
@@ -146,37 +144,6 @@ public final class Connectors implements AutoCloseable {
       }
       throw e;
     }
-  }
-
-  /** Lets the replays that wait for each other go on, for as long as one of them can. */
-  private void takeTurns(ConnectorSpec spec) {
-    for (boolean hasMoved = true; hasMoved; ) {
-      List<String> partners = runningOf(spec).partners();
-      if (partners.isEmpty()) {
-        return;
-      }
-      List<SourcePosition> before = positionsOf(spec, partners);
-      for (String name : partners) {
-        ConnectorStatus partner = registry.status(spec.kind(), name);
-        try {
-          if (!partner.paused()) {
-            runningOf(partner.spec()).catchUp(SyncOrder.NONE);
-          }
-        } catch (DeltaForgeException e) {
-          throw e.reworded(
-              "The source '%s', with which '%s' takes turns, has stopped. %s"
-                  .formatted(name, spec.name(), e.getMessage()));
-        }
-      }
-      runningOf(spec).catchUp(SyncOrder.NONE);
-      hasMoved = !positionsOf(spec, partners).equals(before);
-    }
-  }
-
-  private List<SourcePosition> positionsOf(ConnectorSpec source, List<String> partners) {
-    return Stream.concat(Stream.of(source.name()), partners.stream())
-        .flatMap(it -> registry.store().sources().of(it).stream())
-        .toList();
   }
 
   private void followRegistry() {

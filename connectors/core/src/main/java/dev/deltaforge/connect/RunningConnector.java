@@ -4,7 +4,6 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
@@ -66,10 +65,6 @@ final class RunningConnector {
       alarm.ring();
     }
     registry.note(spec, null);
-  }
-
-  List<String> partners() {
-    return connector.partners();
   }
 
   void keepGoing() {

@@ -2,6 +2,7 @@ package dev.deltaforge.connect;
 
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.protocol.SyncRequest;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.metadata.Registry;
 import dev.deltaforge.store.metadata.RequestKeys;
@@ -15,27 +16,30 @@ import java.util.UUID;
  */
 public final class SyncOrder {
   /** Only catches up, which is harmless to repeat. */
-  public static final SyncOrder NONE = new SyncOrder(null, null, Resume.NONE, null);
+  public static final SyncOrder NONE = new SyncOrder(null, null, SyncRequest.of(Resume.NONE), null);
 
-  private static final SyncOrder PLAIN = new SyncOrder(null, null, Resume.NONE, null);
+  private static final SyncOrder PLAIN =
+      new SyncOrder(null, null, SyncRequest.of(Resume.NONE), null);
 
   /** A plain sync within one process, which has no copies. */
-  private static final SyncOrder DIRECT = new SyncOrder(null, null, Resume.NONE, null);
+  private static final SyncOrder DIRECT =
+      new SyncOrder(null, null, SyncRequest.of(Resume.NONE), null);
 
   private final Store store;
   private final String key;
-  private final Resume choice;
+  private final SyncRequest request;
   private final String id;
 
-  private SyncOrder(Store store, String key, Resume choice, String id) {
+  private SyncOrder(Store store, String key, SyncRequest request, String id) {
     this.store = store;
     this.key = key;
-    this.choice = choice;
+    this.request = request;
     this.id = id;
   }
 
   /** Enters a choice in the store, or finds it there. Throws {@code OUTDATED} if it is too late. */
-  static SyncOrder place(Store store, ConnectorSpec spec, Resume choice, long seen) {
+  static SyncOrder place(Store store, ConnectorSpec spec, SyncRequest request, long seen) {
+    Resume choice = request.choice();
     if (choice == Resume.NONE && seen == Revisions.ALL_SEEN) {
       return DIRECT;
     } else if (choice == Resume.NONE
@@ -44,13 +48,13 @@ public final class SyncOrder {
     }
     String key = Registry.keyOf(spec.kind(), spec.name());
     var asked =
-        new Revisions.Sync(RequestKeys.keyOf(choice, seen), UUID.randomUUID().toString(), false);
+        new Revisions.Sync(RequestKeys.keyOf(request, seen), UUID.randomUUID().toString(), false);
     long head = store.head().number();
     Registry after =
         store
             .consumers()
             .update(it -> it.withRevisions(placed(it.revisions(), key, asked, seen, head)));
-    return new SyncOrder(store, key, choice, after.revisions().of(key).sync().id());
+    return new SyncOrder(store, key, request, after.revisions().of(key).sync().id());
   }
 
   /**
@@ -59,7 +63,12 @@ public final class SyncOrder {
    * race.
    */
   public Resume choice() {
-    return choice != Resume.NONE && isOpen() ? choice : Resume.NONE;
+    return request.choice() != Resume.NONE && isOpen() ? request.choice() : Resume.NONE;
+  }
+
+  /** Returns all that the operator has said. It counts only while there is a {@link #choice}. */
+  public SyncRequest request() {
+    return request;
   }
 
   /** Returns whether a sink may take another store's target. It asks as {@link #choice} does. */

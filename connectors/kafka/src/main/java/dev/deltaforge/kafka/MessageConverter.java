@@ -35,7 +35,7 @@ final class MessageConverter {
   /** {@code fields} are those that a batch of the input keeps. */
   MessageConverter(Input<?> input, Shape.Struct fields, MessageFormat format, Resume choice) {
     this.format = format;
-    skipsPartialUpdates = format.skipsPartialUpdates() || choice == Resume.SKIP_CHANGED;
+    skipsPartialUpdates = format.skipsPartialUpdates() || choice == Resume.SKIP;
     lines = new InputLines(input, fields, format.connector());
     keys = new MessageKeys(input, lines, format);
     events = new EventConverter(fields, lines, keys, format.connector());

@@ -87,7 +87,7 @@ class MessageConverterTest {
           debezium | {'op':'u','before':{'id':1,'text':''},'after':{'id':1,'tags':null}}
           """)
   void aNullThatMayMeanUnchangedIsNeitherTakenNorSkippedUnasked(String format, String event) {
-    converter = converter(Map.of("format", format), Resume.SKIP_CHANGED);
+    converter = converter(Map.of("format", format), Resume.SKIP);
     assertThatThrownBy(() -> line("{'id':1}", event))
         .hasMessageContainingAll("'tags'", "REPLICA IDENTITY FULL", "nulls=take");
     converter = converter(Map.of("format", format, "nulls", "take"), Resume.NONE);
@@ -271,7 +271,7 @@ class MessageConverterTest {
       })
   void aFlattenedEventStopsEitherFormatAndIsNotOfferedToBeSkipped(String event) {
     for (String format : List.of("json", "debezium")) {
-      converter = converter(Map.of("format", format, "nulls", "take"), Resume.SKIP_CHANGED);
+      converter = converter(Map.of("format", format, "nulls", "take"), Resume.SKIP);
       assertThatThrownBy(() -> line("{'id':1}", event))
           .hasMessageContainingAll("offset 5 of partition 3", "ExtractNewRecordState")
           .hasMessageNotContaining("skip=3:5");

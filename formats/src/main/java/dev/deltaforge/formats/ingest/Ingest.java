@@ -36,6 +36,7 @@ import dev.deltaforge.store.UploadFile;
 import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.zset.SegmentWriter.Layout;
 import dev.deltaforge.zset.io.FileIO;
@@ -174,12 +175,14 @@ public final class Ingest implements AutoCloseable {
    * Accepts a source's files, in this order and without taking them over. Nobody sends such a batch
    * twice, so a refusal is not entered in the log.
    *
+   * @param condition must hold at the batch's place in the log
    * @param whenRead is called once the files have been read, and may throw or amend the batch
    */
   public Submitted submitOnce(
       Submission submission,
       List<FileSource> files,
       Optional<Runner> runner,
+      Precondition condition,
       BiFunction<Batch, List<ParsedFile>, Batch> whenRead) {
     if (!submission.ignoresTableLog()) {
       FileSources.checkNoTable(store.storage(), files);
@@ -192,6 +195,9 @@ public final class Ingest implements AutoCloseable {
           LateChecks checks = ingestions.checks();
           Batch batch =
               ingestion.batch(staged, orderKinds, file -> checks.run(file, ErrorCode.UNAVAILABLE));
+          if (condition != Precondition.NONE) {
+            ingestion.upload().require(condition);
+          }
           return ingestion.submitted(
               ingestion.accept(whenRead.apply(batch, parsed), ingestion.upload()::accept), staged);
         };

@@ -16,6 +16,7 @@ import dev.deltaforge.guard.GuardedLoader;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.metadata.Precondition;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -387,7 +388,11 @@ class MachineFaultsTest {
       assertUnavailable(
           () ->
               ingest.submitOnce(
-                  Submission.fresh(), List.of(gone), Optional.empty(), (batch, files) -> batch),
+                  Submission.fresh(),
+                  List.of(gone),
+                  Optional.empty(),
+                  Precondition.NONE,
+                  (batch, files) -> batch),
           "gone.jsonl");
     }
   }

@@ -128,9 +128,9 @@ class DebeziumIT {
         database.sql("ALTER TABLE items REPLICA IDENTITY FULL");
         connect.kill();
         connect.snapshot("second");
-        String snapshot = snapshotThatStops(17, Resume.SKIP_CHANGED);
+        String snapshot = snapshotThatStops(17, Resume.SKIP);
         add(url, Map.of("format", "debezium", "snapshots", snapshot));
-        compareAt(17, Resume.SKIP_CHANGED);
+        compareAt(17, Resume.SKIP);
         database.sql("UPDATE items SET price = 2.20 WHERE id = 1");
         compareAt(18, Resume.NONE);
 

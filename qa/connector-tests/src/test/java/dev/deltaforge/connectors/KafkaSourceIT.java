@@ -9,6 +9,7 @@ import dev.deltaforge.faults.product.Shell;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.protocol.SyncRequest;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.SourceMove;
@@ -154,7 +155,7 @@ class KafkaSourceIT {
     put(0, "a", "1");
     put(0, "a", "__debezium_unavailable_value");
     stops("offset 1 of partition 0", "unchanged column 'text'");
-    assertThat(synced(Resume.SKIP_CHANGED)).isEqualTo("a=1");
+    assertThat(synced(Resume.SKIP)).isEqualTo("a=1");
     send(0, "a", "{\"id\": \"a\", \"text\": \"\", \"__deleted\": \"true\"}");
     stops("offset 2 of partition 0", "ExtractNewRecordState");
   }
@@ -176,7 +177,12 @@ class KafkaSourceIT {
     if (skips) {
       add(Map.of("format", "debezium", "skip", "1:1,1:0"));
     }
-    assertThat(synced(skips ? Resume.NONE : Resume.RELOAD_REMAINING)).isEqualTo("c=1");
+    assertThat(
+            synced(
+                skips
+                    ? SyncRequest.of(Resume.NONE)
+                    : SyncRequest.of(Resume.RELOAD).confirming(SyncRequest.Consent.MISSING)))
+        .isEqualTo("c=1");
     assertThat(synced(Resume.NONE)).isEqualTo("c=1");
     assertThat(synced(Resume.RELOAD)).isEqualTo("c=1");
   }
@@ -232,7 +238,8 @@ class KafkaSourceIT {
     assertThatThrownBy(() -> synced(Resume.RELOAD))
         .hasMessageContainingAll("skipped", "--reload-remaining");
     assertThat(published()).isEqualTo("a=1");
-    assertThat(synced(Resume.RELOAD_REMAINING)).isEqualTo("a=wrong");
+    assertThat(synced(SyncRequest.of(Resume.RELOAD).confirming(SyncRequest.Consent.MISSING)))
+        .isEqualTo("a=wrong");
   }
 
   @Test
@@ -349,7 +356,8 @@ class KafkaSourceIT {
         .hasMessageContainingAll("removed tombstones", "--reload-remaining");
     // A reload that outlasts the retention, and meets a gap, must stop too.
     kafka.configure(topic, "delete.retention.ms", "604800000");
-    assertThat(synced(Resume.RELOAD_REMAINING)).isEqualTo("a=1 gone=1");
+    assertThat(synced(SyncRequest.of(Resume.RELOAD).confirming(SyncRequest.Consent.MISSING)))
+        .isEqualTo("a=1 gone=1");
   }
 
   @ParameterizedTest
@@ -498,7 +506,8 @@ class KafkaSourceIT {
     deleteAndCompact("gone");
     library.store.rollBack("undo", 1, true);
     assertThatThrownBy(() -> synced(choice)).hasMessageContaining("removed tombstones");
-    assertThat(synced(Resume.REPLAY_REMAINING)).isEqualTo("a=1 gone=1");
+    assertThat(synced(SyncRequest.of(Resume.REPLAY).confirming(SyncRequest.Consent.MISSING)))
+        .isEqualTo("a=1 gone=1");
   }
 
   @ParameterizedTest
@@ -784,7 +793,8 @@ class KafkaSourceIT {
     add(Map.of("format", "debezium"));
     stops("offsets 1:0", "--reload-remaining");
     assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("offsets 1:0");
-    assertThat(synced(Resume.RELOAD_REMAINING)).isEqualTo("b=1");
+    assertThat(synced(SyncRequest.of(Resume.RELOAD).confirming(SyncRequest.Consent.MISSING)))
+        .isEqualTo("b=1");
     assertThat(synced(Resume.NONE)).isEqualTo("b=1");
   }
 
@@ -872,7 +882,8 @@ class KafkaSourceIT {
     assertThat(synced(Resume.SKIP)).isEqualTo("a=1");
 
     library.store.rollBack("again", 1, true);
-    assertThat(synced(Resume.REPLAY_REMAINING)).isEqualTo("a=1 c=1");
+    assertThat(synced(SyncRequest.of(Resume.REPLAY).confirming(SyncRequest.Consent.MISSING)))
+        .isEqualTo("a=1 c=1");
   }
 
   @Test
@@ -1117,6 +1128,10 @@ class KafkaSourceIT {
   }
 
   private String synced(Resume choice) throws IOException {
+    return synced(SyncRequest.of(choice));
+  }
+
+  private String synced(SyncRequest choice) throws IOException {
     library.service.syncConnector(ConnectorSpec.Kind.SOURCE, "in", choice);
     return published();
   }

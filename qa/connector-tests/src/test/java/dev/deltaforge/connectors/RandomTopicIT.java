@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.protocol.SyncRequest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -163,7 +164,10 @@ class RandomTopicIT {
     } else if (then.offset() < first) {
       stops(Resume.REPLAY, "Kafka has deleted");
     }
-    sync(then.offset() < first ? Resume.REPLAY_REMAINING : Resume.REPLAY);
+    sync(
+        then.offset() < first
+            ? SyncRequest.of(Resume.REPLAY).confirming(SyncRequest.Consent.MISSING)
+            : SyncRequest.of(Resume.REPLAY));
     applyFrom(then.offset());
   }
 
@@ -172,7 +176,10 @@ class RandomTopicIT {
       stops(Resume.RELOAD, "were skipped");
       versions.clear();
     }
-    sync(hasSkipped ? Resume.RELOAD_REMAINING : Resume.RELOAD);
+    sync(
+        hasSkipped
+            ? SyncRequest.of(Resume.RELOAD).confirming(SyncRequest.Consent.MISSING)
+            : SyncRequest.of(Resume.RELOAD));
     hasSkipped = false;
     applyFrom(first);
   }
@@ -188,6 +195,10 @@ class RandomTopicIT {
   }
 
   private void sync(Resume choice) {
+    sync(SyncRequest.of(choice));
+  }
+
+  private void sync(SyncRequest choice) {
     library.service.syncConnector(ConnectorSpec.Kind.SOURCE, "in", choice);
   }
 }

@@ -10,7 +10,7 @@ import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
-import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.protocol.SyncRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -49,7 +49,7 @@ public sealed interface LeaderRequest {
   record Verify(long version) implements LeaderRequest {}
 
   /** Catches a connector up. A choice names the revision that its sender has seen. */
-  record Sync(ConnectorSpec.Kind kind, String name, Resume choice, long seen)
+  record Sync(ConnectorSpec.Kind kind, String name, SyncRequest request, long seen)
       implements LeaderRequest {}
 
   /** Stops the run and the verifications under way. */

@@ -13,6 +13,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.protocol.SyncRequest;
 import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.election.LeaderRequest;
 import dev.deltaforge.server.http.RequestParameters;
@@ -67,12 +68,16 @@ public record ConnectorRoutes(ConnectorSpec.Kind kind, LocalService service, Ele
 
   private void sync(Context request) throws IOException {
     var given = new RequestParameters(request);
-    Resume choice = Resume.of(it -> given.flag(it.flag()));
+    var sync =
+        new SyncRequest(
+            Resume.of(it -> given.flag(it.flag())),
+            given.all("confirm").stream().map(SyncRequest.Consent::of).toList(),
+            given.all("corrected"));
     Responses.json(
         request,
         election.ask(
             new LeaderRequest.Sync(
-                kind, request.pathParam("name"), choice, ConsumerRoutes.revisionIn(request))));
+                kind, request.pathParam("name"), sync, ConsumerRoutes.revisionIn(request))));
   }
 
   /** The parser's message is left out, since it quotes the body. */

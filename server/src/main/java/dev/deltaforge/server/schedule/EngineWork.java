@@ -147,7 +147,7 @@ public final class EngineWork implements LeaderWork {
     } else if (request instanceof LeaderRequest.Verify verify) {
       return service.verify(verify.version(), progress);
     } else if (request instanceof LeaderRequest.Sync sync) {
-      return service.syncConnector(sync.kind(), sync.name(), sync.choice(), sync.seen());
+      return service.syncConnector(sync.kind(), sync.name(), sync.request(), sync.seen());
     } else if (request instanceof LeaderRequest.Cancel) {
       return Map.of("cancelled", service.cancel());
     } else if (request instanceof LeaderRequest.Export export) {

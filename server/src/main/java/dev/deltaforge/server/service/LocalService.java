@@ -52,11 +52,11 @@ import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.QuarantineList;
 import dev.deltaforge.protocol.QuarantineRequest;
-import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.protocol.Submitted.Refetch;
+import dev.deltaforge.protocol.SyncRequest;
 import dev.deltaforge.protocol.TableSchema;
 import dev.deltaforge.protocol.Verification;
 import dev.deltaforge.store.Pin;
@@ -447,17 +447,17 @@ public class LocalService implements Service {
   }
 
   @Override
-  public ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, Resume choice) {
-    return syncConnector(kind, name, choice, Revisions.ALL_SEEN);
+  public ConnectorStatus syncConnector(ConnectorSpec.Kind kind, String name, SyncRequest request) {
+    return syncConnector(kind, name, request, Revisions.ALL_SEEN);
   }
 
   /**
    * As the other {@code syncConnector}, for a request that names the revision which it has seen.
    */
   public ConnectorStatus syncConnector(
-      ConnectorSpec.Kind kind, String name, Resume choice, long seen) {
+      ConnectorSpec.Kind kind, String name, SyncRequest request, long seen) {
     store.succession().requireCurrent();
-    return connectors.sync(kind, name, choice, seen);
+    return connectors.sync(kind, name, request, seen);
   }
 
   /** Returns the newest revision of the consumers and connectors. */

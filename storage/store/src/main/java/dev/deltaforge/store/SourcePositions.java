@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
-/** Where a store's sources stand. Only a batch moves one. */
+/** Where a store's sources stand. Only an entry of the batch log moves one. */
 public final class SourcePositions {
   private final Store store;
   private final BatchLog batches;
@@ -42,6 +42,12 @@ public final class SourcePositions {
   /** Returns once no batch of a source can be accepted that has already passed its last checks. */
   public void fence(String source) {
     batches.fenceSource(source);
+  }
+
+  /** Moves a source without a batch, so that no version follows, and returns whether it did. */
+  public boolean note(SourceMove move) {
+    batches.moveSource(move);
+    return of(move.name()).equals(Optional.of(move.to()));
   }
 
   /** Returns the other sources that have put records in an input, even if they were removed. */

@@ -6,6 +6,9 @@ import dev.deltaforge.client.Service;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConnectorStatus;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.protocol.SyncRequest;
+import dev.deltaforge.protocol.SyncRequest.Consent;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -19,41 +22,37 @@ final class SyncSourceCommand extends WorkCommand {
   @Parameters(index = "1", paramLabel = "NAME", description = "The source's name.")
   String name;
 
-  @Option(names = "--replay", description = "Take again what a rollback undid.")
+  @Option(names = "--replay", description = "Take again what a rollback undid, as one batch.")
   boolean replay;
 
   @Option(names = "--skip", description = "Go on without what a rollback undid.")
   boolean skip;
 
   @Option(
-      names = "--replay-changed",
-      description =
-          "Take the files that changed after they were taken, or that repeat a taken file.")
-  boolean replayChanged;
-
-  @Option(names = "--skip-changed", description = "Go on without those changes and repeats.")
-  boolean skipChanged;
-
-  @Option(
       names = "--reload",
-      description =
-          "Forget the position, and take everything again. A table then replaces the whole input.")
+      description = "Take everything again, as one batch. A table then replaces the whole input.")
   boolean reload;
 
   @Option(
-      names = "--replay-remaining",
-      description = "Replay, without what --replay named as missing.")
-  boolean replayRemaining;
+      names = "--confirm",
+      paramLabel = "WHAT",
+      description =
+          "What the source has asked for. `missing` goes on without what is gone, `overwrite` may undo newer records, and `changed` replays or skips the files that have changed or are repeats.")
+  List<String> confirmed = new ArrayList<>();
 
   @Option(
-      names = "--reload-remaining",
-      description = "Reload, without what --reload named as missing.")
-  boolean reloadRemaining;
+      names = "--corrected",
+      paramLabel = "FILE",
+      description =
+          "In a replay or reload, take this file as it is now, in its old place. Give its path within the folder.")
+  List<String> corrected = new ArrayList<>();
 
   @Override
   protected int call(Service service) {
-    ConnectorStatus status =
-        service.syncConnector(ConnectorSpec.Kind.SOURCE, name, Resume.of(this::isGiven));
+    var request =
+        new SyncRequest(
+            Resume.of(this::isGiven), confirmed.stream().map(Consent::of).toList(), corrected);
+    ConnectorStatus status = service.syncConnector(ConnectorSpec.Kind.SOURCE, name, request);
     return report(status, () -> ConnectorText.of(List.of(status), List.of()));
   }
 
@@ -62,11 +61,7 @@ final class SyncSourceCommand extends WorkCommand {
       case NONE -> false;
       case REPLAY -> replay;
       case SKIP -> skip;
-      case REPLAY_CHANGED -> replayChanged;
-      case SKIP_CHANGED -> skipChanged;
       case RELOAD -> reload;
-      case REPLAY_REMAINING -> replayRemaining;
-      case RELOAD_REMAINING -> reloadRemaining;
     };
   }
 }

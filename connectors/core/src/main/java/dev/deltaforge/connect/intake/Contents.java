@@ -5,13 +5,11 @@ import dev.deltaforge.connect.intake.WatchedFolder.Found;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.formats.convert.PartitionFolders;
 import dev.deltaforge.formats.source.Source;
-import dev.deltaforge.store.metadata.SourceMarks.Mark;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,7 +23,7 @@ record Contents(Intake intake, WatchedFolder folder) {
    * Begins the key of the mark that names the first file with a content. After the parser's
    * checksum come a line feed and the path's folders that might give values, if it has any.
    */
-  private static final String KEY = "/content ";
+  static final String KEY = "/content ";
 
   private static final Pattern BEFORE_A_VALUE = Pattern.compile("/(?=[^/=]+=)");
 
@@ -66,31 +64,16 @@ record Contents(Intake intake, WatchedFolder folder) {
 
   /** Returns the marked files that have these bytes. */
   List<Content> withBytes(String checksum) {
-    return withBytes(checksum, key -> intake.mark(key).stream());
-  }
-
-  private List<Content> withBytes(String checksum, Function<String, Stream<String>> pathsOf) {
     List<Content> found = new ArrayList<>();
     intake.forEachMarkKey(
         KEY + checksum,
         key ->
-            pathsOf
-                .apply(key)
+            intake
+                .mark(key)
                 .map(path -> new Content(path, key.substring(KEY.length()).split("\n", 2)[0]))
                 .filter(it -> it.ofBytes().equals(checksum))
-                .forEach(found::add));
+                .ifPresent(found::add));
     return found;
-  }
-
-  /** Returns the files that ever had these bytes, also before a rollback. */
-  List<Content> everWithBytes(String checksum) {
-    return withBytes(
-        checksum,
-        key ->
-            intake.markHistory(key).stream()
-                .map(Mark::value)
-                .filter(it -> !it.isEmpty())
-                .distinct());
   }
 
   /** Returns whether two files with equal bytes would give equal records now. */
@@ -110,21 +93,9 @@ record Contents(Intake intake, WatchedFolder folder) {
 
   /** Returns whether a file has the bytes that it had under a mark, whatever its time. */
   boolean isUnchanged(Found file, FileMark mark) {
-    if (!folder.hasSizeOf(file, mark.stamp())) {
-      return false;
-    }
-    String checksum = folder.checksumOf(file);
-    if (!mark.checksum().equals(FileMark.NO_CHECKSUM)) {
-      return checksum.equals(mark.checksum());
-    }
-    // Format 6 kept checksums apart, so they tell only if the path has had one content.
-    return intake.markHistory(file.path()).stream()
-                .map(Mark::value)
-                .filter(it -> !it.isEmpty())
-                .distinct()
-                .count()
-            == 1
-        && everWithBytes(checksum).stream().anyMatch(it -> it.path.equals(file.path()));
+    return !mark.checksum().equals(FileMark.NO_CHECKSUM)
+        && folder.hasSizeOf(file, mark.stamp())
+        && folder.checksumOf(file).equals(mark.checksum());
   }
 
   private List<String> valuesOf(Content file, String field) {

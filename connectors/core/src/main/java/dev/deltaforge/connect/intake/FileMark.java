@@ -2,6 +2,7 @@ package dev.deltaforge.connect.intake;
 
 import dev.deltaforge.connect.intake.WatchedFolder.Found;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 
 /**
  * What a folder's source did with a file. Format 6 saved only the stamp.
@@ -12,11 +13,14 @@ import java.util.function.ToLongFunction;
 record FileMark(String stamp, Fate fate, Place place, String checksum) {
   static final String NO_CHECKSUM = "-";
 
+  private static final String NO_STAMP = "- -";
+  private static final Pattern TEXT = Pattern.compile("[-\\w]+ [-\\w]+( [A-Z]+ \\d*:\\S+ \\S+)?");
+
   enum Fate {
     TAKEN,
     /** It was taken, a rollback undid that, and the operator went on without it. */
     SKIPPED,
-    /** It was taken, and a reload went without it, which left its records in the input. */
+    /** Format 7 wrote this for a taken file that a reload went without. */
     GONE,
     /** It was skipped as a repeat. */
     COPY,
@@ -64,16 +68,16 @@ record FileMark(String stamp, Fate fate, Place place, String checksum) {
   static FileMark parse(String text, long step, ToLongFunction<String> timeOf) {
     String[] words = text.split(" ", -1);
     String stamp = words[0] + " " + words[1];
-    if (isBare(text)) {
+    if (words.length == 2) {
       return new FileMark(
           stamp, Fate.UNKNOWN, new Place(step, timeOf.applyAsLong(stamp)), NO_CHECKSUM);
     }
     return new FileMark(stamp, Fate.valueOf(words[2]), Place.parse(words[3]), words[4]);
   }
 
-  /** Returns whether a mark's text is only a stamp, as in format 6. */
-  static boolean isBare(String text) {
-    return text.contains(" ") && text.indexOf(' ') == text.lastIndexOf(' ');
+  /** Returns whether it is a file's mark. A source of another kind may have had the same name. */
+  static boolean isOne(String text) {
+    return TEXT.matcher(text).matches();
   }
 
   boolean gaveRecords() {
@@ -82,6 +86,22 @@ record FileMark(String stamp, Fate fate, Place place, String checksum) {
 
   FileMark as(Fate other) {
     return new FileMark(stamp, other, place, checksum);
+  }
+
+  /** Returns a mark that fits no file, so that one which comes under its name stops the source. */
+  FileMark leftOut() {
+    return new FileMark(NO_STAMP, Fate.OUT, place, checksum);
+  }
+
+  boolean fitsAFile() {
+    return !stamp.equals(NO_STAMP);
+  }
+
+  /** Returns whether a later replay or reload has put other records, or none, in this place. */
+  boolean wasReplacedBy(FileMark later) {
+    return gaveRecords()
+        && place.equals(later.place)
+        && !(fate == later.fate && checksum.equals(later.checksum));
   }
 
   boolean wasEmpty() {

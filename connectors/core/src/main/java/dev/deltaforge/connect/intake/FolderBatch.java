@@ -28,9 +28,9 @@ import org.slf4j.LoggerFactory;
 /** Gathers finished files in their turn, and has each batch accepted with the files' marks. */
 final class FolderBatch {
   private static final Logger LOG = LoggerFactory.getLogger(FolderBatch.class);
-  private static final String FILES = "files";
-  private static final String IF_LATE =
-      "`source sync --replay-changed` takes it now, which may undo newer values, and `source sync --skip-changed` goes on without it.";
+
+  /** The position only counts the files, since the marks name them. */
+  static final String FILES = "files";
 
   private final Intake intake;
   private final WatchedFolder folder;
@@ -41,12 +41,6 @@ final class FolderBatch {
 
   /** The marks of the files that give no records. */
   private final Map<String, String> passed = new HashMap<>();
-
-  /** The files that the check before a reload has met, and that no mark knows, by their bytes. */
-  private final Map<String, List<Content>> unmarked = new HashMap<>();
-
-  /** How many of the files a replay or reload had planned to take. */
-  private int retakes;
 
   FolderBatch(Intake intake, WatchedFolder folder, FolderMarks marks, Repeats repeats) {
     this.intake = intake;
@@ -59,67 +53,33 @@ final class FolderBatch {
   /** If a file needs the operator's word, this accepts those before it, and throws. */
   void add(Entry entry) throws IOException {
     Found file = entry.file();
-    retakes += entry.place().isNew() ? 0 : 1;
-    if (entry.kind() == Kind.NEW || entry.kind() == Kind.AGAIN) {
+    if (entry.kind() == Kind.NEW) {
       toRead.add(entry);
     } else if (entry.kind() == Kind.CHANGED
         && mayPassIfUnchanged(entry.mark())
         && contents.isUnchanged(file, entry.mark())) {
       // As when a producer repeats a put whose answer was lost.
       FileMark old = entry.mark();
-      pass(
-          file,
-          old.fate(),
-          old.place(),
-          old.fate() == Fate.UNKNOWN ? folder.checksumOf(file) : old.checksum());
-    } else if (intake.choice() == Resume.REPLAY_CHANGED) {
+      pass(file, old.fate(), old.place(), old.checksum());
+    } else if (intake.choice() == Resume.REPLAY) {
       toRead.add(entry);
-    } else if (intake.choice() != Resume.SKIP_CHANGED) {
+    } else if (intake.choice() != Resume.SKIP) {
       accept();
       throw stop(
-          entry.kind() == Kind.CHANGED
-              ? "%s has changed since it was taken, so the source has stopped. `source sync --replay-changed` takes all changed files again, and `source sync --skip-changed` goes on without their changes."
+          entry.kind() == Kind.CHANGED && entry.mark().fitsAFile()
+              ? "%s has changed since it was taken, so the source has stopped. `source sync --replay --confirm changed` takes all changed files as new data, and `source sync --skip --confirm changed` goes on without their changes."
                   .formatted(folder.nameOf(file.path()))
-              : "%s has come back after newer files were taken, so the source has stopped. %s"
-                  .formatted(folder.nameOf(file.path()), IF_LATE));
+              : "%s has come back after newer files were taken, so the source has stopped. `source sync --replay --confirm changed` takes it now, which may undo newer values, and `source sync --skip --confirm changed` goes on without it."
+                  .formatted(folder.nameOf(file.path())));
     } else {
       skip(file, Fate.OUT, entry.place(), folder.checksumOf(file));
     }
   }
 
-  /** Throws if a reload would stop at this file. Format 6 did not mark which files were copies. */
-  void checkIsNoRepeat(Entry entry, Map<String, String> checksums) {
-    String checksum = checksums.get(folder.nameOf(entry.path()));
-    if (repeats != Repeats.STOP || entry.kind() != Kind.NEW || checksum == null) {
-      return;
-    }
-    var content = new Content(entry.path(), checksum);
-    List<Content> known = contents.everWithBytes(content.ofBytes());
-    known.removeIf(it -> !it.path().equals(entry.path()) && isOverwritten(it));
-    known.addAll(unmarked.getOrDefault(content.ofBytes(), List.of()));
-    known.removeIf(it -> !contents.agree(it, content));
-    for (Content other : known) {
-      if (!other.path().equals(entry.path())) {
-        throw stopAtRepeat(entry, other);
-      }
-    }
-    if (known.isEmpty()) {
-      unmarked.computeIfAbsent(content.ofBytes(), it -> new ArrayList<>()).add(content);
-    }
-  }
-
-  /** A file that is gone still counts, since its first copy stands in for it. */
-  private boolean isOverwritten(Content content) {
-    return folder
-        .find(content.path())
-        .filter(it -> !folder.checksumOf(it).equals(content.ofBytes()))
-        .isPresent();
-  }
-
   /** Once another file has counted, old bytes under their old name may be new data. */
   private boolean mayPassIfUnchanged(FileMark mark) {
     return repeats == Repeats.SKIP
-        || intake.choice() == Resume.SKIP_CHANGED
+        || intake.choice() == Resume.SKIP
         || (repeats == Repeats.STOP
             && toRead.isEmpty()
             && marks.lastPlace().equals(Optional.of(mark.place())));
@@ -128,14 +88,12 @@ final class FolderBatch {
   /** Has the files so far accepted, if there are any. */
   void accept() throws IOException {
     while (!toRead.isEmpty() || !passed.isEmpty()) {
-      long count =
-          Long.parseLong(intake.position().getOrDefault(FILES, "0"))
-              + toRead.stream().filter(it -> it.kind() != Kind.CHANGED).count();
+      long count = toRead.stream().filter(it -> it.kind() != Kind.CHANGED).count();
       List<Found> files = toRead.stream().map(Entry::file).toList();
       try {
         marks.accept(
             SourceBatch.ofFiles(
-                Map.of(FILES, Long.toString(count)),
+                positionAfter(intake, count),
                 folder.toRead(files.stream().filter(it -> it.status().bytes() > 0).toList()),
                 checksums -> {
                   folder.checkUnchanged(files);
@@ -143,11 +101,15 @@ final class FolderBatch {
                 }));
         toRead.clear();
         passed.clear();
-        retakes = 0;
       } catch (HasRepeats e) {
         LOG.debug("The batch is read again without its repeats.", e);
       }
     }
+  }
+
+  static Map<String, String> positionAfter(Intake intake, long files) {
+    return Map.of(
+        FILES, Long.toString(Long.parseLong(intake.position().getOrDefault(FILES, "0")) + files));
   }
 
   private Map<String, String> marksFor(Map<String, String> checksums) {
@@ -156,7 +118,6 @@ final class FolderBatch {
             new Content(
                 it.path(), checksums.getOrDefault(folder.nameOf(it.path()), FileMark.NO_CHECKSUM));
     Map<String, String> all = new HashMap<>(passed);
-    all.putAll(marks.owing(marks.owed() - retakes));
     Set<Entry> copies = new HashSet<>();
     // Marks cost least in the order of their keys. Equal files stay in their turn.
     toRead.stream()
@@ -171,9 +132,6 @@ final class FolderBatch {
                 Content content = contentOf.apply(entry);
                 if (isCopy(entry, content, known)) {
                   copies.add(entry);
-                  if (known.isEmpty()) {
-                    contents.noting(content).forEach(passed::putIfAbsent);
-                  }
                 } else if (intake.mark(content.key()).isEmpty()
                     && all.putIfAbsent(content.key(), entry.path()) == null) {
                   known.add(content);
@@ -192,7 +150,7 @@ final class FolderBatch {
     }
     for (int turn = 0; turn < toRead.size(); turn++) {
       Entry entry = toRead.get(turn);
-      Place place = entry.place().isNew() ? new Place(intake.nextStep(), turn) : entry.place();
+      Place place = new Place(intake.nextStep(), turn);
       var mark =
           new FileMark(
               folder.stampOf(entry.file()), Fate.TAKEN, place, contentOf.apply(entry).ofBytes());
@@ -212,19 +170,6 @@ final class FolderBatch {
         known.stream()
             .filter(it -> !it.path().equals(entry.path()) && contents.agree(it, content))
             .findFirst();
-    if (first.isEmpty() && entry.place().isNew()) {
-      // A replay or reload went without this content, so the input may or may not have it.
-      first =
-          contents.everWithBytes(content.ofBytes()).stream()
-              .filter(it -> contents.agree(it, content))
-              .findFirst();
-      if (first.isPresent() && intake.choice() != Resume.SKIP_CHANGED) {
-        throw stop(
-            "%s has the content of the earlier file %s, which a replay or reload went without, so the source has stopped. %s"
-                .formatted(
-                    folder.nameOf(entry.path()), folder.nameOf(first.get().path()), IF_LATE));
-      }
-    }
     if (first.isPresent() && rule == Repeats.STOP) {
       throw stopAtRepeat(entry, first.get());
     }
@@ -235,9 +180,9 @@ final class FolderBatch {
     return stop(
         """
         %s has the same content as the earlier file %s, so the source has stopped. If it is a \
-        copy or was moved, `source sync --skip-changed` goes on without all repeated or \
-        changed files. If it is new data, `source sync --replay-changed` takes them all. To \
-        choose for good, or for a replay or reload, add the source again with --option \
+        copy or was moved, `source sync --skip --confirm changed` goes on without all repeated or \
+        changed files. If it is new data, `source sync --replay --confirm changed` takes them all. To \
+        choose for good, add the source again with --option \
         repeats=skip or repeats=take."""
             .formatted(folder.nameOf(entry.path()), folder.nameOf(first.path())));
   }

@@ -1,6 +1,5 @@
 package dev.deltaforge.connect.intake;
 
-import dev.deltaforge.connect.intake.FileMark.Fate;
 import dev.deltaforge.connect.intake.FileMark.Place;
 import dev.deltaforge.connect.intake.WatchedFolder.Found;
 import dev.deltaforge.connect.source.Intake;
@@ -8,12 +7,11 @@ import dev.deltaforge.connect.source.SourceBatch;
 import dev.deltaforge.store.metadata.SourceMarks;
 import dev.deltaforge.store.metadata.SourceMarks.Mark;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
@@ -33,12 +31,6 @@ final class FolderMarks {
 
   /** Has the {@linkplain WatchedFolder#identity folder} whose files the marks describe. */
   static final String FOLDER = "/folder";
-
-  /** Has the step that began the last reload. */
-  static final String RELOAD = "/reload";
-
-  /** While a replay or reload is under way, has the number of files that it has yet to take. */
-  static final String OWED = "/owed";
 
   /** A mark with its key, which is not its path if another file has had that name since. */
   record Marked(String key, String path, FileMark mark) {
@@ -69,73 +61,26 @@ final class FolderMarks {
     return get(path).map(text -> parse(path, text, intake.markHistory(path)));
   }
 
-  /** Returns a file's mark from before the replay or reload that is about to begin, if any is. */
-  Optional<FileMark> left(String key) {
-    List<Mark> history = intake.markHistory(key);
-    Optional<FileMark> mark = newest(history).map(it -> parse(key, it.value(), history));
-    if (mark.isPresent() || history.isEmpty()) {
-      return mark;
-    }
-    long droppedAt = history.get(history.size() - 1).step();
-    Optional<FileMark> dropped = everOf(key).stream().findFirst().filter(FileMark::gaveRecords);
-    return isReload(droppedAt)
-        ? dropped.map(it -> it.as(Fate.GONE))
-        : dropped.filter(it -> isUnfinishedSince(droppedAt));
+  /** Returns whether no file has ever been marked. */
+  boolean areLost() {
+    var isAnyMarked = new AtomicBoolean();
+    forEachLeft(it -> isAnyMarked.set(true));
+    return !isAnyMarked.get();
   }
 
-  long owed() {
-    return get(OWED).map(Long::parseLong).orElse(0L);
-  }
-
-  /** Returns the mark that says how many files are yet to be taken again, if that is news. */
-  Map<String, String> owing(long files) {
-    return Math.max(0, files) == owed()
-        ? Map.of()
-        : Map.of(OWED, files > 0 ? Long.toString(files) : "");
-  }
-
-  /** Returns whether the source was reading another folder before this replay or reload. */
-  boolean leftAnotherFolder(String identity) {
-    return newest(intake.markHistory(FOLDER))
-        .filter(it -> !it.value().equals(identity))
-        .isPresent();
-  }
-
-  /** Returns whether a reload has begun since a file was first taken at this place. */
-  boolean isReloaded(Place place) {
-    return get(RELOAD).filter(it -> place.step() < Long.parseLong(it)).isPresent();
-  }
-
-  /** Tells the input's other sources how far they may go before this one's replay goes on. */
-  void noteNextTurn(long turn) {
-    if (owed() > 0 && !get(Turns.NEXT).equals(Optional.of(Long.toString(turn)))) {
-      unsaved.put(Turns.NEXT, Long.toString(turn));
-    }
-  }
-
-  void noteReload() {
-    unsaved.put(RELOAD, Long.toString(intake.nextStep()));
-  }
-
-  /** Returns all the marks that a path has had, the newest first. */
-  List<FileMark> everOf(String path) {
-    List<Mark> history = intake.markHistory(path);
-    List<FileMark> marks = new ArrayList<>();
-    history.stream()
-        .filter(it -> !it.value().isEmpty())
-        .forEach(it -> marks.add(parse(path, it.value(), history)));
-    Collections.reverse(marks);
-    return marks;
-  }
-
-  /** Visits all that {@link #left} has. */
+  /** Visits the last mark of each file, from before the replay or reload that is under way. */
   void forEachLeft(Consumer<Marked> visitor) {
     intake.forEachMarkKey(
         "",
         key -> {
           String path = key.startsWith(FORMER) ? key.split(" ", 3)[2] : key;
           if (!path.startsWith("/")) {
-            left(key).ifPresent(it -> visitor.accept(new Marked(key, path, it)));
+            List<Mark> history = intake.markHistory(key);
+            history.stream()
+                .map(Mark::value)
+                .filter(FileMark::isOne)
+                .reduce((older, newer) -> newer)
+                .ifPresent(it -> visitor.accept(new Marked(key, path, parse(path, it, history))));
           }
         });
   }
@@ -170,61 +115,39 @@ final class FolderMarks {
     return late;
   }
 
-  /** Has a file taken at a place, whatever mark it has. */
-  void reopen(String path, Place place) {
-    if (of(path).isPresent()) {
-      unsaved.putAll(retiring(path, of(path)));
-      unsaved.put(path, "");
-    }
-    reserve(path, place);
-  }
-
-  /** Keeps a taken file's mark apart from its name. */
-  void retire(String path, FileMark mark) {
-    unsaved.putAll(retiring(path, Optional.of(mark)));
-  }
-
   void reserve(String path, Place place) {
     unsaved.put(WAITS + path, place.text());
   }
 
-  /** Has the files that wait now keep their places through a replay or reload. */
-  void keepReservations() {
-    intake.forEachMarkKey(
-        WAITS,
-        key -> {
-          Optional<String> left = newest(intake.markHistory(key)).map(Mark::value);
-          if (!left.equals(intake.mark(key))) {
-            unsaved.put(key, left.orElse(""));
-          }
-        });
+  /** Carries the known contents, and the places of waiting files, through a replay or reload. */
+  void keepContentsAndPlaces() {
+    for (String prefix : List.of(Contents.KEY, WAITS)) {
+      intake.forEachMarkKey(
+          prefix,
+          key -> {
+            Optional<String> left = SourceMarks.valueIn(intake.markHistory(key), Long.MAX_VALUE);
+            if (!left.equals(intake.mark(key))) {
+              unsaved.put(key, left.orElse(""));
+            }
+          });
+    }
   }
 
   void set(String key, String value) {
     unsaved.put(key, value);
   }
 
-  void setAll(Map<String, String> values) {
-    unsaved.putAll(values);
-  }
-
-  /** Returns the marks that record a file's fate, and end its wait. */
+  /**
+   * Returns the marks that record a file's fate and end its wait, with the one that keeps what was
+   * taken under that name before.
+   */
   Map<String, String> settling(String path, FileMark mark) {
-    Map<String, String> all = rewriting(path, mark);
-    get(WAITS + path).ifPresent(it -> all.put(WAITS + path, ""));
-    return all;
-  }
-
-  /** Returns a path's new mark, with the one that keeps what was taken under that name before. */
-  Map<String, String> rewriting(String path, FileMark mark) {
-    Map<String, String> all =
-        new HashMap<>(
-            retiring(
-                path,
-                of(path)
-                    .or(() -> left(path).filter(it -> it.fate() == Fate.GONE))
-                    .filter(it -> !it.place().equals(mark.place()))));
+    Map<String, String> all = new HashMap<>();
+    of(path)
+        .filter(it -> it.gaveRecords() && !it.place().equals(mark.place()))
+        .ifPresent(it -> all.put(FORMER + it.place().text() + " " + path, it.text()));
     all.put(path, mark.text());
+    get(WAITS + path).ifPresent(it -> all.put(WAITS + path, ""));
     return all;
   }
 
@@ -234,27 +157,12 @@ final class FolderMarks {
     unsaved.clear();
   }
 
-  /** Saves any marks that no batch has saved. */
-  void save() throws IOException {
+  /** Saves any marks that no batch has saved, and accepts nothing. */
+  void save() {
     if (!unsaved.isEmpty()) {
-      accept(SourceBatch.ofFiles(intake.position(), List.of(), checksums -> Map.of()));
+      intake.note(unsaved);
+      unsaved.clear();
     }
-  }
-
-  private static Map<String, String> retiring(String path, Optional<FileMark> mark) {
-    return mark.filter(FileMark::gaveRecords)
-        .map(it -> Map.of(FORMER + it.place().text() + " " + path, it.text()))
-        .orElse(Map.of());
-  }
-
-  private boolean isUnfinishedSince(long step) {
-    List<Mark> history = intake.markHistory(OWED);
-    return SourceMarks.valueIn(history, step).isPresent()
-        && history.stream().noneMatch(it -> it.step() > step && it.value().isEmpty());
-  }
-
-  private boolean isReload(long step) {
-    return intake.markHistory(RELOAD).contains(new Mark(step, Long.toString(step)));
   }
 
   private Optional<String> get(String key) {
@@ -271,9 +179,5 @@ final class FolderMarks {
             .map(Mark::step)
             .orElse(Place.NEXT);
     return FileMark.parse(text, step, stamp -> folder.timeOf(path, stamp));
-  }
-
-  private static Optional<Mark> newest(List<Mark> history) {
-    return history.stream().reduce((older, newer) -> newer).filter(it -> !it.value().isEmpty());
   }
 }

@@ -1,9 +1,9 @@
 package dev.deltaforge.connect.intake;
 
-import dev.deltaforge.connect.intake.FileMark.Fate;
 import dev.deltaforge.connect.intake.FileMark.Place;
 import dev.deltaforge.connect.intake.WatchedFolder.Found;
 import dev.deltaforge.protocol.BatchFiles;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -12,8 +12,8 @@ import java.util.TreeSet;
 
 /**
  * One listing of the files that a source has still to deal with, in the order in which they count.
- * A file that was taken before a replay or reload, or that waited while the source was stopped, has
- * the place that it had then. The others follow their time of modification.
+ * A file that waited while the source was stopped has the place that it had then. The others follow
+ * their time of modification.
  */
 final class FolderQueue {
   private static final int FILES_IN_MEMORY = 100_000;
@@ -23,8 +23,6 @@ final class FolderQueue {
   enum Kind {
     /** It is taken unless it is a repeat. */
     NEW,
-    /** It was taken before, and a rollback or a reload has undone that. */
-    AGAIN,
     /** It is not as it was when the source took it. */
     CHANGED,
     /** It was gone when its turn came, and later files have been taken. */
@@ -45,7 +43,6 @@ final class FolderQueue {
   }
 
   private final FolderMarks marks;
-  private final Optional<Place> last;
   private final NavigableSet<Entry> entries = new TreeSet<>(IN_TURN);
   private final WaitingFiles waiting;
 
@@ -55,7 +52,6 @@ final class FolderQueue {
   FolderQueue(WatchedFolder folder, FolderMarks marks, Entry after, WaitingFiles waiting) {
     this.marks = marks;
     this.waiting = waiting;
-    last = marks.lastPlace();
     folder.forEachByPath(
         FILES_IN_MEMORY,
         file -> {
@@ -71,6 +67,18 @@ final class FolderQueue {
         path -> waiting.add(path, "is named like an unfinished file"));
   }
 
+  /** Returns the entries of all files, however many. */
+  static List<Entry> whole(WatchedFolder folder, FolderMarks marks) {
+    List<Entry> all = new ArrayList<>();
+    for (boolean hasMore = true; hasMore; ) {
+      Entry after = all.isEmpty() ? null : all.get(all.size() - 1);
+      var queue = new FolderQueue(folder, marks, after, new WaitingFiles(folder));
+      all.addAll(queue.entries);
+      hasMore = queue.isFull();
+    }
+    return all;
+  }
+
   List<Entry> entries() {
     return List.copyOf(entries);
   }
@@ -82,9 +90,6 @@ final class FolderQueue {
 
   private Optional<Entry> entryOf(Found file) {
     Optional<Place> reserved = marks.reservedFor(file.path());
-    if (reserved.isPresent() && !reserved.get().isNew()) {
-      return Optional.of(at(file, Kind.AGAIN, reserved.get()));
-    }
     Place place = reserved.orElse(Place.ofNew(file));
     Optional<FileMark> now = marks.of(file.path());
     if (now.isPresent()) {
@@ -92,22 +97,11 @@ final class FolderQueue {
     } else if (reserved.isPresent()) {
       return Optional.of(new Entry(file, Kind.NEW, place, true, null));
     }
-    boolean isLate = marks.isLate(file.path());
-    Optional<FileMark> undone =
-        marks.everOf(file.path()).stream().findFirst().filter(FileMark::gaveRecords);
-    if (undone.isPresent() && !isLate) {
-      return undone.map(
-          it -> at(file, it.fate() == Fate.UNKNOWN ? Kind.NEW : Kind.AGAIN, it.place()));
-    } else if (file.status().bytes() == 0) {
+    if (file.status().bytes() == 0) {
       waiting.add(file.path(), "is empty");
       return Optional.empty();
     }
+    boolean isLate = marks.isLate(file.path());
     return Optional.of(new Entry(file, isLate ? Kind.LATE : Kind.NEW, place, isLate, null));
-  }
-
-  private Entry at(Found file, Kind kind, Place place) {
-    return last.filter(it -> it.compareTo(place) > 0).isPresent()
-        ? new Entry(file, Kind.LATE, Place.ofNew(file), true, null)
-        : new Entry(file, kind, place, true, null);
   }
 }

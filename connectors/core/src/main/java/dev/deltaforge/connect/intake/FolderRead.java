@@ -24,33 +24,29 @@ final class FolderRead {
   private final WatchedFolder folder;
   private final FolderMarks marks;
   private final FolderBatch batch;
-  private final Repeats repeats;
-  private final Turns turns;
   private WaitingFiles waiting;
   private List<Entry> lastListed = List.of();
 
-  FolderRead(Intake intake, WatchedFolder folder, Repeats repeats, Turns turns) {
-    this.turns = turns;
+  FolderRead(Intake intake, WatchedFolder folder, Repeats repeats) {
     this.intake = intake;
     this.folder = folder;
-    this.repeats = repeats;
     marks = new FolderMarks(intake, folder);
     batch = new FolderBatch(intake, folder, marks, repeats);
     waiting = new WaitingFiles(folder);
   }
 
-  void run(FolderUpgrade upgrade) throws IOException {
+  void run() throws IOException {
     folder.checkIsThere();
     String identity = folder.identity();
-    if (intake.rewind().isPresent()) {
-      new FolderRewind(intake, folder, marks, repeats, identity).prepare(turns, upgrade);
-      if (intake.reloads() && marks.owed() > 0) {
-        checkReload();
-      }
+    Map<String, String> left = intake.rewind().map(Intake.Rewind::left).orElse(intake.position());
+    if (intake.markHistory(FolderMarks.FOLDER).isEmpty() && !left.isEmpty() && !marks.areLost()) {
+      makeIgnoredFilesLate();
     }
-    upgrade.makeIgnoredFilesLate(marks);
-    Optional<String> saved =
-        intake.mark(FolderMarks.FOLDER).filter(it -> intake.rewind().isEmpty());
+    if (intake.rewind().isPresent()) {
+      marks.set(FolderMarks.FOLDER, identity);
+      new FolderRewind(intake, folder, marks).run();
+    }
+    Optional<String> saved = intake.mark(FolderMarks.FOLDER);
     if (saved.isEmpty()) {
       marks.set(FolderMarks.FOLDER, identity);
     }
@@ -67,48 +63,23 @@ final class FolderRead {
             .allMatch(it -> it.kind() != Kind.CHANGED || marks.isSettled(it.file()))) {
       marks.set(FolderMarks.FOLDER, identity);
       marks.save();
-    } else if (intake.rewind().isPresent()) {
-      marks.save();
     }
   }
 
-  /** A reload that stopped after its first batch would leave old values in place of newer ones. */
-  private void checkReload() {
-    Entry after = null;
-    do {
-      FolderQueue queue = list(after);
-      List<Entry> due = queue.entries().stream().takeWhile(it -> !it.place().isNew()).toList();
-      if (after == null && endOfBatch(due, 0) == due.size()) {
-        return;
-      }
-      for (int from = 0, to; from < due.size(); from = to) {
-        to = endOfBatch(due, from);
-        List<Entry> entries = due.subList(from, to);
-        List<Readiness> states = readinessOf(entries);
-        for (int i = 0; i < entries.size(); i++) {
-          if (!isReady(entries.get(i), states.get(i))) {
-            throw notYet(entries.get(i), states.get(i));
-          }
-        }
-        Map<String, String> checksums =
-            intake.check(
-                folder.toRead(
-                    entries.stream()
-                        .map(Entry::file)
-                        .filter(it -> it.status().bytes() > 0)
-                        .toList()));
-        entries.forEach(it -> batch.checkIsNoRepeat(it, checksums));
-      }
-      after = queue.isFull() && due.size() == lastListed.size() ? due.get(due.size() - 1) : null;
-    } while (after != null);
+  /** Format 6, which marked no folder, passed over folders such as {@code event=mail.open}. */
+  private void makeIgnoredFilesLate() {
+    FolderQueue.whole(folder, marks).stream()
+        .map(Entry::path)
+        .filter(WatchedFolder::hasUnfinishedName)
+        .forEach(marks::makeLate);
   }
 
   /** A server that lacks a mount sees another folder under the path, which is empty. */
   private void checkIsMounted(String other) {
     if (folder.hasPathOf(other) && folder.storage().list("").isEmpty()) {
       Sources.require(
-          intake.choice() == Resume.SKIP_CHANGED,
-          "%s is empty, and is not the folder that the source has read. Check that this machine has its mount. If the folder was made anew, its first file or `source sync --skip-changed` resumes the source."
+          intake.choice() == Resume.SKIP,
+          "%s is empty, and is not the folder that the source has read. Check that this machine has its mount. If the folder was made anew, its first file or `source sync --skip --confirm changed` resumes the source."
               .formatted(folder.nameOf("")));
     }
   }
@@ -122,7 +93,6 @@ final class FolderRead {
     for (int outdated = 0; outdated < MOST_OUTDATED_LISTINGS; ) {
       List<Entry> first = list(after).entries();
       if (first.isEmpty()) {
-        checkNothingIsOwed();
         return;
       }
       Place end = first.get(first.size() - 1).place();
@@ -135,9 +105,6 @@ final class FolderRead {
       } else if (stop == Readiness.FINISHED && second.isFull()) {
         after = due.get(due.size() - 1);
       } else {
-        if (stop == Readiness.FINISHED) {
-          checkNothingIsOwed();
-        }
         return;
       }
     }
@@ -155,7 +122,7 @@ final class FolderRead {
     try {
       return take(due);
     } catch (DeltaForgeException e) {
-      if (e.code().blame() != ErrorCode.Blame.CIRCUMSTANCE && !isRetakeDue(due)) {
+      if (e.code().blame() != ErrorCode.Blame.CIRCUMSTANCE) {
         List<Entry> rest = all.stream().filter(it -> !marks.isSettled(it.file())).toList();
         rest.forEach(it -> waiting.add(it.path(), "waits until the source goes on"));
         List<Entry> unplaced = rest.stream().filter(it -> !it.isPlaceSaved()).toList();
@@ -166,7 +133,7 @@ final class FolderRead {
                 .mapToObj(unplaced::get)
                 .toList();
         finished.forEach(it -> marks.reserve(it.path(), it.place()));
-        if (!finished.isEmpty() || intake.rewind().isPresent()) {
+        if (!finished.isEmpty()) {
           marks.save();
         }
       }
@@ -177,14 +144,7 @@ final class FolderRead {
   /** Takes files in turn, and returns the state of the one that it had to stop at, if any. */
   private Readiness take(List<Entry> due) throws IOException {
     for (int from = 0, to; from < due.size(); from = to) {
-      if (due.get(from).place().isNew()) {
-        checkNothingIsOwed();
-      }
-      to = endOfTurn(due, from, endOfBatch(due, from));
-      if (to == from) {
-        giveWay(due.subList(from, due.size()));
-        return Readiness.OUT_OF_TURN;
-      }
+      to = endOfBatch(due, from);
       List<Readiness> states = readinessOf(due.subList(from, to));
       for (int i = from; i < to; i++) {
         Entry entry = due.get(i);
@@ -204,91 +164,35 @@ final class FolderRead {
     return Readiness.FINISHED;
   }
 
-  /** Returns the first of these files that must wait for another source, or else the end. */
-  private int endOfTurn(List<Entry> due, int from, int to) {
-    for (int i = from; i < to && turns.aheadOfNew().isPresent(); i++) {
-      Place place = due.get(i).place();
-      if ((i == from || place.step() != due.get(i - 1).place().step())
-          && !marks.isReloaded(place)
-          && turns.ahead(turns.turnOf(place, intake::markHistory)).isPresent()) {
-        return i;
-      }
-    }
-    return to;
-  }
-
-  private void giveWay(List<Entry> rest) throws IOException {
-    long turn = turns.turnOf(rest.get(0).place(), intake::markHistory);
-    String reason = Readiness.OUT_OF_TURN.reason.formatted(turns.ahead(turn).orElseThrow());
-    rest.forEach(it -> waiting.add(it.path(), reason));
-    marks.noteNextTurn(turn);
-    marks.save();
-  }
-
-  /** A long replay or reload can lose files after it has found them all. */
-  private void checkNothingIsOwed() throws IOException {
-    if (marks.owed() > 0) {
-      Sources.require(
-          intake.choice() == Resume.SKIP_CHANGED,
-          "%d of the files under %s went away before a replay or reload could take them, so the source has stopped. Put them back under their names, or go on without them by `source sync --skip-changed`."
-              .formatted(marks.owed(), folder.nameOf("")));
-      marks.setAll(marks.owing(0));
-      marks.save();
-    }
-  }
-
   private boolean isReady(Entry entry, Readiness state) {
     return state == Readiness.FINISHED || (state == Readiness.UNENDED && isVouchedFor(entry));
   }
 
-  private DeltaForgeException notYet(Entry entry, Readiness state) {
-    return new DeltaForgeException(
-        ErrorCode.UNAVAILABLE,
-        "%s %s, so nothing has changed. Try again."
-            .formatted(folder.nameOf(entry.path()), state.reason));
-  }
-
   private boolean isVouchedFor(Entry entry) {
-    return entry.kind() != Kind.NEW
-        || !entry.place().isNew()
-        || intake.choice() == Resume.REPLAY_CHANGED;
+    return entry.kind() != Kind.NEW || intake.choice() == Resume.REPLAY;
   }
 
   private void stopAt(List<Entry> rest, Readiness state) throws IOException {
     String path = rest.get(0).path();
-    if (isRetakeDue(rest)) {
-      throw notYet(rest.get(0), state);
-    }
     batch.accept();
     if (state == Readiness.UNENDED) {
       throw new DeltaForgeException(
           ErrorCode.BAD_INPUT,
-          "%s %s, so the source has stopped. If the file is whole, end its last line, or take it with `source sync --replay-changed`. If writers always rename finished files, add the source again with --option %s=true."
+          "%s %s, so the source has stopped. If the file is whole, end its last line, or take it with `source sync --replay --confirm changed`. If writers always rename finished files, add the source again with --option %s=true."
               .formatted(folder.nameOf(path), state.reason, WatchedFolder.RENAMED));
     }
     waiting.add(path, state.reason);
     rest.stream().skip(1).forEach(it -> waiting.add(it.path(), "comes after " + path));
   }
 
-  /** Returns whether a replay or reload has yet to begin, and would begin with these files. */
-  private boolean isRetakeDue(List<Entry> rest) {
-    return intake.rewind().isPresent() && !rest.get(0).place().isNew();
-  }
-
   private List<Readiness> readinessOf(List<Entry> entries) {
     return folder.readinessOf(entries.stream().map(Entry::file).toList());
   }
 
-  /**
-   * Files that are taken again have batches of their own, so that no new file can refuse a replay.
-   */
   private static int endOfBatch(List<Entry> due, int from) {
     int to = from;
     for (long bytes = 0;
-        to < due.size()
-            && to - from < FILES_IN_A_BATCH
-            && bytes < BYTES_IN_A_BATCH
-            && due.get(to).place().isNew() == due.get(from).place().isNew();
+        to < due.size() && to - from < FILES_IN_A_BATCH && bytes < BYTES_IN_A_BATCH;
         to++) {
       bytes += due.get(to).file().status().bytes();
     }

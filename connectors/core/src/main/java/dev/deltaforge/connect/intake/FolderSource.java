@@ -18,8 +18,7 @@ import java.util.Set;
  * Takes each finished file under a folder once, the oldest first. Files arrive in any order, so the
  * position is the set of those taken: a mark for each path, which also shows a later change.
  */
-record FolderSource(Store store, String name, WatchedFolder folder, Repeats repeats)
-    implements Source {
+record FolderSource(WatchedFolder folder, Repeats repeats) implements Source {
   static final String PREFIX = "";
 
   /** Serves paths, and the URLs of storages. */
@@ -62,8 +61,6 @@ record FolderSource(Store store, String name, WatchedFolder folder, Repeats repe
     @Override
     public Source open(ConnectorConfig config) {
       return new FolderSource(
-          store,
-          config.spec().name(),
           new WatchedFolder(
               store.storage().beside(config.spec().url()),
               Boolean.parseBoolean(config.spec().options().get(WatchedFolder.RENAMED))),
@@ -78,8 +75,7 @@ record FolderSource(Store store, String name, WatchedFolder folder, Repeats repe
 
   @Override
   public void read(Intake intake) throws IOException {
-    var upgrade = new FolderUpgrade(store, name, intake, folder);
-    new FolderRead(intake, folder, repeats, new Turns(store, name, intake.input())).run(upgrade);
+    new FolderRead(intake, folder, repeats).run();
   }
 
   @Override

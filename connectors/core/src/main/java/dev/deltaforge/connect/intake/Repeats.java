@@ -22,6 +22,6 @@ enum Repeats {
 
   /** The choice for one sync overrides the source's option. */
   Repeats unless(Resume choice) {
-    return choice == Resume.REPLAY_CHANGED ? TAKE : choice == Resume.SKIP_CHANGED ? SKIP : this;
+    return choice == Resume.REPLAY ? TAKE : choice == Resume.SKIP ? SKIP : this;
   }
 }

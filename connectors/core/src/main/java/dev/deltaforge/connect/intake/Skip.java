@@ -10,7 +10,6 @@ import dev.deltaforge.store.model.SourcePosition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
@@ -25,6 +24,9 @@ record Skip(long from, SourcePoint to) {
   /** No file's path begins so. */
   static final String MARK = "/skip";
 
+  /** Has the last step that had no batch. No version records such a step. */
+  static final String NOTE = "/note";
+
   /** Returns the marks of the step that ends a pause by skipping. */
   static Map<String, String> marksOf(SourcePosition paused) {
     var skip = new Skip(paused.paused().step(), paused.point());
@@ -37,7 +39,8 @@ record Skip(long from, SourcePoint to) {
   static SourcePoint past(SourcePoint reflected, SourceMarks marks) {
     SourcePoint start = reflected;
     for (SourceMarks.Mark mark : marks.history(MARK)) {
-      if (!mark.value().isEmpty() && reflected.pausedAfter().contains(mark.step() - 1)) {
+      if (!mark.value().isEmpty()
+          && reflected.pausedAfter().contains(batchBefore(mark.step(), marks))) {
         Skip skip = parse(mark.value());
         // A replay at that step may have brought back the mark of an earlier skip.
         if (skip.to.step() == mark.step() - 1 && skip.from <= start.step()) {
@@ -48,19 +51,6 @@ record Skip(long from, SourcePoint to) {
       }
     }
     return start;
-  }
-
-  /** Returns whether a folder's answer of format 6 was a skip, which alone changed no mark. */
-  static boolean isUnmarkedAt(long step, SourceMarks marks) {
-    var hasChanged = new AtomicBoolean();
-    marks.forEachKey(
-        "",
-        key -> {
-          if (!hasChanged.get()) {
-            hasChanged.set(marks.history(key).stream().anyMatch(it -> it.step() == step));
-          }
-        });
-    return !hasChanged.get();
   }
 
   /** Returns the steps that the skips up to a step have left out. That of a restore names none. */
@@ -75,6 +65,15 @@ record Skip(long from, SourcePoint to) {
         .filter(it -> it.from >= 0)
         .map(it -> new Intake.Steps(it.from, it.to.step()))
         .toList();
+  }
+
+  private static long batchBefore(long step, SourceMarks marks) {
+    List<SourceMarks.Mark> notes = marks.history(NOTE);
+    long before = step - 1;
+    while (notes.contains(new SourceMarks.Mark(before, Long.toString(before)))) {
+      before--;
+    }
+    return before;
   }
 
   private static Skip parse(String text) {

@@ -8,7 +8,6 @@ import dev.deltaforge.connect.source.SourceProvider;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.model.SourcePosition;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -80,18 +79,6 @@ final class SourceConnector implements Connector {
   }
 
   @Override
-  public List<String> partners() {
-    String name = config.spec().name();
-    return sources
-        .store()
-        .sources()
-        .peek(name)
-        .map(it -> sources.job().get().input(Optional.of(it.input())))
-        .map(it -> new Turns(sources.store(), name, it).underWay())
-        .orElse(List.of());
-  }
-
-  @Override
   public void stop() {
     stopped = true;
     takeIdle().ifPresent(Source::close);
@@ -104,10 +91,8 @@ final class SourceConnector implements Connector {
     boolean isSound = false;
     try {
       long start = System.nanoTime();
-      if (!intake.givesWay()) {
-        source.read(intake);
-      }
-      intake.finish();
+      source.read(intake);
+      intake.endRewind();
       long end = System.nanoTime();
       nextLookNanos = end + (intake.hasMoved() ? 0 : rests.nanosAfter(end - start));
       isSound = true;

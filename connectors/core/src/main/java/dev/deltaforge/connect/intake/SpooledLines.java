@@ -32,8 +32,14 @@ final class SpooledLines implements FileSource, Closeable {
     }
   }
 
-  /** Returns the stream for the lines. Flush it before the first read. */
+  /** Returns a stream for more lines, which begin a line. Close it before the first read. */
   OutputStream output() throws IOException {
+    if (file.length() > 0) {
+      file.seek(file.length() - 1);
+      if (file.read() != '\n') {
+        file.write('\n');
+      }
+    }
     return new BufferedOutputStream(new FileOutputStream(file.getFD()), 1 << 16) {
       /** A source may close what it is given, and the file must outlast that. */
       @Override
@@ -78,8 +84,12 @@ final class SpooledLines implements FileSource, Closeable {
   }
 
   @Override
-  public synchronized void close() throws IOException {
-    file.close();
+  public synchronized void close() {
+    try {
+      file.close();
+    } catch (IOException e) {
+      throw unavailable(e);
+    }
   }
 
   private synchronized int readAt(long position, byte[] into, int offset, int length) {

@@ -22,10 +22,12 @@ import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.protocol.SyncRequest;
+import dev.deltaforge.protocol.SyncRequest.Consent;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.io.Folders;
-import dev.deltaforge.store.metadata.Registry;
+import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.metadata.SourceMarks;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.SourceMove;
@@ -33,7 +35,6 @@ import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.SourcePosition;
 import dev.deltaforge.zset.Segment;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -42,24 +43,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Accepts one read's batches, each from the position at which the one before it ended. A replay or
- * reload gives up the old position only in the commit of its first batch.
+ * reload is one batch, and gives up the old position only in that commit.
  */
 final class StoreIntake implements Intake, AutoCloseable {
   private static final int URLS_IN_A_LINE = 100;
   private static final Logger LOG = LoggerFactory.getLogger(StoreIntake.class);
   private static final int LONGEST_POSITION = 24_000;
   private static final int LONGEST_REASON = 500;
+
+  /** Format 7 had one of these marks while a replay or reload of many batches was under way. */
+  private static final List<String> HALF_DONE = List.of("/owed", "/rewound");
 
   private final Sources sources;
   private final Store store;
@@ -68,8 +72,6 @@ final class StoreIntake implements Intake, AutoCloseable {
   private final Runnable checkWanted;
   private final Input<?> input;
   private final SyncOrder order;
-  private final Turns turns;
-  private final TurnMarks turnMarks;
   private Resume choice;
   private boolean hasMoved;
   private List<String> waiting = List.of();
@@ -77,14 +79,13 @@ final class StoreIntake implements Intake, AutoCloseable {
   /** Is null before the source's first batch. */
   private SourcePosition at;
 
-  /** Where the next batch starts. It differs from that of {@link #at} while {@link #rewinds}. */
+  /** Where the next batch starts. It differs from that of {@link #at} in a replay or reload. */
   private SourcePoint start;
 
-  private boolean rewinds;
-  private SourceMarks marks;
+  /** What a replay or reload has given so far. Is null unless one is under way. */
+  private JoinedBatch held;
 
-  /** Why the rewind may undo newer records or a skip. The operator hears it with all else. */
-  private Optional<String> disorder = Optional.empty();
+  private SourceMarks marks;
 
   StoreIntake(
       Sources sources, ConnectorSpec spec, String prefix, SyncOrder order, Runnable checkWanted) {
@@ -96,9 +97,6 @@ final class StoreIntake implements Intake, AutoCloseable {
     at = store.sources().of(spec.name()).orElse(null);
     input = sources.ingest().get().jobsOf(inputOf(spec)).input();
     subject = new SourcePoint.Subject(prefix, input.name());
-    turns = new Turns(store, spec.name(), input);
-    turnMarks =
-        new TurnMarks(this, () -> !store.sources().sharing(spec.name(), input.name()).isEmpty());
     start = point();
     marks = new SourceMarks(store.storage(), segments());
   }
@@ -109,59 +107,40 @@ final class StoreIntake implements Intake, AutoCloseable {
     if (choice != Resume.NONE && order.hasBatchOf(spec)) {
       choice = Resume.NONE;
     }
-    boolean replays = choice == Resume.REPLAY || choice == Resume.REPLAY_REMAINING;
-    if (choice == Resume.RELOAD || choice == Resume.RELOAD_REMAINING) {
+    boolean isPaused = at != null && at.paused() != null;
+    Sources.require(
+        order.request().corrected().isEmpty()
+            || choice == Resume.NONE
+            || (subject.prefix().equals(FolderSource.PREFIX)
+                && (isPaused || choice == Resume.RELOAD)),
+        "--corrected is for a folder's reload, or its replay after a rollback. Nothing has changed.");
+    if (choice == Resume.RELOAD) {
       startOver();
       return;
-    } else if ((replays || choice == Resume.SKIP) && (at == null || at.paused() == null)) {
-      // A late copy must not end the next pause.
-      order.spend();
-      choice = Resume.NONE;
-    }
-    if (at == null) {
+    } else if (at == null) {
       return;
-    } else if (at.lost() != null) {
+    }
+    Resume answer = isConfirmed(Consent.CHANGED) ? Resume.NONE : choice;
+    if (at.lost() != null) {
       throw mismatch(at.lost());
-    } else if (choice != Resume.SKIP && SourcePoint.UNKNOWN.equals(at.paused())) {
+    } else if (answer != Resume.SKIP && SourcePoint.UNKNOWN.equals(at.paused())) {
       throw mismatch(
           "a restore left out batches that it rests on, and only --skip goes on without them");
-    } else if (replays && at.paused() != null) {
+    } else if (answer == Resume.REPLAY && isPaused) {
       replay();
     } else if (!isOwn(at.point())) {
       throw mismatch("an earlier source of that name had another input, or another kind of URL");
-    } else if (at.paused() != null) {
+    } else if (isPaused) {
       Sources.require(
-          choice == Resume.SKIP,
+          answer == Resume.SKIP,
           "A rollback, or another source's reload, has paused the source '%s'. `source sync --replay` takes again what was undone, and `source sync --skip` goes on without it."
               .formatted(spec.name()));
-      moveAlone(Skip.marksOf(at), null);
+      moveAlone(order.batchOf(spec), start.position(), () -> Skip.marksOf(at));
     }
-  }
-
-  /** Ends a read that has succeeded. A replay or reload that found nothing to take counts now. */
-  void finish() {
-    Map<String, String> last = turnMarks.ofEnd();
-    if (rewinds || !last.isEmpty()) {
-      moveAlone(last, null);
+    if (!reloads()
+        && (start.reloads() || HALF_DONE.stream().anyMatch(it -> mark(it).isPresent()))) {
+      throw mismatch("an earlier release did not finish its replay or reload");
     }
-  }
-
-  /**
-   * Returns whether the source has only new records to take, which must wait for another source's
-   * older ones. A folder decides that for each file.
-   */
-  boolean givesWay() {
-    Optional<String> ahead =
-        isFolder() || reloads()
-            ? Optional.empty()
-            : turns.aheadOfNew().filter(it -> !owesRecords());
-    ahead.ifPresent(
-        it ->
-            waiting(
-                List.of(
-                    "New records wait until the source '%s' has replayed or skipped its older ones"
-                        .formatted(it))));
-    return ahead.isPresent();
   }
 
   /** Has the source's status show what this read left waiting. */
@@ -200,11 +179,7 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   @Override
   public boolean isOnlyWriter() {
-    return store
-        .receiptsOf(input.name(), 0)
-        .filter(it -> !it.content().equals(SourceMove.ALONE))
-        .filter(it -> !Batch.Kind.ofContent(it.content()).namesRecords())
-        .allMatch(it -> it.id().startsWith(SourceMove.idPrefixOf(spec.name())));
+    return history().otherBatch().isEmpty();
   }
 
   @Override
@@ -214,7 +189,7 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   @Override
   public Map<String, String> position() {
-    return Map.copyOf(start.position());
+    return Map.copyOf(held == null ? start.position() : held.position());
   }
 
   @Override
@@ -224,7 +199,9 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   @Override
   public Optional<String> mark(String key) {
-    return readingMarks(() -> marks.get(key));
+    return held != null && held.marks().containsKey(key)
+        ? Optional.of(held.marks().get(key)).filter(it -> !it.isEmpty())
+        : readingMarks(() -> marks.get(key));
   }
 
   @Override
@@ -249,19 +226,23 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   @Override
   public Resume choice() {
-    return choice == Resume.REPLAY_CHANGED || choice == Resume.SKIP_CHANGED ? choice : Resume.NONE;
+    return isConfirmed(Consent.CHANGED) ? choice : Resume.NONE;
   }
 
   @Override
   public boolean reloads() {
-    return start.reloads();
+    return held != null && start.step() == 0 && start.reloads();
   }
 
   @Override
   public Optional<Rewind> rewind() {
-    if (!rewinds || at == null || !at.prefix().equals(subject.prefix())) {
-      return Optional.of(new Rewind(start.step(), Map.of(), Map.of(), 0, false, List.of()))
-          .filter(it -> rewinds);
+    if (held == null) {
+      return Optional.empty();
+    }
+    List<String> corrected = order.request().corrected();
+    if (at == null || !at.prefix().equals(subject.prefix())) {
+      return Optional.of(
+          new Rewind(start.step(), Map.of(), Map.of(), 0, false, List.of(), corrected));
     }
     return Optional.of(
         new Rewind(
@@ -270,25 +251,46 @@ final class StoreIntake implements Intake, AutoCloseable {
             isOwn(reflected()) ? reflected().position() : Map.of(),
             reflected().step(),
             at.lost() != null,
-            reloads() ? readingMarks(() -> Skip.upTo(point().step(), marks)) : List.of()));
+            reloads() ? readingMarks(() -> Skip.upTo(point().step(), marks)) : List.of(),
+            corrected));
   }
 
   @Override
-  public void missing(String what) {
-    requireConsent(what + disorder.map(it -> ". " + it).orElse(""));
+  public void endRewind() {
+    if (held != null) {
+      try (JoinedBatch whole = held) {
+        commit(whole);
+      }
+    }
   }
 
-  private void requireConsent(String what) {
-    String verb = choice == Resume.RELOAD ? "reload" : "replay";
-    Sources.require(
-        choice == Resume.REPLAY_REMAINING || choice == Resume.RELOAD_REMAINING,
-        "The source '%s' cannot %s everything, so nothing has changed. `source sync --%s-remaining` goes on with the rest, which may leave older values in the input. %s."
-            .formatted(spec.name(), verb, verb, what));
+  @Override
+  public void confirm(Consent consent, String why) {
+    if (isConfirmed(consent)) {
+      return;
+    }
+    SyncRequest asked =
+        choice == Resume.RELOAD || choice == Resume.REPLAY
+            ? order.request()
+            : SyncRequest.of(Resume.REPLAY);
+    throw new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        "The source '%s' needs your consent, so nothing has changed. `source sync --%s%s` goes on %s. %s."
+            .formatted(
+                spec.name(),
+                asked.choice().flag(),
+                asked.confirming(consent).confirmed().stream()
+                    .map(it -> " --confirm " + it.word())
+                    .collect(Collectors.joining()),
+                consent == Consent.MISSING
+                    ? "with the rest, which may leave older values in the input"
+                    : "all the same",
+                why));
   }
 
   @Override
   public boolean hasSkipped() {
-    return mark(Skip.MARK).isPresent();
+    return mark(Skip.MARK).isPresent() || history().mayHaveUnmarkedSkip();
   }
 
   @Override
@@ -301,33 +303,33 @@ final class StoreIntake implements Intake, AutoCloseable {
   @Override
   public void accept(SourceBatch batch) throws IOException {
     checkWanted.run();
-    disorder.ifPresent(this::requireConsent);
     Sources.require(
         batch.position().toString().length() <= LONGEST_POSITION,
         "A source's position is too long. Use marks.");
-    Submission.Kind kind = kindOf(batch);
-    if (batch.lines() == null) {
-      accept(batch, kind, batch.files());
+    if (held != null) {
+      held.add(batch);
       return;
     }
-    SpooledLines spool = new SpooledLines();
-    try (spool) {
-      try (OutputStream out = spool.output()) {
-        batch.lines().writeTo(out);
-      }
-      accept(batch, kind, List.of(spool));
-    } catch (DeltaForgeException e) {
-      String records =
-          "the records from %s to %s"
-              .formatted(new TreeMap<>(position()), new TreeMap<>(batch.position()));
-      throw e.reworded(e.getMessage().replace(spool.name(), records));
+    try (var single = new JoinedBatch(position())) {
+      single.add(batch);
+      commit(single);
     }
   }
 
   @Override
+  public void note(Map<String, String> newMarks) {
+    if (held != null) {
+      throw new IllegalStateException("A replay or reload saves its marks with its batch.");
+    }
+    Map<String, String> all = new HashMap<>(newMarks);
+    all.put(Skip.NOTE, Long.toString(nextStep()));
+    moveWithoutBatch(all, null);
+  }
+
+  @Override
   public DeltaForgeException lost(String reason) {
-    if (at != null && !rewinds) {
-      moveAlone(Map.of(), reason.substring(0, Math.min(reason.length(), LONGEST_REASON)));
+    if (at != null && held == null) {
+      moveWithoutBatch(Map.of(), reason.substring(0, Math.min(reason.length(), LONGEST_REASON)));
     }
     return mismatch(reason);
   }
@@ -343,6 +345,9 @@ final class StoreIntake implements Intake, AutoCloseable {
   @Override
   public void close() {
     marks.close();
+    if (held != null) {
+      held.close();
+    }
   }
 
   private void requireRoom(String id) {
@@ -361,49 +366,102 @@ final class StoreIntake implements Intake, AutoCloseable {
     }
   }
 
-  private void accept(SourceBatch batch, Submission.Kind kind, List<FileSource> files) {
-    String id = newId();
+  private void commit(JoinedBatch batch) {
+    String id = held == null ? freshId() : order.batchOf(spec);
     requireRoom(id);
-    if (files.isEmpty() && !batch.snapshot()) {
-      moveAlone(
-          () ->
-              next(
-                  id,
-                  batch.position(),
-                  reloads() && batch.position().isEmpty(),
-                  marksOf(id, batch, Map.of(), /* hasRecords= */ false),
-                  null));
+    if (batch.isEmpty()) {
+      moveAlone(id, batch.position(), () -> batch.marksFor(Map.of()));
       return;
     }
+    Precondition condition = Precondition.NONE;
+    if ((held != null || batch.isSnapshot()) && !isConfirmed(Consent.OVERWRITE)) {
+      condition = new NothingIsUndone(batch.isSnapshot());
+      condition.check();
+    }
+    List<FileSource> files = batch.files();
     var submission =
         new Submission(
             id,
             Optional.of(input.name()),
-            kind,
-            batch.lines() != null || isSet(Sources.IGNORE_TABLE_LOG));
+            kindOf(batch),
+            batch.hasOnlyLines() || isSet(Sources.IGNORE_TABLE_LOG));
     var move = new AtomicReference<SourceMove>();
     BiFunction<Batch, List<ParsedFile>, Batch> whenRead =
         (read, parsed) -> {
           long fence = beginLastChecks();
-          boolean hasRecords = read.parts().stream().anyMatch(it -> it.lines() > 0);
-          Map<String, String> newMarks = marksOf(id, batch, checksumsOf(files, parsed), hasRecords);
+          Map<String, String> newMarks = batch.marksFor(checksumsOf(files, parsed));
           move.set(
               new SourceMove(
                   spec.name(),
                   at,
-                  next(id, batch.position(), false, newMarks, null),
+                  next(id, now(), batch.position(), newMarks, null),
                   read.snapshot() ? store.sources().sharing(spec.name(), input.name()) : List.of(),
                   fence));
           return read.moving(move.get());
         };
     Submitted done;
     try {
-      done = sources.ingest().get().submitOnce(submission, files, workersFor(files), whenRead);
+      done =
+          sources
+              .ingest()
+              .get()
+              .submitOnce(submission, files, workersFor(files), condition, whenRead);
     } catch (BatchRefusedException e) {
-      throw RevisitAdvice.forASource(e, files.stream().map(FileSource::name).toList());
+      throw batch.explained(
+          RevisitAdvice.forASource(e, files.stream().map(FileSource::name).toList()));
+    } catch (DeltaForgeException e) {
+      throw batch.explained(e);
     }
     reach(move.get().to());
     warn(id, done);
+  }
+
+  /** That the records which come again undo nobody's, also if a batch comes meanwhile. */
+  private final class NothingIsUndone implements Precondition {
+    private final boolean isSnapshot;
+    private volatile long checked;
+
+    NothingIsUndone(boolean isSnapshot) {
+      this.isSnapshot = isSnapshot;
+    }
+
+    @Override
+    public void check() {
+      InputHistory history = history();
+      history
+          .otherBatch()
+          .ifPresent(
+              id ->
+                  confirm(
+                      Consent.OVERWRITE,
+                      "The input '%s' has another writer, as of the batch '%s', and this would %s"
+                          .formatted(
+                              input.name(),
+                              id,
+                              isSnapshot
+                                  ? "delete that writer's records, and pause it if it is a source"
+                                  : "undo that writer's changes to the same keys")));
+      if (history.mayHaveUnmarkedSkip() && !isSnapshot) {
+        confirm(
+            Consent.OVERWRITE,
+            "If records were skipped after a rollback under an earlier release, it cannot leave them out again");
+      }
+      checked = history.batches();
+    }
+
+    @Override
+    public boolean holdsAfter(long logged, List<Batch> sameEntry) {
+      return (logged == checked || store.receiptsOf(input.name(), checked).findAny().isEmpty())
+          && Batch.byInput(sameEntry).stream().noneMatch(it -> it.input().equals(input.name()));
+    }
+  }
+
+  private boolean isConfirmed(Consent consent) {
+    return choice != Resume.NONE && order.request().confirmed().contains(consent);
+  }
+
+  private InputHistory history() {
+    return new InputHistory(store, spec.name(), input.name());
   }
 
   /** Returns the fence under which all that is checked from here on holds until the commit. */
@@ -449,19 +507,6 @@ final class StoreIntake implements Intake, AutoCloseable {
     }
   }
 
-  private Map<String, String> marksOf(
-      String id, SourceBatch batch, Map<String, String> checksums, boolean hasRecords) {
-    Map<String, String> all = new HashMap<>(batch.marks());
-    all.putAll(batch.whenRead().marksFor(checksums));
-    if (!isFolder()) {
-      all.putAll(turnMarks.ofBatch(hasRecords));
-    }
-    if (all.containsKey(FolderMarks.LAST)) {
-      all.put(Turns.keyOf(nextStep()), id);
-    }
-    return all;
-  }
-
   private static Map<String, String> checksumsOf(List<FileSource> files, List<ParsedFile> parsed) {
     Map<String, String> checksums = new HashMap<>();
     for (int i = 0; i < files.size(); i++) {
@@ -478,56 +523,17 @@ final class StoreIntake implements Intake, AutoCloseable {
         : Submission.Kind.CHANGES;
   }
 
-  private Submission.Kind kindOf(SourceBatch batch) {
-    if (!batch.snapshot()) {
+  private Submission.Kind kindOf(JoinedBatch batch) {
+    if (!batch.isSnapshot()) {
       return kindOfChanges();
     }
-    Sources.require(
-        !hasUnconfirmedReload(),
-        """
-        The source '%s' has no position, since an earlier release did not finish its reload. \
-        Nothing was taken. `source sync --reload` replaces the whole input '%s' by the table. To \
-        keep other records, remove the source and add it under a new name, which also keeps \
-        rows that the table has deleted meanwhile."""
-            .formatted(spec.name(), input.name()));
-    for (Registry.Entry entry : store.consumers().registry().connectors().values()) {
-      ConnectorSpec other = entry.spec();
-      if (other.kind() == spec.kind()
-          && !other.name().equals(spec.name())
-          && inputOf(other).orElse(input.name()).equals(input.name())) {
-        Sources.require(
-            reloads() && reflected().step() == 0,
-            "To reload '%s' would delete what the source '%s' has put in the input '%s'. Remove that source first, then add it again and reload it."
-                .formatted(spec.name(), other.name(), input.name()));
-        // The input has nothing of this source, so there is nothing to delete.
-        return Submission.Kind.CHANGES;
-      }
-    }
     return reloads() ? Submission.Kind.CONFIRMED_RESET : Submission.Kind.SNAPSHOT;
-  }
-
-  /** Format 6, whose points have no subject, kept the order even if it refused the reload. */
-  private boolean hasUnconfirmedReload() {
-    return reloads() && start.of() == null && subject.prefix().equals(TableSource.PREFIX);
   }
 
   private void replay() {
     SourcePoint from = readingMarks(() -> Skip.past(at.paused(), marks));
     if (from.step() == 0 || isOwn(from)) {
-      OptionalLong answer = BatchFates.ofNow(store, spec.name()).answerPast(from.step());
-      if (isFolder()
-          && answer.isPresent()
-          && isOwn(from)
-          && readingMarks(() -> Skip.isUnmarkedAt(answer.getAsLong(), marks))) {
-        from = new SourcePoint(answer.getAsLong(), from.position(), false, from.of(), List.of());
-      }
       rewindTo(from, segments());
-      if (!isFolder()) {
-        findDisorder();
-        if (answer.isPresent()) {
-          noteUnmarkedSkip();
-        }
-      }
     } else {
       // What the rollback undid began with the reload that brought the source to this input.
       startOver();
@@ -539,49 +545,13 @@ final class StoreIntake implements Intake, AutoCloseable {
     boolean isDamaged = Damage.foundBy(marks::readAll).isPresent();
     rewindTo(
         new SourcePoint(0, Map.of(), true, subject, List.of()), isDamaged ? List.of() : segments());
-    // A folder's marks tell it which files come back.
-    if (at != null && isOwn(at.point()) && (isDamaged || !isFolder())) {
-      findDisorder();
-      if (!subject.prefix().equals(TableSource.PREFIX)
-          && new BatchFates(store, spec.name()).mayHaveUnmarkedSkip()) {
-        noteUnmarkedSkip();
-      }
-    }
-  }
-
-  private void noteUnmarkedSkip() {
-    disorder =
-        Optional.of(
-            disorder.map(it -> it + ". ").orElse("")
-                + "If records were skipped after a rollback under an earlier release, it cannot leave them out again");
-  }
-
-  /** A table that starts over is a new source, unless it replaces the whole input. */
-  private void findDisorder() {
-    if (start.step() > 0 || !subject.prefix().equals(TableSource.PREFIX)) {
-      disorder = turns.disorderAtOnce(nextTurn());
-    }
-  }
-
-  private boolean owesRecords() {
-    return nextTurn() != Turns.NEW;
-  }
-
-  private long nextTurn() {
-    return start.step() == point().step() && mark(TurnMarks.REWOUND).isEmpty()
-        ? Turns.NEW
-        : readingMarks(() -> turns.nextAfter(start.step(), marks));
-  }
-
-  private boolean isFolder() {
-    return subject.prefix().equals(FolderSource.PREFIX);
   }
 
   private void rewindTo(SourcePoint point, List<Segment> segments) {
     marks.close();
     marks = new SourceMarks(store.storage(), segments, point.step());
     start = point;
-    rewinds = true;
+    held = new JoinedBatch(point.position());
   }
 
   private boolean isOwn(SourcePoint point) {
@@ -597,36 +567,51 @@ final class StoreIntake implements Intake, AutoCloseable {
     }
   }
 
-  private void moveAlone(Map<String, String> newMarks, String lost) {
-    moveAlone(() -> next(newId(), start.position(), start.reloads(), newMarks, lost));
+  /** Accepts a batch without records, so that the next version has the position. */
+  private void moveAlone(
+      String id, Map<String, String> position, Supplier<Map<String, String>> checkedMarks) {
+    long fence = beginLastChecks();
+    SourcePosition to = next(id, now(), position, checkedMarks.get(), null);
+    try (Upload upload = store.upload()) {
+      upload.accept(new SourceMove(spec.name(), at, to, List.of(), fence).alone(id));
+    }
+    reach(to);
   }
 
-  private void moveAlone(Supplier<SourcePosition> checked) {
+  private void moveWithoutBatch(Map<String, String> newMarks, String lost) {
     long fence = beginLastChecks();
-    SourcePosition to = checked.get();
-    try (Upload upload = store.upload()) {
-      upload.accept(new SourceMove(spec.name(), at, to, List.of(), fence).alone(to.batch()));
+    SourcePosition to =
+        at == null
+            ? next(freshId(), now(), position(), newMarks, lost)
+            : next(at.batch(), at.at(), position(), newMarks, lost);
+    if (!store.sources().note(new SourceMove(spec.name(), at, to, List.of(), fence))) {
+      store.succession().requireCurrent();
+      throw new DeltaForgeException(ErrorCode.LOST_RACE, "Another process has moved the source.");
     }
     reach(to);
   }
 
   private SourcePosition next(
       String id,
+      Instant time,
       Map<String, String> position,
-      boolean reloads,
       Map<String, String> newMarks,
       String lost) {
-    // A skip or replay must not confirm the reload.
-    SourcePoint.Subject of = hasUnconfirmedReload() ? null : subject;
+    // A skip must not hide that an earlier release left a reload unfinished.
+    boolean isUnfinished = held == null && start.reloads();
     return new SourcePosition(
         id,
-        Instant.now().truncatedTo(ChronoUnit.MILLIS),
+        time,
         subject.prefix(),
         subject.input(),
-        new SourcePoint(nextStep(), new TreeMap<>(position), reloads, of, List.of()),
+        new SourcePoint(nextStep(), new TreeMap<>(position), isUnfinished, subject, List.of()),
         readingMarks(() -> marks.plus(spec.name(), nextStep(), newMarks)),
         null,
         lost);
+  }
+
+  private static Instant now() {
+    return Instant.now().truncatedTo(ChronoUnit.MILLIS);
   }
 
   private void reach(SourcePosition position) {
@@ -634,8 +619,7 @@ final class StoreIntake implements Intake, AutoCloseable {
     marks = new SourceMarks(store.storage(), position.marks());
     at = position;
     start = position.point();
-    rewinds = false;
-    disorder = Optional.empty();
+    held = null;
     choice = choice();
     hasMoved = true;
   }
@@ -649,10 +633,6 @@ final class StoreIntake implements Intake, AutoCloseable {
 
   private boolean isSet(String option) {
     return Boolean.parseBoolean(spec.options().get(option));
-  }
-
-  private String newId() {
-    return rewinds || choice == Resume.SKIP ? order.batchOf(spec) : freshId();
   }
 
   private String freshId() {

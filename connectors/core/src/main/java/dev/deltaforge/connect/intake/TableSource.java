@@ -15,6 +15,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConsumerStatus;
+import dev.deltaforge.protocol.SyncRequest.Consent;
 import dev.deltaforge.protocol.TableSchema;
 import dev.deltaforge.store.Store;
 import java.io.IOException;
@@ -22,7 +23,6 @@ import java.io.OutputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -34,27 +34,22 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Follows a table of another store. Each batch is the table's change by key from the position's
  * version to the newest, so the input always equals the table of one upstream version.
  *
  * @param own the store that gets the records
- * @param name the source's name in that store
  * @param consumer the name under which the upstream store keeps the changes
  */
-record TableSource(Store own, String name, Service upstream, String table, String consumer)
-    implements Source {
+record TableSource(Store own, Service upstream, String table, String consumer) implements Source {
   static final String PREFIX = "deltaforge:";
 
-  private static final Logger LOG = LoggerFactory.getLogger(TableSource.class);
   private static final String TABLE = "table";
   private static final String VERSION = "version";
   private static final String VERSION_ID = "version_id";
 
-  /** The schema version of the input, whose fields all rows have. Format 6 did not save it. */
+  /** The schema version of the input, whose fields all rows have. It is 0 if it is not saved. */
   private static final String SCHEMA = "schema";
 
   /**
@@ -82,7 +77,6 @@ record TableSource(Store own, String name, Service upstream, String table, Strin
       List<URI> servers = serversOf(url.group(1));
       return new TableSource(
           own,
-          config.spec().name(),
           servers.isEmpty()
               ? stores.apply(url.group(1))
               : new Client(servers, config.password(), RETRY),
@@ -121,15 +115,22 @@ record TableSource(Store own, String name, Service upstream, String table, Strin
           "it has followed the table '%s'".formatted(intake.position().get(TABLE)));
     }
     InputSchema schema = Schemas.in(own).of(intake.input());
-    boolean lacksFields = from != 0 && mustFillFields(intake, schema);
+    boolean lacksFields =
+        from != 0
+            && hasGainedFields(
+                schema, Integer.parseInt(intake.position().getOrDefault(SCHEMA, "0")));
     if (lacksFields && intake.hasSkipped()) {
       throw intake.mismatch(
-          "its input has a new field, and to fill that in would bring back the rows that were skipped");
+          "its input has a new field, and to fill that in would bring back any rows that were skipped");
     }
-    if (lacksFields && new BatchFates(own, name).mayLackSkippedRows()) {
-      throw intake.mismatch(
-          "its input has a new field, and to fill that in would bring back any rows that were skipped after a rollback under an earlier release");
+    if (lacksFields && !intake.isOnlyWriter()) {
+      intake.confirm(
+          Consent.OVERWRITE,
+          "Its input has a new field, and to fill that in it takes all rows again, over any changes by the input's other writers");
     }
+    Sources.require(
+        !intake.reloads() || head.version() > 0,
+        "The upstream store has no version to reload, so nothing has changed.");
     Optional<ConsumerStatus> kept =
         head.consumers().stream()
             .filter(it -> it.name().equals(consumer) && !it.expired())
@@ -145,15 +146,15 @@ record TableSource(Store own, String name, Service upstream, String table, Strin
           upstream.saveConsumer(consumer, head.version(), head.versionId(), null);
         }
         Map<String, String> position =
-            new HashMap<>(
-                Map.of(
-                    TABLE,
-                    table,
-                    VERSION,
-                    Long.toString(head.version()),
-                    VERSION_ID,
-                    head.versionId()));
-        position.put(SCHEMA, Integer.toString(schema.number()));
+            Map.of(
+                TABLE,
+                table,
+                VERSION,
+                Long.toString(head.version()),
+                VERSION_ID,
+                head.versionId(),
+                SCHEMA,
+                Integer.toString(schema.number()));
         SourceBatch batch =
             SourceBatch.ofLines(
                 position,
@@ -167,12 +168,8 @@ record TableSource(Store own, String name, Service upstream, String table, Strin
                   }
                 });
         intake.accept(intake.reloads() ? batch.asSnapshot() : batch);
+        intake.endRewind();
         upstream.saveConsumer(consumer, head.version(), head.versionId(), null);
-      } else if (from != 0 && !intake.position().containsKey(SCHEMA)) {
-        // So that a field which is added from now on is known to be new.
-        Map<String, String> position = new HashMap<>(intake.position());
-        position.put(SCHEMA, Integer.toString(schema.number()));
-        intake.accept(SourceBatch.ofFiles(position, List.of(), checksums -> Map.of()));
       }
     } catch (DeltaForgeException e) {
       throw e.code() == ErrorCode.EXPIRED && from != 0
@@ -186,24 +183,6 @@ record TableSource(Store own, String name, Service upstream, String table, Strin
   @Override
   public void close() {
     upstream.close();
-  }
-
-  /** From a position of format 6, all rows are read again only if that can undo nothing. */
-  private boolean mustFillFields(Intake intake, InputSchema schema) {
-    String since = intake.position().get(SCHEMA);
-    if (since != null) {
-      return hasGainedFields(schema, Integer.parseInt(since));
-    } else if (!hasGainedFields(schema, 0)) {
-      return false;
-    }
-    boolean isMirror =
-        !intake.hasSkipped() && intake.isOnlyWriter() && !new BatchFates(own, name).isAnyUndone();
-    if (!isMirror) {
-      LOG.warn(
-          "Rows that the source '{}' took before its input gained a field lack that field. `source sync --reload` fills it in, but replaces the whole input by the table.",
-          name);
-    }
-    return isMirror;
   }
 
   /** A batch may have been parsed in any version after the one that its read began in. */

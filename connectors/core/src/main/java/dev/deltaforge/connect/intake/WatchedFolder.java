@@ -59,8 +59,6 @@ record WatchedFolder(Storage storage, boolean isRenamed) {
 
   /** Whether a file can be taken. */
   enum Readiness {
-    OUT_OF_TURN(
-        "comes after files of the source '%s', and waits until that has replayed or skipped them"),
     FINISHED("is finished"),
     OPEN("is open for writing"),
     CHANGING("changed while the folder was listed"),
@@ -219,6 +217,11 @@ record WatchedFolder(Storage storage, boolean isRenamed) {
                         storage.stamp(file.path).orElse(0))
                     .withChecksum()
                 : new LocalFile(nameOf(file.path), /* needsChecksum= */ true));
+  }
+
+  /** Takes a path within the folder, or a file's whole name. */
+  String pathOf(String name) {
+    return name.startsWith(nameOf("")) ? name.substring(nameOf("").length()) : name;
   }
 
   String nameOf(String path) {

@@ -5,6 +5,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.formats.ingest.KeyCensus;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.protocol.SyncRequest.Consent;
 import dev.deltaforge.store.metadata.SourceMarks;
 import dev.deltaforge.store.metadata.SourceMarks.Mark;
 import java.io.IOException;
@@ -24,7 +25,10 @@ public interface Intake {
   /** Returns false only if the input has no record, from this source or from anyone else. */
   boolean mayHaveRecords();
 
-  /** Returns whether all lines that the input has ever had came from this source. It is slow. */
+  /**
+   * Returns whether all batches that count in the input are this source's. Those that a rollback or
+   * a snapshot has undone do not count. It is slow.
+   */
   boolean isOnlyWriter();
 
   /** Begins to compare the input's keys with those that the other system has. */
@@ -61,25 +65,33 @@ public interface Intake {
   void waiting(List<String> sentences);
 
   /**
-   * Returns the operator's choice for what has changed since it was taken: {@code REPLAY_CHANGED},
-   * {@code SKIP_CHANGED} or {@code NONE}.
+   * Returns {@code REPLAY} or {@code SKIP} if the operator has chosen that for what has changed
+   * since it was taken, by {@code --confirm changed}. Otherwise it is {@code NONE}.
    */
   Resume choice();
 
-  /** Returns whether the position is empty because the operator has asked for a reload. */
+  /** Returns whether the {@link #rewind} is a reload, which starts from an empty position. */
   boolean reloads();
 
   /**
-   * Returns the replay or reload that the next accepted batch begins, if any. Until then {@link
-   * #position} and the marks are only proposed, and a failure leaves the source where it was.
+   * Returns the replay or reload that is under way, if any. Until {@linkplain #endRewind its end}
+   * the position and the marks are only proposed, and a failure leaves the source where it was.
    */
   Optional<Rewind> rewind();
 
   /**
-   * Says what a replay or reload cannot bring back, such as "a.csv is gone". It throws unless the
-   * operator has accepted that.
+   * Accepts all that a replay or reload has given as one batch, so that no version shows a part of
+   * it. The end of the read does this too. If the input has another writer, it needs consent.
    */
-  void missing(String what);
+  void endRewind();
+
+  /** Throws with this sentence, unless the operator has given the consent that it asks for. */
+  void confirm(Consent consent, String why);
+
+  /** Says what a replay or reload cannot bring back, such as "a.csv is gone", and may throw. */
+  default void missing(String what) {
+    confirm(Consent.MISSING, what);
+  }
 
   /**
    * Returns whether the input lacks records before the position, since an operator skipped them.
@@ -93,8 +105,16 @@ public interface Intake {
    */
   Map<String, String> check(List<FileSource> files);
 
-  /** Returns once the batch and its position are durable. Let any failure of this pass. */
+  /**
+   * Returns once the batch and its position are durable. Let any failure of this pass.
+   *
+   * <p>A {@linkplain #rewind replay or reload} only holds the batch, and its files must stay
+   * readable. {@link #position} and {@link #mark} already follow it.
+   */
   void accept(SourceBatch batch) throws IOException;
+
+  /** Saves marks without a batch, and so without a new version. Not for a replay or reload. */
+  void note(Map<String, String> marks);
 
   /**
    * Saves that the position leads nowhere, for a reason such as "the queue was cut short", and
@@ -117,6 +137,7 @@ public interface Intake {
    * @param reflectedStep the batch that ended at {@code reflected}
    * @param wasLost whether the position had been {@linkplain #lost lost}
    * @param skipped for a reload, the steps whose records an operator left out after a rollback
+   * @param corrected the files that the operator has named as corrected
    */
   record Rewind(
       long step,
@@ -124,7 +145,8 @@ public interface Intake {
       Map<String, String> reflected,
       long reflectedStep,
       boolean wasLost,
-      List<Steps> skipped) {}
+      List<Steps> skipped,
+      List<String> corrected) {}
 
   /** Some consecutive batches of a source, which are counted from 1. */
   record Steps(long after, long last) {

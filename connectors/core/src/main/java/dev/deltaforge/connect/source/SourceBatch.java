@@ -59,6 +59,7 @@ public record SourceBatch(
     return new SourceBatch(position, lines, files, whenRead, values, snapshot);
   }
 
+  /** In a reload, deletes all records of the input that the reload does not give. */
   public SourceBatch asSnapshot() {
     return new SourceBatch(position, lines, files, whenRead, marks, true);
   }

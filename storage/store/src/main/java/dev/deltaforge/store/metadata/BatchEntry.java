@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -118,6 +119,31 @@ public record BatchEntry(
     Map<String, Long> fences = new TreeMap<>(sourceFences);
     fences.put(source, fenceOf(source) + 1);
     return next(uploadFence, offerFence, basisFence, fences, seal);
+  }
+
+  /** As {@link #next}, but it moves a source. It is empty unless the move starts here. */
+  Optional<BatchEntry> moving(SourceMove move) {
+    Batch alone = move.alone(move.to().batch());
+    if (!isContinuedBy(List.of(), alone)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new BatchEntry(
+            accepted,
+            List.of(),
+            uploadFence,
+            offerFence,
+            snapshots,
+            Set.of(),
+            List.of(),
+            basisFence,
+            0,
+            Map.of(),
+            0,
+            positionsAfter(List.of(alone)),
+            sourceFences,
+            seal,
+            acceptors));
   }
 
   /** Returns the fence that a source's next batch must name. */

@@ -14,6 +14,7 @@ import dev.deltaforge.store.metadata.GroupCommitter.Place;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.StoreIdentity;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -275,6 +276,11 @@ public final class BatchLog implements AutoCloseable {
   /** Returns once no batch that names a source's present fence can be accepted any more. */
   public void fenceSource(String source) {
     committer.fenceSource(source);
+  }
+
+  /** Moves a source without a batch, unless it has moved or the store is sealed. */
+  public void moveSource(SourceMove move) {
+    committer.moveSource(move);
   }
 
   /** Returns the basis fence as this process last saw it. */

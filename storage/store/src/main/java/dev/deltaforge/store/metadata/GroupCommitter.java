@@ -11,6 +11,7 @@ import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.SourceMove;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -88,6 +89,10 @@ final class GroupCommitter {
     appendInTurn(
         before ->
             Optional.of(before.fencingSource(source)).filter(it -> gate.sealIn(before).isEmpty()));
+  }
+
+  void moveSource(SourceMove move) {
+    appendInTurn(before -> before.moving(move).filter(it -> gate.sealIn(before).isEmpty()));
   }
 
   /** Returns once the log has a seal that {@code change} leaves as it is. */

@@ -1,0 +1,91 @@
+package dev.deltaforge.connect.intake;
+
+import dev.deltaforge.store.RollbackTarget;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.SourceMove;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** What a source could undo by taking its records again, by the receipts of all batches. */
+final class InputHistory {
+  /**
+   * @param otherBatch the id of another writer's first batch that counts in the input, or null
+   * @param hasOldAnswer whether the source answered a rollback in format 6, which marked no skip
+   */
+  private record State(String otherBatch, boolean hasOldAnswer) {}
+
+  private static final State FRESH = new State(null, false);
+
+  private final String prefix;
+  private final String input;
+
+  /** By the number of the batch that led to each. */
+  private final NavigableMap<Long, State> states = new TreeMap<>();
+
+  private boolean isPaused;
+  private long last;
+
+  /** Reads all receipts, which is slow. */
+  InputHistory(Store store, String source, String input) {
+    this.prefix = SourceMove.idPrefixOf(source);
+    this.input = input;
+    states.put(0L, FRESH);
+    store.receiptsAfter(0).forEachOrdered(this::add);
+  }
+
+  /** Returns how many batches it has read. */
+  long batches() {
+    return last;
+  }
+
+  Optional<String> otherBatch() {
+    return Optional.ofNullable(now().otherBatch);
+  }
+
+  boolean mayHaveUnmarkedSkip() {
+    return now().hasOldAnswer;
+  }
+
+  private State now() {
+    return states.lastEntry().getValue();
+  }
+
+  private void add(Receipt receipt) {
+    last = receipt.number();
+    State next = now();
+    Optional<RollbackTarget> rollback = RollbackTarget.of(receipt);
+    if (rollback.isPresent()) {
+      next = states.floorEntry(rollback.get().inputVersion()).getValue();
+      isPaused = true;
+    } else if (!receipt.id().startsWith(prefix)) {
+      if (next.otherBatch == null && receipt.byInput().stream().anyMatch(this::hasLines)) {
+        next = new State(receipt.id(), next.hasOldAnswer);
+      }
+    } else {
+      // Since format 7, the id of an answer has no step.
+      boolean isOldAnswer =
+          isPaused
+              && receipt.content().equals(SourceMove.ALONE)
+              && Folders.numberIn(receipt.id().substring(prefix.length())) >= 0;
+      isPaused = false;
+      if (hasLines(receipt) && Batch.Kind.ofContent(receipt.content()) == Batch.Kind.SNAPSHOT) {
+        next = FRESH;
+      } else if (isOldAnswer) {
+        next = new State(next.otherBatch, true);
+      }
+    }
+    if (!next.equals(now())) {
+      states.put(last, next);
+    }
+  }
+
+  private boolean hasLines(Receipt share) {
+    return share.input().equals(input)
+        && !share.content().equals(SourceMove.ALONE)
+        && !Batch.Kind.ofContent(share.content()).namesRecords();
+  }
+}

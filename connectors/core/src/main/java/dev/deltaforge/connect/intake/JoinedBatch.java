@@ -1,0 +1,98 @@
+package dev.deltaforge.connect.intake;
+
+import dev.deltaforge.connect.source.SourceBatch;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.formats.source.FileSource;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What the store will accept as one batch: a single {@link SourceBatch}, or all those of a replay
+ * or reload. Their lines wait in a temporary file.
+ */
+final class JoinedBatch implements AutoCloseable {
+  private final Map<String, String> from;
+  private final List<FileSource> files = new ArrayList<>();
+  private final List<SpooledLines> spools = new ArrayList<>();
+  private final List<SourceBatch.Check> checks = new ArrayList<>();
+  private final Map<String, String> marks = new HashMap<>();
+  private Map<String, String> position;
+  private boolean isSnapshot;
+
+  JoinedBatch(Map<String, String> from) {
+    this.from = from;
+    position = from;
+  }
+
+  void add(SourceBatch batch) throws IOException {
+    if (batch.lines() == null) {
+      files.addAll(batch.files());
+      checks.add(batch.whenRead());
+    } else {
+      if (files.isEmpty() || !(files.get(files.size() - 1) instanceof SpooledLines)) {
+        spools.add(new SpooledLines());
+        files.add(spools.get(spools.size() - 1));
+      }
+      try (OutputStream out = spools.get(spools.size() - 1).output()) {
+        batch.lines().writeTo(out);
+      }
+    }
+    marks.putAll(batch.marks());
+    position = Map.copyOf(batch.position());
+    isSnapshot |= batch.snapshot();
+  }
+
+  Map<String, String> position() {
+    return position;
+  }
+
+  List<FileSource> files() {
+    return files;
+  }
+
+  boolean isSnapshot() {
+    return isSnapshot;
+  }
+
+  /** Returns whether it only moves the source. */
+  boolean isEmpty() {
+    return files.isEmpty() && !isSnapshot;
+  }
+
+  boolean hasOnlyLines() {
+    return spools.size() == files.size();
+  }
+
+  /** Returns the marks that are known before the files are read. */
+  Map<String, String> marks() {
+    return marks;
+  }
+
+  /** Returns all marks, once the files have been read. The source may throw instead. */
+  Map<String, String> marksFor(Map<String, String> checksums) {
+    Map<String, String> all = new HashMap<>(marks);
+    checks.forEach(it -> all.putAll(it.marksFor(checksums)));
+    return all;
+  }
+
+  /** Returns a failure that names positions in place of the temporary file. */
+  DeltaForgeException explained(DeltaForgeException failure) {
+    String records =
+        "the records from %s to %s".formatted(new TreeMap<>(from), new TreeMap<>(position));
+    DeltaForgeException named = failure;
+    for (SpooledLines spool : spools) {
+      named = named.reworded(named.getMessage().replace(spool.name(), records));
+    }
+    return named;
+  }
+
+  @Override
+  public void close() {
+    spools.forEach(SpooledLines::close);
+  }
+}
