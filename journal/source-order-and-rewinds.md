@@ -1,5 +1,7 @@
 # A file's place, and when a position moves
 
+[A replay or reload is now one batch](one-batch-reloads.md), which has replaced the turns and the search for copies below.
+
 ## The problem
 
 Trials gave 25 scripts against sources, with two causes. A folder's order came from the present times of one listing. And a replay, reload or skip was a bare move of the position, which knew neither what it was a position of, nor whether the records would follow.
@@ -59,7 +61,6 @@ A table that starts over counts as a new source, since it brings only its presen
 ## What remains
 
 - A writer that the server cannot see, and that pauses for a minute at a line end, looks like one that has finished.
-- In a replay or reload, a file that was overwritten with new data, and of which no copy is left, looks like a correction until the operator has decided on its change.
 - A replay of a compacted topic cannot tell which tombstones Kafka has dropped.
 - A restored broker goes unnoticed if no look saw the loss, the epoch is the same, and the last taken message's offset now has no readable message.
 - Moves to another input left no trace in format 6. Its skips are [found in the receipts](upgraded-sources.md).

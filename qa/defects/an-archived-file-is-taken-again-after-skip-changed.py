@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A taken file gets another line, and the operator goes on with `--skip-changed`. When the file is later archived
+"""A taken file gets another line, and the operator skips that change. When the file is later archived
 within the folder, under `repeats=skip`, the source takes all of it again, and undoes a newer value. In the control
 the file is only touched. About 30 s."""
 import os
@@ -14,8 +14,8 @@ def outcome(store, added):
     follow(store, JOB, f"{store}-files", "--option", "repeats=skip")
     sync(store), items(f"{store}-files/2.jsonl", a=2), sync(store)
     items(old, a=1, **added)
-    "--skip-changed" in (sync(store) or "") or not added or broken("the change did not stop the source")
-    df("source", "sync", store, "src", "--skip-changed")
+    "--skip --confirm changed" in (sync(store) or "") or not added or broken("the change did not stop the source")
+    df("source", "sync", store, "src", "--skip", "--confirm=changed")
     os.renames(old, f"{store}-files/archive/1.jsonl")
     return sync(store) or published(store)
 

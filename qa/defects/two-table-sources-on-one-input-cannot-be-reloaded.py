@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""Two upstream tables fill one input, and one source loses its position. The operator does what the refusal of
-`--reload` says: removes the other source, reloads, adds the other again and reloads it. That last step is refused in
-the same way, and the other's rows are gone. In the control, the other source is a folder, whose older files need
-`--reload-remaining`. About 50 s."""
+"""Two upstream tables fill one input, and one source loses its position. Its reload must ask before it deletes the
+other's rows, and a replay of the other must bring them back. In the control, the other source is a folder. About
+50 s."""
 import shutil
 import time
 from common import attempt, broken, df, verdict
@@ -16,17 +15,12 @@ def publish(store, **values):
 
 
 def outcome(case):
-    store, other = case
+    store, _ = case
     "lost its position" in (sync(store) or "") or broken("the position was not lost")
-    if refusal := sync(store, "--reload"):
-        print(refusal)
-        if "add it again and reload it" not in refusal:
-            return refusal
-        df("source", "remove", store, "other")
-        df("source", "sync", store, "src", "--reload")
-        df("source", "add", store, "other", "--from", other)
-        reload = "--reload-remaining" if store == "control" else "--reload"
-        print(store, "last step:", sync(store, reload, name="other"))
+    if "--reload --confirm overwrite" not in (sync(store, "--reload") or ""):
+        return published(store)
+    df("source", "sync", store, "src", "--reload", "--confirm=overwrite")
+    print(store, "last step:", sync(store, "--replay", "--confirm=overwrite", name="other"))
     return published(store)
 
 
@@ -44,6 +38,5 @@ df("init", "east", *JOB, "--partitions", "2")
 publish("east", east=2)
 control, found = each(outcome, CASES)
 RIGHT = {"east": 2, "west": 1}
-isinstance(control, str) or control == RIGHT or broken("the control")
-verdict(isinstance(found, dict) and found != RIGHT,
-        f"after the advised steps the input should be {RIGHT}, and is {found}")
+control == RIGHT or broken("the control")
+verdict(found != RIGHT, f"after the advised steps the input should be {RIGHT}, and is {found}")

@@ -55,7 +55,7 @@ class UnseenWritersTest extends SourceCase {
     unseen.add("a.csv");
     assertThatThrownBy(this::sync)
         .hasMessageContainingAll("a.csv ends within a line", "renamed=true");
-    assertThat(published(store)).isEmpty();
+    assertThat(accepted(store)).isZero();
 
     Cli.json("source", "remove", store, "in");
     Cli.json("source", "add", store, "in", "--from", drop, "--option", "renamed=true");

@@ -17,6 +17,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConsumerLimit;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.protocol.SyncRequest;
 import dev.deltaforge.server.service.LocalService;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
@@ -110,11 +111,12 @@ class SinksTest extends ServerCase {
       connectors.add(ConnectorSpec.sink("other", other.url), null, Revisions.ALL_SEEN);
       CompletableFuture<?> load =
           CompletableFuture.runAsync(
-              () -> connectors.sync(SINK, "search", Resume.NONE, Revisions.ALL_SEEN),
+              () ->
+                  connectors.sync(SINK, "search", SyncRequest.of(Resume.NONE), Revisions.ALL_SEEN),
               work -> new Thread(work).start());
       CompletableFuture.anyOf(load, hanging).join();
 
-      connectors.sync(SINK, "other", Resume.NONE, Revisions.ALL_SEEN);
+      connectors.sync(SINK, "other", SyncRequest.of(Resume.NONE), Revisions.ALL_SEEN);
 
       release.complete(null);
       load.join();

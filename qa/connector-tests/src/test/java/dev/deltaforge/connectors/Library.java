@@ -24,6 +24,7 @@ import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.protocol.SyncRequest;
 import dev.deltaforge.server.service.LocalService;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
@@ -142,7 +143,10 @@ final class Library implements AutoCloseable {
     try (var connectors =
         new Connectors(store, Map.of(ConnectorSpec.Kind.SINK, sinks), environment(password))) {
       return connectors.sync(
-          ConnectorSpec.Kind.SINK, sink, reload ? Resume.RELOAD : Resume.NONE, Revisions.ALL_SEEN);
+          ConnectorSpec.Kind.SINK,
+          sink,
+          SyncRequest.of(reload ? Resume.RELOAD : Resume.NONE),
+          Revisions.ALL_SEEN);
     }
   }
 
@@ -156,7 +160,8 @@ final class Library implements AutoCloseable {
                     ConnectorSpec.Kind.SOURCE,
                     new Sources(store, () -> job, () -> ingest, Optional::empty, location -> null)),
                 environment(password))) {
-      connectors.sync(ConnectorSpec.Kind.SOURCE, source, Resume.NONE, Revisions.ALL_SEEN);
+      connectors.sync(
+          ConnectorSpec.Kind.SOURCE, source, SyncRequest.of(Resume.NONE), Revisions.ALL_SEEN);
     }
   }
 

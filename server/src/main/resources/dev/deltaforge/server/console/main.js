@@ -66,14 +66,14 @@ function showState(tone, text, problem = "") {
 function drawState({ status: { last_failure, deployment, holds = [], connectors = [] }, activity, versions: [head] }) {
   const quarantined = head?.run.quarantined_records;
   const hasFailed = last_failure && last_failure.code !== "CHECK_FAILED";
-  const stopped = connectors.find((it) => it.failure || it.source?.rolled_back);
+  const stopped = connectors.find((it) => it.failure || it.paused);
   if (hasFailed) showState("bad", "Failing", `The last run failed: ${last_failure.message}`);
   else if (holds.some((hold) => !hold.approved)) showState("bad", "Held by a check");
   else if (deployment?.state === "failed" && !wasCancelled(deployment.failure)) {
     showState("bad", "Deployment failed", deploymentProblem(deployment));
   } else if (stopped) {
     const { kind, name } = stopped.spec;
-    const reason = stopped.failure?.message ?? "A rollback has paused it, until `source sync` replays or skips.";
+    const reason = stopped.failure?.message ?? "It is paused until it is synced.";
     showState("bad", `A ${kind} has stopped`, `The ${kind} '${name}' has stopped. ${reason}`);
   } else if (activity.running) showState("live", "Running");
   else if (activity.building) showState("live", "Building");

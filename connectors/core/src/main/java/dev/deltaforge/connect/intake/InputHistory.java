@@ -26,7 +26,9 @@ final class InputHistory {
   /** By the number of the batch that led to each. */
   private final NavigableMap<Long, State> states = new TreeMap<>();
 
-  private boolean isPaused;
+  /** The number of the rollback that the source has yet to answer, or 0. */
+  private long pausedBy;
+
   private long last;
 
   /** Reads all receipts, which is slow. */
@@ -60,23 +62,25 @@ final class InputHistory {
     Optional<RollbackTarget> rollback = RollbackTarget.of(receipt);
     if (rollback.isPresent()) {
       next = states.floorEntry(rollback.get().inputVersion()).getValue();
-      isPaused = true;
+      pausedBy = last;
     } else if (!receipt.id().startsWith(prefix)) {
       if (next.otherBatch == null && receipt.byInput().stream().anyMatch(this::hasLines)) {
         next = new State(receipt.id(), next.hasOldAnswer);
       }
     } else {
       // Since format 7, the id of an answer has no step.
-      boolean isOldAnswer =
-          isPaused
-              && receipt.content().equals(SourceMove.ALONE)
-              && Folders.numberIn(receipt.id().substring(prefix.length())) >= 0;
-      isPaused = false;
-      if (hasLines(receipt) && Batch.Kind.ofContent(receipt.content()) == Batch.Kind.SNAPSHOT) {
+      if (pausedBy > 0
+          && receipt.content().equals(SourceMove.ALONE)
+          && Folders.numberIn(receipt.id().substring(prefix.length())) >= 0) {
+        // An answer lasts as long as its rollback.
+        states.put(pausedBy, states.floorEntry(pausedBy).getValue());
+        states.tailMap(pausedBy).replaceAll((number, it) -> new State(it.otherBatch, true));
+        next = now();
+      } else if (hasLines(receipt)
+          && Batch.Kind.ofContent(receipt.content()) == Batch.Kind.SNAPSHOT) {
         next = FRESH;
-      } else if (isOldAnswer) {
-        next = new State(next.otherBatch, true);
       }
+      pausedBy = 0;
     }
     if (!next.equals(now())) {
       states.put(last, next);
