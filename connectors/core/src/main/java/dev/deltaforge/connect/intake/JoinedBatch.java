@@ -80,11 +80,12 @@ final class JoinedBatch implements AutoCloseable {
     return all;
   }
 
-  /** Returns a failure that names positions in place of the temporary file. */
+  /** Returns a failure that names positions in place of the temporary file, and a source's flag. */
   DeltaForgeException explained(DeltaForgeException failure) {
     String records =
         "the records from %s to %s".formatted(new TreeMap<>(from), new TreeMap<>(position));
-    DeltaForgeException named = failure;
+    DeltaForgeException named =
+        failure.reworded(failure.getMessage().replace("--reset-order", "--confirm overwrite"));
     for (SpooledLines spool : spools) {
       named = named.reworded(named.getMessage().replace(spool.name(), records));
     }

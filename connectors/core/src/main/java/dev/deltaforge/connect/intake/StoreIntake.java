@@ -527,7 +527,12 @@ final class StoreIntake implements Intake, AutoCloseable {
     if (!batch.isSnapshot()) {
       return kindOfChanges();
     }
-    return reloads() ? Submission.Kind.CONFIRMED_RESET : Submission.Kind.SNAPSHOT;
+    if (!reloads()) {
+      return Submission.Kind.SNAPSHOT;
+    }
+    return isConfirmed(Consent.OVERWRITE)
+        ? Submission.Kind.CONFIRMED_RESET
+        : Submission.Kind.CONFIRMED_SNAPSHOT;
   }
 
   private void replay() {
