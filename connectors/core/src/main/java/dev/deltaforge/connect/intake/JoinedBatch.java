@@ -84,12 +84,14 @@ final class JoinedBatch implements AutoCloseable {
   DeltaForgeException explained(DeltaForgeException failure) {
     String records =
         "the records from %s to %s".formatted(new TreeMap<>(from), new TreeMap<>(position));
-    DeltaForgeException named =
-        failure.reworded(failure.getMessage().replace("--reset-order", "--confirm overwrite"));
+    String message =
+        failure
+            .getMessage()
+            .replace("submit it again with --reset-order", "reload with --confirm overwrite");
     for (SpooledLines spool : spools) {
-      named = named.reworded(named.getMessage().replace(spool.name(), records));
+      message = message.replace(spool.name(), records);
     }
-    return named;
+    return message.equals(failure.getMessage()) ? failure : failure.reworded(message);
   }
 
   @Override
