@@ -9,8 +9,8 @@
 | where it throws | what happens |
 | --- | --- |
 | at a fork | The row is made again for each reader, by whichever operator made it. |
-| at a fork of over 4,096 lanes | The row is shared under a `RowWatch`, and a change is refused by name. |
-| under `tryFlatMap` | The result is held under a `RowWatch`. If that sees a change, meets hidden state or runs out of its allowance, a `SecondCall` makes all results again on another thread. |
+| at a fork of over 4,096 lanes | It is refused by name. |
+| under `tryFlatMap` | It is refused by name. The result's type must have a codec, so most such jobs are refused when they are deployed. |
 | between modules | It is refused by name, since the other module's classes cannot make it. |
 
 ## Options that lost
@@ -21,10 +21,8 @@ None of these was measured.
 - **Make records without their constructors.** It is exact, but needs the JDK's internals in the API's jar.
 - **Require the same order of a hashed set between modules.** Twin enums have other hash codes, so `Set.copyOf` in a constructor would be refused at random. Every reader gets the copy, so none can disagree.
 - **Hold results by reference, as 0.2.0 did.** A refilled buffer silently gives every result its last contents.
-- **Refuse results that cannot be copied, or that change.** A parser's nodes are ordinary results, and a lazy cache in one looks like a change.
-- **Make each result again by a call that is stopped right after it.** It was built first. Its time is quadratic, so the watch could not afford to doubt, and [had to guess](bugs/the-watch-of-try-flat-map-guesses.md).
-- **Always call again, without a watch.** A function may use up its argument, and every small result would pass between two threads.
-- **Hash all that each result reaches.** A page's 200 links all reach its whole tree. The watch notes each object once, compares all at the end, and in between. At first it skipped what its allowance did not cover, and missed a change that was undone. Now it gives up.
+- **Watch what cannot be copied, and call the function again in doubt.** Release 0.3.1 did so on a second thread, in 410 lines, and that [kept having bugs](bugs/the-watch-of-try-flat-map-guesses.md). A parser's nodes can go through `tryMap` and `flatMap` instead.
+- **Hold results as their codec's bytes.** A map would come back in another order and without its comparator, so an unchanged job could give other rows after the upgrade.
 - **A counter around each copy, to excuse its time.** The API cannot see the task's monitor, and the watchdog takes a slow record's stack anyway.
 
 A first allowance of 4 KB for each further row failed a test in which 70,000 rows share an array of 8 KB that their reader changes. It is 16 KB.

@@ -13,7 +13,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: an upgrade on a disk without free inodes can use up clean-up's reserve.
 - Read: only a later list deletes the lists in `refetch/`. A day's lists share a folder, which HDFS limits to a million names.
 - Read: an unconfirmed snapshot that races constant refetches gets 503 after 20 checks. That check is quadratic for a dump that changes most order values.
-- If a row's last reader changes an object that the row's producer emits again, later rows have the change. That breaks the rule against changing an argument.
 - Read: a snapshot does not repair a damaged set of order values.
 - Seen: once a batch is accepted for a job that is then cancelled, its field types can refuse batches until the live job is deployed again.
 - Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.

@@ -13,7 +13,7 @@ The engine handed one row object to each of its consumers in turn. To keep a con
 | holds arrays or the JDK's usual collections | `RowCopier` copies those parts for each consumer but the last. |
 | holds anything else, or averages over 256 KB to copy | The task starts again, and the map, join or `reduceWhole` that made the row is called once for each consumer. |
 
-`tryFlatMap` copies each result as it is emitted. If it cannot, the first call only shows that the function succeeds, and a second call passes the rows on as `flatMap` does.
+`tryFlatMap` copies each result as it is emitted, or [refuses it](exact-rows.md).
 
 ## Options that lost
 
@@ -30,7 +30,6 @@ The product has about 200 lines more: `SharedArrays`, `ShortCuts` and the excuse
 Three behaviours changed, and their tests with them.
 
 - A function under `tryFlatMap` could complete a list after emitting it. Nothing tells that from a refill, so it now behaves as under `flatMap`. The changelog has the step.
-- If such a function emits objects of an unknown class, later steps run inside its second call, again as under `flatMap`. A static scratch buffer that both use is then spoiled.
 - If many rows point to one huge array, and a step changes that array, the same step now sees its own change in later rows. It always did if it was the row's only or last reader. Other steps do not see the change.
 
 ## What an independent review found

@@ -11,3 +11,5 @@
 **Test.** In `SharedRowsTest`: `aTriedFunctionMayRefillAnObjectThatHidesItsState`, `aResultMayHoldAViewThatMakesItsElementsAnew`, `manyResultsMayShareACacheThatGrows` and `aLargeModelThatAResultPointsToIsNotWalked`.
 
 **Cost.** Each such result passes between two threads. If one of them holds a lock that the other needs, the run stops and says so.
+
+**Since then,** [rows are values](../exact-rows.md): the watch and the second call are gone, and a job must not compare rows by identity.

@@ -16,3 +16,5 @@ A call that emits a constant and a call that fills a buffer and emits it show th
 **Test.** `SharedRowsTest.anEmptyArrayInATriedResultKeepsItsIdentity`. `aConstantInATriedResultKeepsItsIdentity` is expected to fail.
 
 **Cost.** None.
+
+**Since then,** [rows are values](../exact-rows.md): the watch and the second call are gone, and a job must not compare rows by identity.

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A function makes a row for each pair of a text's 7,000 words. Every row points to one parsed text with six columns, and NOTHING changes them.
-A check for refills sampled each column twice for each row, and that was charged to the record's budget, which is the default. The control has List.copyOf, which it skipped."""
+A check for refills sampled each column twice for each row, and that was charged to the record's budget, which is the default. The control has List.copyOf, which it skipped.
+Mutable lists that so many results share may be refused, if the run names the way out and quarantines nothing."""
 from common import *
 
 os.environ["DELTAFORGE_JAVA_OPTS"] = "-Xmx2g -XX:ActiveProcessorCount=2"
@@ -32,6 +33,9 @@ def repeats(plain):
     df("init", plain, "--pipeline", "Pairs", "--jar", jar, "--param", f"plain={plain}", "--partitions", "1")
     df("submit", plain, "texts.jsonl")
     done = attempt("run", plain, "--record-budget", os.environ.get("BUDGET", "20s"), "--on-poison", "quarantine", timeout=280)
+    if plain == "true" and done.returncode and "List.copyOf" in done.stderr:
+        held = df("quarantined", plain).strip()
+        verdict(" has 0 records" not in held, f"the job was refused. {held}")
     return [row["word"] for row in rows(plain, "repeats")], done.stderr[-170:].strip()
 
 

@@ -1,67 +1,53 @@
 package dev.deltaforge.api;
 
 import dev.deltaforge.api.graph.RowCopier;
-import dev.deltaforge.api.graph.RowWatch;
-import dev.deltaforge.api.graph.SecondCall;
+import dev.deltaforge.api.graph.RowRefusedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
  * The results of one call of a {@link Tried} function. Later steps get each as it was emitted, and
- * never while the function is under way, since they may share a scratch buffer with it.
- *
- * <p>A result is copied if it can be. Otherwise it is held as it is, and watched. Unless the watch
- * vouches for them, all results are made again by a {@link SecondCall}.
+ * never while the function is under way, since they may share a scratch buffer with it. So a
+ * result's mutable parts are copied, and a result that cannot be copied exactly is refused.
  */
 final class HeldResults<U> implements Consumer<U> {
-  private static final long MOST_COPIED_BYTES = 16 << 20;
+  /** Many results that point to one mutable list must not fill the heap with its copies. */
+  private static final long MOST_COPIED_BYTES = 256 << 20;
 
   private final Thread own = Thread.currentThread();
   private final List<U> rows = new ArrayList<>();
-  private final Consumer<Consumer<U>> call;
   private final RowCopier copier;
   private volatile boolean strayed;
 
-  /** Null for as long as all results could be copied. */
-  private RowWatch watch;
+  /** Is thrown only at the end, where the function cannot catch it. */
+  private RowCopier.CannotCopy refusal;
 
-  private long count;
-
-  private HeldResults(Consumer<Consumer<U>> call, RowCopier copier) {
-    this.call = call;
+  private HeldResults(RowCopier copier) {
     this.copier = copier;
   }
 
   /** For a function that has ended by the time of its result. */
   static <U> HeldResults<U> returned() {
-    return new HeldResults<>(null, null);
+    return new HeldResults<>(null);
   }
 
-  /** For a function that goes on after a result, and that {@code call} calls again. */
-  static <U> HeldResults<U> emittedBy(Consumer<Consumer<U>> call) {
-    return new HeldResults<>(
-        call, RowCopier.forHolding().allow(MOST_COPIED_BYTES, MOST_COPIED_BYTES));
+  /** For a function that goes on after a result. */
+  static <U> HeldResults<U> emitted() {
+    return new HeldResults<>(RowCopier.forHolding().allow(MOST_COPIED_BYTES, MOST_COPIED_BYTES));
   }
 
   @Override
   public void accept(U result) {
     if (Thread.currentThread() != own) {
       strayed = true;
-      return;
-    }
-    count++;
-    if (watch == null) {
+    } else if (refusal == null) {
       try {
         rows.add(copier == null ? result : copier.copy(result));
-        return;
       } catch (RowCopier.CannotCopy e) {
-        watch = RowWatch.bounded();
+        refusal = e;
+        rows.clear();
       }
-    }
-    watch.add(result);
-    if (!watch.hasDoubts()) {
-      rows.add(result);
     }
   }
 
@@ -69,21 +55,16 @@ final class HeldResults<U> implements Consumer<U> {
     return strayed;
   }
 
-  /** Returns what passes the results on. Call it as soon as the function has ended. */
-  Consumer<Consumer<U>> close() {
-    if (watch == null || watch.vouchesForAll()) {
-      return rows::forEach;
+  /** Returns the results, once the function has ended without an exception. */
+  List<U> all() {
+    if (refusal != null) {
+      throw new RowRefusedException(
+          """
+          tryFlatMap cannot hold a result with %s, because %s. Emit records whose collections are \
+          made once by List.copyOf, Set.copyOf or Map.copyOf. Or return all results from tryMap, \
+          and divide them by flatMap."""
+              .formatted(refusal.getMessage(), refusal.reason()));
     }
-    rows.clear();
-    return this::makeAgain;
-  }
-
-  private void makeAgain(Consumer<U> out) {
-    long again = SecondCall.passOn(call, out);
-    if (again != count) {
-      throw new IllegalStateException(
-          "a second call gave %d rows and not %d. A function must not change or use up its argument"
-              .formatted(again, count));
-    }
+    return rows;
   }
 }

@@ -50,14 +50,23 @@ public final class Rows<T> {
    * Tried}.
    */
   public <U> Tried<T, U> tryMap(Class<U> result, Function<? super T, ? extends U> function) {
-    return tryFlatMap(result, new Tried.Returning<T, U>(function));
+    return new Tried<>(node, result, new Tried.Returning<T, U>(function));
   }
 
   /**
    * As {@link #flatMap}, but a row for which the function throws goes to the failures of the {@link
-   * Tried}. Later steps see each result as it was when the function emitted it.
+   * Tried}. Later steps see each result as it was when the function emitted it. The result's type
+   * needs a {@link Codec}.
    */
   public <U> Tried<T, U> tryFlatMap(Class<U> result, BiConsumer<? super T, Consumer<U>> function) {
+    try {
+      var unused = Codec.of(result);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "The results of tryFlatMap need a type that can be saved. For any other, return all results from tryMap, and divide them by flatMap. "
+              + e.getMessage(),
+          e);
+    }
     return new Tried<>(node, result, function);
   }
 

@@ -4,6 +4,7 @@ import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.graph.RowRefusedException;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -33,7 +34,7 @@ public final class Tried<T, U> {
     }
   }
 
-  private record Success<T, U>(Consumer<Consumer<U>> results) implements Outcome<T, U> {}
+  private record Success<T, U>(List<U> results) implements Outcome<T, U> {}
 
   private record Failure<T, U>(T row, String exception) implements Outcome<T, U> {}
 
@@ -70,7 +71,7 @@ public final class Tried<T, U> {
 
   private static <T, U> void passResults(Outcome<T, U> outcome, Consumer<U> out) {
     if (outcome instanceof Success<T, U> success) {
-      success.results.accept(out);
+      success.results.forEach(out);
     }
   }
 
@@ -86,9 +87,7 @@ public final class Tried<T, U> {
    */
   private static <T, U> Outcome<T, U> attempt(BiConsumer<? super T, Consumer<U>> function, T row) {
     HeldResults<U> held =
-        function instanceof Returning
-            ? HeldResults.returned()
-            : HeldResults.emittedBy(out -> function.accept(row, out));
+        function instanceof Returning ? HeldResults.returned() : HeldResults.emitted();
     Outcome<T, U> failure = null;
     try {
       function.accept(row, held);
@@ -106,7 +105,7 @@ public final class Tried<T, U> {
     if (held.hasStrayed()) {
       throw new IllegalStateException("rows were passed on in another thread");
     }
-    return failure != null ? failure : new Success<>(held.close());
+    return failure != null ? failure : new Success<>(held.all());
   }
 
   /**

@@ -195,11 +195,6 @@ final class RowClass {
     return isOfJdk[component];
   }
 
-  /** Returns whether its objects have fields that {@link #partsOf} leaves out. */
-  boolean hidesFields() {
-    return hidesFields;
-  }
-
   private static boolean isFlat(Type type, Set<Class<?>> enclosing) {
     return isContainerOf(type, each -> isImmutable(each, enclosing));
   }

@@ -97,14 +97,10 @@ public final class RowCopier {
     }
   }
 
-  /**
-   * Returns whether a thread with this stack copies, watches or awaits a row. Allocates nothing.
-   */
+  /** Returns whether a thread with this stack copies a row. Allocates nothing. */
   public static boolean isAtWorkIn(StackTraceElement[] stack) {
     for (StackTraceElement frame : stack) {
-      if (frame.getClassName().equals(RowCopier.class.getName())
-          || frame.getClassName().equals(RowWatch.class.getName())
-          || frame.getClassName().equals(Turn.class.getName())) {
+      if (frame.getClassName().equals(RowCopier.class.getName())) {
         return true;
       }
     }

@@ -2,7 +2,6 @@ package dev.deltaforge.engine.plan;
 
 import dev.deltaforge.api.graph.RowCopier;
 import dev.deltaforge.api.graph.RowRefusedException;
-import dev.deltaforge.api.graph.RowWatch;
 import dev.deltaforge.engine.operator.OperatorFailures;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.watch.TaskMonitor;
@@ -61,9 +60,9 @@ final class Fork<T> implements Sink<T> {
     long bytes = key == monitor.keyMark() ? BYTES_A_ROW : BYTES_A_KEY;
     key = monitor.keyMark();
     int last = consumers.size() - 1;
-    int served = 0;
     try {
-      for (T copy = null; served < last; served++) {
+      T copy = null;
+      for (int served = 0; served < last; served++) {
         if (copy != row) {
           copy =
               canDivide
@@ -74,28 +73,13 @@ final class Fork<T> implements Sink<T> {
       }
       consumers.get(last).accept(row, weight);
     } catch (RowCopier.CannotCopy e) {
-      if (canDivide) {
-        divide.run();
-      } else {
-        share(row, weight, consumers.subList(served, consumers.size()));
+      if (!canDivide) {
+        throw OperatorFailures.refused(
+            new RowRefusedException(
+                "A row takes over %d paths through the job, and its %s cannot be copied, because %s. Map the row to an immutable record before it branches."
+                    .formatted(MOST_LANES, e.getMessage(), e.reason())));
       }
+      divide.run();
     }
-  }
-
-  /** Gives all consumers the same object, for as long as none changes it. */
-  private static <T> void share(T row, long weight, List<Sink<T>> consumers) {
-    RowWatch watch = RowWatch.unbounded();
-    watch.add(row);
-    for (Sink<T> consumer : consumers) {
-      watch.changed().ifPresent(Fork::refuse);
-      consumer.accept(row, weight);
-    }
-  }
-
-  private static void refuse(String type) {
-    throw OperatorFailures.refused(
-        new RowRefusedException(
-            "A step changes a %s that cannot be copied, and that takes over %d paths through the job. Map the row to an immutable record before it branches."
-                .formatted(type, MOST_LANES)));
   }
 }

@@ -23,7 +23,6 @@ import java.lang.management.ThreadMXBean;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Scanner;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -51,14 +49,12 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every consumer sees a row as it was emitted, whatever the row is made of. */
 class SharedRowsTest {
@@ -312,8 +308,8 @@ class SharedRowsTest {
 
     assertThat(lines(texts -> readTwice(texts.flatMap(Headers.class, parse), tag)))
         .containsExactly("[a, b, c]", "[a, b, c]");
-    assertThat(lines(texts -> readTwice(texts.tryFlatMap(Headers.class, parse).results(), tag)))
-        .containsExactly("[a, b, c]", "[a, b, c]");
+    assertThatThrownBy(() -> tried(Headers.class, parse, tag))
+        .hasMessageContaining("hides how it compares its keys");
   }
 
   @Test
@@ -376,20 +372,47 @@ class SharedRowsTest {
         .containsOnlyOnce("9");
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void aTriedFunctionMayRefillWhatItsResultsHold(Holder holder) {
-    BiConsumer<Text, Consumer<Box>> refill =
+  @Test
+  void aTriedFunctionMayRefillWhatItsResultsHold() {
+    record Held(
+        List<String> list, Set<String> set, Map<String, String> map, Optional<byte[]> bytes) {}
+    BiConsumer<Text, Consumer<Held>> refill =
         (text, out) -> {
-          Box box = holder.of("?");
+          Held held =
+              new Held(
+                  new ArrayList<>(), new TreeSet<>(), new HashMap<>(), Optional.of(new byte[1]));
           for (String word : text.words()) {
-            swap(box, word);
-            out.accept(box);
+            List.of(held.list(), held.set(), held.map()).forEach(it -> swap(it, word));
+            held.bytes().get()[0] = (byte) word.charAt(0);
+            out.accept(held);
           }
         };
 
-    assertThat(lines(texts -> read(texts.tryFlatMap(Box.class, refill).results())))
-        .containsExactlyInAnyOrder("a", "b", "c");
+    assertThat(
+            tried(
+                Held.class,
+                refill,
+                it -> "" + it.list() + it.set() + it.map().values() + (char) it.bytes().get()[0]))
+        .containsExactlyInAnyOrder("[a][a][a]a", "[b][b][b]b", "[c][c][c]c");
+  }
+
+  @Test
+  void aTriedResultNeedsACodec() {
+    assertThatThrownBy(() -> tried(Bean.class, (text, out) -> {}, bean -> bean.word))
+        .hasMessageContainingAll("tryFlatMap", "tryMap", "Bean");
+  }
+
+  @Test
+  void aTriedResultThatCannotBeCopiedIsRefusedAndBlamesNoRecord() {
+    BiConsumer<Text, Consumer<Text>> unknown =
+        (text, out) -> out.accept(new Text(1, new CopyOnWriteArrayList<>()));
+
+    assertThatThrownBy(() -> tried(Text.class, unknown, it -> ""))
+        .isNotInstanceOf(PoisonRecordException.class)
+        .hasMessageContainingAll("CopyOnWriteArrayList", "List.copyOf");
+    assertThatThrownBy(() -> blinking(4 << 20, 100))
+        .isNotInstanceOf(PoisonRecordException.class)
+        .hasMessageContainingAll("too large", "tryMap");
   }
 
   @Test
@@ -409,17 +432,6 @@ class SharedRowsTest {
 
     assertThat(tried(Body.class, mark, show))
         .containsExactlyInAnyOrder("true false", "true true", "false true");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a constant that could change is copied, as a buffer must be",
-      withExceptions = AssertionError.class)
-  void aConstantInATriedResultKeepsItsIdentity() {
-    byte[] missing = {-1};
-
-    assertThat(tried(byte[].class, (text, out) -> out.accept(missing), it -> "" + (it == missing)))
-        .containsExactly("true");
   }
 
   @Test
@@ -457,40 +469,16 @@ class SharedRowsTest {
         .containsExactlyInAnyOrder("a", "ab", "abc");
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"LIST", "UNKNOWN_CLASS"})
-  void aTriedFunctionThatThrowsLeavesNoResults(Holder holder) {
-    BiConsumer<Text, Consumer<Box>> fail =
+  @Test
+  void aTriedFunctionThatThrowsLeavesNoResults() {
+    BiConsumer<Text, Consumer<Text>> fail =
         (text, out) -> {
-          out.accept(holder.of("a"));
+          out.accept(text);
+          out.accept(new Text(1, new CopyOnWriteArrayList<>()));
           throw new IllegalArgumentException();
         };
 
-    assertThat(lines(texts -> read(texts.tryFlatMap(Box.class, fail).results()))).isEmpty();
-  }
-
-  @Test
-  void aTriedFunctionThatCannotBeRepeatedLosesNoRowsSilently() {
-    BiConsumer<Scanner, Consumer<Box>> useUp =
-        (words, out) -> {
-          Box box = Holder.UNKNOWN_CLASS.of("?");
-          words.forEachRemaining(
-              word -> {
-                swap(box, word);
-                out.accept(box);
-              });
-        };
-
-    assertThatThrownBy(
-            () ->
-                lines(
-                    texts ->
-                        read(
-                            texts
-                                .map(Scanner.class, text -> new Scanner("a b"))
-                                .tryFlatMap(Box.class, useUp)
-                                .results())))
-        .hasMessageContaining("use up its argument");
+    assertThat(tried(Text.class, fail, it -> "")).isEmpty();
   }
 
   @Test
@@ -504,8 +492,6 @@ class SharedRowsTest {
         };
     Function<Tags, String> show = tags -> tags.sorted().first() + tags.plain().contains("A");
 
-    assertThat(lines(texts -> readTwice(texts.tryFlatMap(Tags.class, parse).results(), show)))
-        .containsExactly("ctrue", "ctrue");
     assertThat(lines(texts -> readTwice(texts.flatMap(Tags.class, parse), show)))
         .containsExactly("ctrue", "ctrue");
   }
@@ -586,17 +572,15 @@ class SharedRowsTest {
   }
 
   @Test
-  void soIsAMutableOneUntilAStepChangesIt() {
-    Function<Predicate<Bean>, List<String>> through =
-        test ->
-            lines(
-                texts ->
-                    branches(texts.map(Bean.class, text -> new Bean("a")), test)
-                        .map(Line.class, row -> new Line(row.word)));
-
-    assertThat(through.apply(row -> true)).containsExactly("a");
-    assertThatThrownBy(() -> through.apply(row -> !(row.word += "!").isEmpty()))
-        .hasMessageContainingAll("changes a", "Bean", "4096 paths");
+  void aRowThatCannotBeCopiedForSoManyBranchesIsRefused() {
+    assertThatThrownBy(
+            () ->
+                lines(
+                    texts ->
+                        branches(texts.map(Bean.class, text -> new Bean("a")), row -> true)
+                            .map(Line.class, row -> new Line(row.word))))
+        .isNotInstanceOf(PoisonRecordException.class)
+        .hasMessageContainingAll("Bean", "4096 paths", "immutable record");
   }
 
   private static <T> Rows<T> branches(Rows<T> first, Predicate<T> test) {
@@ -687,187 +671,24 @@ class SharedRowsTest {
     assertThat(seen.size()).isLessThan(1000);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"LIST", "UNKNOWN_CLASS", "HUGE_ARRAY"})
-  void noLaterStepRunsInsideATriedFunction(Holder holder) {
+  @Test
+  void noLaterStepRunsInsideATriedFunction() {
     ThreadLocal<StringBuilder> scratch = ThreadLocal.withInitial(StringBuilder::new);
-    for (boolean refills : List.of(false, true)) {
-      BiConsumer<Text, Consumer<Box>> letters =
-          (text, out) -> {
-            StringBuilder buffer = scratch.get().delete(0, 9).append(String.join("", text.words()));
-            Box reused = holder.of("?");
-            for (int i = 0; i < text.words().size(); i++) {
-              Box box = refills ? reused : holder.of("?");
-              swap(box, buffer.substring(i, i + 1));
-              out.accept(box);
-            }
-          };
-      Function<Box, Line> quote =
-          box -> new Line("" + scratch.get().delete(0, 9).append("<<<" + swap(box, "z")));
-
-      assertThat(
-              lines(texts -> texts.tryFlatMap(Box.class, letters).results().map(Line.class, quote)))
-          .containsExactlyInAnyOrder("<<<a", "<<<b", "<<<c");
-    }
-  }
-
-  @Test
-  void aTriedFunctionMayUndoItsChangeToAResult() {
-    BiConsumer<Text, Consumer<Bean>> refill =
+    BiConsumer<Text, Consumer<String>> letters =
         (text, out) -> {
-          Bean bean = new Bean("?");
-          for (String word : List.of("a", "b", "a")) {
-            bean.word = word;
-            out.accept(bean);
-          }
+          StringBuilder buffer = scratch.get().delete(0, 9).append(String.join("", text.words()));
+          IntStream.range(0, text.words().size())
+              .forEach(i -> out.accept(buffer.substring(i, i + 1)));
         };
 
     assertThat(
-            lines(
-                texts ->
-                    texts
-                        .tryFlatMap(Bean.class, refill)
-                        .results()
-                        .map(Line.class, bean -> new Line(bean.word))))
-        .containsExactlyInAnyOrder("a", "b", "a");
-  }
-
-  @Test
-  void aTriedFunctionMayWipeAResultOnItsWayOut() {
-    BiConsumer<Text, Consumer<Bean>> wipe =
-        (text, out) -> {
-          Bean bean = new Bean("a");
-          try {
-            out.accept(bean);
-          } finally {
-            bean.word = "";
-          }
-        };
-
-    assertThat(tried(Bean.class, wipe, bean -> bean.word)).containsExactly("a");
-  }
-
-  @Test
-  void aTriedFunctionWhoseResultsStayAsTheyAreIsNotRepeated() {
-    BiConsumer<Scanner, Consumer<Box>> useUp =
-        (words, out) -> words.forEachRemaining(word -> out.accept(Holder.UNKNOWN_CLASS.of(word)));
-
-    assertThat(
-            lines(
-                texts ->
-                    read(
-                        texts
-                            .map(Scanner.class, text -> new Scanner("a b"))
-                            .tryFlatMap(Box.class, useUp)
-                            .results())))
-        .containsExactlyInAnyOrder("a", "b");
-  }
-
-  @Test
-  void aTriedFunctionMayRefillAnObjectThatHidesItsState() {
-    BiConsumer<Text, Consumer<CRC32>> sums =
-        (text, out) -> {
-          CRC32 sum = new CRC32();
-          for (String word : text.words()) {
-            sum.reset();
-            sum.update(word.charAt(0));
-            out.accept(sum);
-          }
-        };
-
-    assertThat(tried(CRC32.class, sums, sum -> Long.toHexString(sum.getValue())))
-        .containsExactlyInAnyOrder("e8b7be43", "71beeff9", "6b9df6f");
-  }
-
-  @Test
-  void aResultMayHoldAViewThatMakesItsElementsAnew() {
-    record Pairs(List<List<String>> all) {}
-    BiConsumer<Text, Consumer<Pairs>> pair =
-        (text, out) ->
-            out.accept(
-                new Pairs(
-                    new AbstractList<>() {
-                      @Override
-                      public List<String> get(int i) {
-                        return text.words().subList(i, i + 2);
-                      }
-
-                      @Override
-                      public int size() {
-                        return text.words().size() - 1;
-                      }
-                    }));
-
-    assertThat(tried(Pairs.class, pair, pairs -> "" + pairs.all()))
-        .containsExactly("[[a, b], [b, c]]");
-  }
-
-  @Test
-  void manyResultsMayShareACacheThatGrows() {
-    record Token(StringBuilder cache, int place) {}
-    BiConsumer<Text, Consumer<Token>> split =
-        (text, out) -> {
-          StringBuilder cache = new StringBuilder();
-          IntStream.range(0, 11_000).forEach(n -> out.accept(new Token(cache.append('x'), n)));
-        };
-
-    assertThat(tried(Token.class, split, it -> "" + (it.cache().length() - it.place())))
-        .hasSize(11_000)
-        .containsOnly("1");
-  }
-
-  @Test
-  void aLargeModelThatAResultPointsToIsNotWalked() {
-    record Parsed(List<Integer> model) {}
-    AtomicInteger reads = new AtomicInteger();
-    List<Integer> model =
-        new AbstractList<>() {
-          @Override
-          public Integer get(int i) {
-            reads.incrementAndGet();
-            return i;
-          }
-
-          @Override
-          public int size() {
-            return 300_000;
-          }
-        };
-
-    assertThat(
-            tried(
-                Parsed.class,
-                (text, out) -> out.accept(new Parsed(model)),
-                it -> "" + it.model().get(7)))
-        .containsExactly("7");
-    assertThat(reads).hasValueLessThan(1000);
-  }
-
-  @Test
-  void aLockThatASecondCallAndALaterStepShareIsRefusedAndHangsNothing() {
-    CRC32 shared = new CRC32();
-    BiConsumer<Text, Consumer<CRC32>> locked =
-        (text, out) -> {
-          synchronized (shared) {
-            out.accept(shared);
-          }
-        };
-    Function<CRC32, String> show =
-        sum -> {
-          synchronized (shared) {
-            return "" + sum.getValue();
-          }
-        };
-
-    assertThatThrownBy(() -> tried(CRC32.class, locked, show))
-        .isNotInstanceOf(PoisonRecordException.class)
-        .hasMessageContainingAll("tryFlatMap", "lock");
+            tried(String.class, letters, it -> "" + scratch.get().delete(0, 9).append("<<<" + it)))
+        .containsExactlyInAnyOrder("<<<a", "<<<b", "<<<c");
   }
 
   @Test
   void aTriedFunctionMayUndoItsChangeToAHugeArrayThatManyResultsHold() {
-    assertThat(blinking(20 << 20, 40)).containsOnlyOnce("1");
-    assertThat(blinking(4 << 20, 100)).containsOnlyOnce("1");
+    assertThat(blinking(2 << 20, 20)).containsOnlyOnce("1");
   }
 
   /** Emits one array many times, and once with a change that is then undone. */
