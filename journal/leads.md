@@ -29,7 +29,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: huge batches that follow a rollback to a damaged body share one slice with the damaged lines.
 - Seen: `verify` of very wide records fails however small its slices, since `MapShare` keeps 64 records of a partition together.
 - Seen: after a loss of power, clean-up kept old versions for six minutes. A dead process's lease would explain it.
-- Read: PostgreSQL's `--reload` takes a child table's rows for a user's, so a row that a trigger diverted there stays.
 
 ## Limits of the newer parts
 

@@ -5,6 +5,7 @@
 **Options.** A finer probe still races with the commit. `REVOKE` binds no superuser. A statement trigger binds all, and its state shows whether it was disabled.
 
 **Decision.** The trigger. Foreign columns and cut values stop the sink. A bucket needs a catalog, since a conditional put cannot tell a new number from one that a restore has freed.
-[Rewrites](postgres-rewrites.md) stay, since open snapshots would otherwise see nulls or no rows.
 
-**Left open.** A statement on a parent that a user gives the table fires no trigger of the child.
+**A first version had only a statement trigger.** A statement on a parent that a user gives the table fires none of the child's, so a trigger for rows joined it. Its `WHEN` clause spares the sink the call.
+
+**[Rewrites](postgres-rewrites.md) went too.** They kept open snapshots right while a column changed its type or place, by `COPY FREEZE` and a wait for older transactions, and still had open cases with subscribers and children. Dropping and adding the column would show nulls to those snapshots, and a swapped table no rows. So a new column comes last, another type stops the sink until the user retypes or drops the table, and children are refused. That removed about 400 lines.

@@ -6,7 +6,7 @@
 
 **Cause.** MinIO takes the prefix of such a listing for a whole key. Only one of our two listings knew that.
 
-**Fix.** Both use the one in `HiddenPuts`.
+**Fix.** Both use the one in `UnfinishedUploads`.
 
 **Test.** `S3Contract.anUnfinishedUploadIsAbortedOnlyIfItIsOldAndTheStoresOwn`, in `MinioIT`.
 

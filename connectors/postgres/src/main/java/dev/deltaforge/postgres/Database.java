@@ -6,7 +6,6 @@ import dev.deltaforge.connect.ConnectorConfig;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
-import java.io.ByteArrayOutputStream;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -23,8 +22,6 @@ import java.util.concurrent.TimeUnit;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
-import org.postgresql.copy.CopyManager;
-import org.postgresql.copy.CopyOut;
 import org.postgresql.jdbc.AutoSave;
 
 /** One session, whose failures are {@link DeltaForgeException}s. */
@@ -203,22 +200,6 @@ final class Database implements AutoCloseable {
         .stream()
         .map(it -> quote(it.get(0)))
         .toList();
-  }
-
-  /** Adds a query's rows, which must fit the heap, to a table that this transaction truncated. */
-  void copyFrozen(String query, String table) {
-    call(
-        () -> {
-          CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
-          var rows = new ByteArrayOutputStream();
-          CopyOut from = copies.copyOut("COPY (" + query + ") TO STDOUT");
-          for (byte[] row = from.readFromCopy(); row != null; row = from.readFromCopy()) {
-            rows.writeBytes(row);
-          }
-          CopyIn to = copies.copyIn("COPY " + table + " FROM STDIN (FREEZE)");
-          write(to, rows.toByteArray());
-          return to.endCopy();
-        });
   }
 
   boolean hasForeignKeyTo(String table) {

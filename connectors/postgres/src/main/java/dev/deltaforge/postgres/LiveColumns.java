@@ -4,6 +4,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -13,9 +14,6 @@ import java.util.stream.Stream;
  * @param live quoted
  */
 record LiveColumns(Database database, String live, List<Column> columns, List<Column> key) {
-  /** A table has 1,600 numbers for its columns, and never uses a dropped one's again. */
-  private static final int MOST_NUMBERS_FOR_MOVES = 800;
-
   /** A column that the table has now, with its quoted name. Who made it may be unknown. */
   private record Found(String name, String declaration, boolean isSinks, boolean isUsers) {}
 
@@ -34,12 +32,6 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
             .map(LiveColumns::declarationOf)
             .toList()
             .equals(key.stream().map(Column::declaration).toList());
-  }
-
-  /** Returns whether {@link #alter} may need a {@link Rewrite}. */
-  boolean mayRewrite() {
-    List<Found> found = found();
-    return !retyped(found).isEmpty() || !misplaced(found).isEmpty();
   }
 
   /** A user's values would go with any row that the job deletes. A generated column has none. */
@@ -61,14 +53,31 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
     }
   }
 
-  /** PostgreSQL would round the job's values to fit a type such as {@code numeric(9, 2)}. */
+  /**
+   * A column of another type could round the job's values. The sink does not change the type, since
+   * open snapshots find no rows in a table that PostgreSQL has rewritten.
+   */
   void refuseOtherTypes() {
     List<Column> retyped = retyped(found());
     if (!retyped.isEmpty()) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
-          "Somebody has changed the type of %s in %s, which could cut its values. Nothing has changed. Make it %s again, or drop the table."
+          "The column %1$s of %2$s is not of the job's type, %3$s, and could cut its values. Nothing has changed. Drop the table, or run: ALTER TABLE %2$s ALTER %1$s TYPE %3$s USING %1$s::text::%3$s"
               .formatted(retyped.get(0).name(), live, retyped.get(0).type()));
+    }
+  }
+
+  /** No step would change or delete a row that lies in a child or a partition. */
+  void refuseChildren() {
+    String query =
+        """
+        SELECT 1 FROM pg_class WHERE oid = to_regclass(?)
+          AND (relkind = 'p' OR oid IN (SELECT inhparent FROM pg_inherits))""";
+    if (database.value(query, live).isPresent()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "%s is partitioned, or another table inherits from it, and the sink keeps only plain tables. Nothing has changed. Detach the other with NO INHERIT, or drop this one, and the sink loads a new one."
+              .formatted(live));
     }
   }
 
@@ -98,56 +107,45 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
   }
 
   /**
-   * Leaves the wanted columns, and generated ones. PostgreSQL refuses to drop or retype one that a
-   * view or a policy uses.
+   * Leaves the wanted columns, and generated ones. PostgreSQL refuses to drop one that a view or a
+   * policy uses.
    */
-  void alter(Rewrite rewrite) {
+  void alter() {
     List<Found> found = found();
-    List<Column> retyped = retyped(found);
-    List<String> dependents = new DependentTables(database, live).all();
-    refuseToErase(
-        Stream.concat(dropped(found), retyped.stream().map(Column::name)).toList(), dependents);
-    List<Column> moved =
-        dependents.isEmpty() && canMove(misplaced(found)) ? misplaced(found) : List.of();
-    if (retyped.isEmpty() && moved.isEmpty()) {
-      change(found, moved);
-    } else {
-      refuseIfReferredTo();
-      List<String> indexes = new ArrayList<>(indexesOn(moved.stream().map(Column::name)));
-      indexes.removeAll(indexesOn(dropped(found)));
-      rewrite.run(retyped, () -> change(found, moved));
-      indexes.forEach(database::runVerbatim);
-    }
-  }
-
-  private void refuseToErase(List<String> names, List<String> dependents) {
-    if (!names.isEmpty() && !dependents.isEmpty()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "The job has dropped or retyped %s of %s, which would erase those values in %s too. Nothing has changed. Detach a table that inherits with NO INHERIT, and keep whole rows as jsonb."
-              .formatted(String.join(", ", names), live, String.join(", ", dependents)));
-    }
-  }
-
-  private void change(List<Found> found, List<Column> moved) {
+    List<String> dropped = dropped(found).toList();
+    refuseToErase(dropped);
     List<String> changes = new ArrayList<>();
-    dropped(found).forEach(it -> changes.add("DROP " + it));
-    moved.forEach(it -> changes.add("DROP " + it.name()));
+    dropped.forEach(it -> changes.add("DROP " + it));
     for (Column column : columns) {
-      String type = key.contains(column) ? column.keyType() : column.type();
-      if (!isIn(found, column) || moved.contains(column)) {
-        changes.add("ADD " + column.name() + " " + type);
-        continue;
-      }
-      if (retyped(found).contains(column)) {
-        changes.add("ALTER %s TYPE %s USING NULL".formatted(column.name(), type));
-      }
-      if (column.isOptional()) {
+      if (!isIn(found, column)) {
+        changes.add(
+            "ADD %s %s"
+                .formatted(column.name(), key.contains(column) ? column.keyType() : column.type()));
+      } else if (column.isOptional()) {
         changes.add("ALTER " + column.name() + " DROP NOT NULL");
       }
     }
     if (!changes.isEmpty()) {
       database.run("ALTER TABLE " + live + " " + String.join(", ", changes));
+    }
+  }
+
+  /** A table that stores the row type, at any depth of other types, loses a dropped column too. */
+  private void refuseToErase(List<String> dropped) {
+    String holder =
+        """
+        WITH RECURSIVE uses (type, holder) AS (
+          SELECT reltype, NULL::oid FROM pg_class WHERE oid = to_regclass(?)
+          UNION SELECT CASE WHEN classid = 'pg_type'::regclass THEN objid ELSE c.reltype END, c.oid
+          FROM uses JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = type
+          LEFT JOIN pg_class c ON classid = c.tableoid AND objid = c.oid)
+        SELECT oid::regclass FROM uses JOIN pg_class ON oid = holder WHERE relkind IN ('r', 'm')""";
+    Optional<String> found = dropped.isEmpty() ? Optional.empty() : database.value(holder, live);
+    if (found.isPresent()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The job has dropped %s of %s, which would erase those values in %s too. Nothing has changed. Keep whole rows as jsonb there."
+              .formatted(String.join(", ", dropped), live, found.get()));
     }
   }
 
@@ -167,58 +165,6 @@ record LiveColumns(Database database, String live, List<Column> columns, List<Co
     List<String> declarations = found.stream().map(Found::declaration).toList();
     return columns.stream()
         .filter(it -> isIn(found, it) && !declarations.contains(it.declaration()))
-        .toList();
-  }
-
-  /** A column can only be added at the end. So these must be added again, for the job's order. */
-  private List<Column> misplaced(List<Found> found) {
-    int inPlace = 0;
-    for (Found it : found) {
-      if (inPlace < columns.size() && it.name().equals(columns.get(inPlace).name())) {
-        inPlace++;
-      }
-    }
-    return columns.stream().skip(inPlace).filter(it -> isIn(found, it)).toList();
-  }
-
-  /** Returns whether nothing but plain indexes would go with these columns, or keep them. */
-  private boolean canMove(List<Column> misplaced) {
-    String isHeld =
-        """
-        SELECT 1 FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
-        WHERE attrelid = to_regclass(?) AND attname = (parse_ident(?))[1] AND (
-          attacl IS NOT NULL OR attoptions IS NOT NULL OR attstattarget >= 0 OR attstorage <> typstorage
-          OR attcompression <> '' OR attcollation NOT IN (typcollation, '"C"'::regcollation::oid)
-          OR col_description(attrelid, attnum) IS NOT NULL OR attinhcount > 0
-          OR EXISTS (SELECT FROM pg_seclabel WHERE objoid = attrelid AND objsubid = attnum)
-          OR EXISTS (SELECT FROM pg_depend WHERE refobjid = attrelid AND refobjsubid = attnum
-            AND (classid, objid) NOT IN (SELECT tableoid, oid FROM pg_constraint WHERE conname = ?
-              UNION ALL SELECT c.tableoid, c.oid FROM pg_index JOIN pg_class c ON c.oid = indexrelid
-              WHERE indrelid = attrelid AND indisvalid AND NOT indisclustered AND NOT indisreplident
-                AND reltablespace = 0 AND obj_description(c.oid, 'pg_class') IS NULL)))""";
-    // Old rows that are exempt from a constraint could not be put back.
-    String exempts =
-        "SELECT 1 FROM pg_constraint WHERE conrelid = to_regclass(?) AND NOT convalidated AND conname <> ?";
-    String isCrowded =
-        "SELECT 1 FROM pg_class WHERE oid = to_regclass(?) AND relnatts + %s > %s"
-            .formatted(misplaced.size(), MOST_NUMBERS_FOR_MOVES);
-    return !database.hasForeignKeyTo(live)
-        && database.run(isCrowded, live).isEmpty()
-        && database.run(exempts, live, PostgresSink.STAMP).isEmpty()
-        && misplaced.stream()
-            .allMatch(it -> database.run(isHeld, live, it.name(), PostgresSink.STAMP).isEmpty());
-  }
-
-  private List<String> indexesOn(Stream<String> names) {
-    String query =
-        """
-        SELECT pg_get_indexdef(objid) FROM pg_depend JOIN pg_index ON indexrelid = objid
-        JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
-        WHERE classid = 'pg_class'::regclass AND attrelid = to_regclass(?) AND attname = (parse_ident(?))[1]""";
-    return names
-        .flatMap(name -> database.run(query, live, name).stream())
-        .map(it -> it.get(0))
-        .distinct()
         .toList();
   }
 

@@ -107,13 +107,8 @@ final class PostgresSink implements Sink {
   public void begin(Step step) {
     step.tables().stream().filter(step::loads).forEach(table -> refuseIfForeign(nameOf(table)));
     endSessionsBefore(step.number());
-    refuseForeignColumns(step, ownTables());
+    refuseAlteredTables(step, ownTables());
     if (step.before() != null) {
-      if (step.tables().stream()
-          .anyMatch(
-              it -> step.loads(it) && !fits(it, ownTables()) && staged(step, it).mayRewrite())) {
-        Rewrite.awaitEarlierReaders(database, database.table(checkpointTable));
-      }
       replaceCheckpoint(step, step.before(), step.begun());
     } else {
       createCheckpoint(step);
@@ -156,7 +151,7 @@ final class PostgresSink implements Sink {
           replaceCheckpoint(step, step.begun(), step.after());
           endSessionsBefore(step.number() + 1);
           Map<String, Marked> before = holdTables(step);
-          refuseForeignColumns(step, before);
+          refuseAlteredTables(step, before);
           var soleWriter = new SoleWriter(database, checkpointTable);
           soleWriter.admit();
           step.tables().stream()
@@ -311,17 +306,16 @@ final class PostgresSink implements Sink {
         .toList();
   }
 
-  private void refuseForeignColumns(Step step, Map<String, Marked> tables) {
+  private void refuseAlteredTables(Step step, Map<String, Marked> tables) {
     for (String name : liveNames(step, tables)) {
       Optional<SinkTable> wanted =
           step.tables().stream().filter(it -> nameOf(it).equals(name)).findAny();
       var columns =
           new LiveColumns(
               database, database.table(name), wanted.map(Column::of).orElse(List.of()), List.of());
+      columns.refuseChildren();
       columns.refuseForeign();
-      if (wanted.isPresent() && fits(wanted.get(), tables)) {
-        columns.refuseOtherTypes();
-      }
+      columns.refuseOtherTypes();
     }
   }
 
@@ -435,7 +429,8 @@ final class PostgresSink implements Sink {
         database.run(
             """
         SELECT relname, description, k.oid, obj_description(k.oid, 'pg_constraint'), relfilenode,
-          (SELECT 1 FROM pg_trigger WHERE tgrelid = c.oid AND tgname = ? AND tgenabled = 'A') FROM pg_class c
+          (SELECT 1 FROM pg_trigger WHERE tgrelid = c.oid AND starts_with(tgname, ?) AND tgenabled = 'A'
+            HAVING count(*) = 2) FROM pg_class c
         JOIN pg_description d ON objoid = c.oid AND classoid = c.tableoid AND objsubid = 0
         LEFT JOIN pg_constraint k ON conrelid = c.oid AND conname = ?
         WHERE relnamespace = to_regnamespace(?)""",

@@ -1,10 +1,11 @@
 package dev.deltaforge.postgres;
 
 /**
- * The trigger by which PostgreSQL refuses every writer of a table but the sink.
+ * The two triggers by which PostgreSQL refuses every writer of a table but the sink. The one for
+ * rows also fires for a statement on a parent of the table.
  *
- * <p>It is enabled {@code ALWAYS}. Whoever disables and enables it, as {@code pg_restore
- * --disable-triggers} does, leaves it in another state, which shows that the rows are in doubt.
+ * <p>They are enabled {@code ALWAYS}. Whoever disables and enables them, as {@code pg_restore
+ * --disable-triggers} does, leaves them in another state, which shows that the rows are in doubt.
  *
  * @param sink names the trigger's function, and the transactions that may write
  */
@@ -36,7 +37,10 @@ record SoleWriter(Database database, String sink) {
     database.run(
         """
         CREATE OR REPLACE TRIGGER %1$s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %2$s
-        EXECUTE FUNCTION %3$s(); ALTER TABLE %2$s ENABLE ALWAYS TRIGGER %1$s"""
-            .formatted(TRIGGER, table, function));
+        EXECUTE FUNCTION %3$s();
+        CREATE OR REPLACE TRIGGER %1$s_of_rows AFTER INSERT OR UPDATE OR DELETE ON %2$s FOR EACH ROW
+        WHEN (current_setting('deltaforge.writer', true) IS DISTINCT FROM '%4$s') EXECUTE FUNCTION %3$s();
+        ALTER TABLE %2$s ENABLE ALWAYS TRIGGER %1$s, ENABLE ALWAYS TRIGGER %1$s_of_rows"""
+            .formatted(TRIGGER, table, function, sink));
   }
 }

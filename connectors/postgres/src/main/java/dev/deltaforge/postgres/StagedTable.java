@@ -18,8 +18,6 @@ import java.util.stream.Collectors;
  *
  * <p>The key is the primary key if it can be. One that may be null, or turns out too long for an
  * index, as a URL can, gets an index on its hashes instead.
- *
- * <p>Statements name the live table with {@code ONLY}, since the rows of its children are a user's.
  */
 final class StagedTable {
   private static final String WRITER = "\"deltaforge writer\"";
@@ -116,55 +114,38 @@ final class StagedTable {
     database.run("ANALYZE " + staging);
   }
 
-  boolean mayRewrite() {
-    return new LiveColumns(database, live, columns, key).mayRewrite();
-  }
-
   /** Gives a live table of another layout the staged one, and its rows. */
   void reshape() {
-    refuseIfPartitioned();
     database.allowForRowsOf(live);
     // A table cannot be altered while it has deferred checks.
     database.run("SET CONSTRAINTS ALL IMMEDIATE");
     var table = new LiveColumns(database, live, columns, key);
-    var rewrite = new Rewrite(database, live, database.table(newName()));
     if (table.hasKey()) {
-      table.alter(rewrite);
+      table.alter();
       merge(/* isWhole= */ true);
     } else {
-      changeKey(table, rewrite);
+      changeKey(table);
     }
     requireValues(live);
     database.run("ANALYZE " + live);
   }
 
-  private void changeKey(LiveColumns table, Rewrite rewrite) {
+  private void changeKey(LiveColumns table) {
     table.forgetKey(mark);
-    table.alter(rewrite);
+    table.alter();
     boolean lackedIdentity = database.identifyRows(live);
     table.refuseIfReferredTo();
     database.run(
         "DELETE FROM ONLY %1$s; INSERT INTO %1$s (%2$s) SELECT %2$s FROM %3$s"
             .formatted(live, list(columns, Column::name), staging));
-    planFor(/* isWhole= */ true);
-    refuseDivertedRows("NOT " + DELETED, sameHashedKey());
     if (lackedIdentity) {
       database.run("ALTER TABLE %s REPLICA IDENTITY DEFAULT".formatted(live));
     }
     index(live);
   }
 
-  /** A restored dump gives children their parent's NOT NULL, which their rows may not meet. */
-  private boolean mayRequire(String table, Column column) {
-    String isRequired =
-        "SELECT 1 FROM pg_attribute WHERE attrelid = to_regclass(?) AND attname = (parse_ident(?))[1] AND attnotnull";
-    return new DependentTables(database, table).children().isEmpty()
-        || database.value(isRequired, table, column.name()).isPresent();
-  }
-
   private void requireValues(String table) {
-    List<Column> required =
-        columns.stream().filter(it -> !it.isOptional() && mayRequire(table, it)).toList();
+    List<Column> required = columns.stream().filter(it -> !it.isOptional()).toList();
     if (!required.isEmpty()) {
       database.run(
           "ALTER TABLE ONLY "
@@ -176,7 +157,7 @@ final class StagedTable {
   private void index(String table) {
     boolean isIndexed =
         key.isEmpty()
-            || (key.stream().allMatch(it -> it.fitsPrimaryKey() && mayRequire(table, it))
+            || (key.stream().allMatch(Column::fitsPrimaryKey)
                 && primaryKeyOf(table).isEmpty()
                 && database.runUnlessTooLong(
                     "ALTER TABLE ONLY %s ADD CONSTRAINT %s PRIMARY KEY (%s)"
@@ -207,15 +188,11 @@ final class StagedTable {
    * @param isWhole whether the keys that are not staged must go
    */
   void merge(boolean isWhole) {
-    refuseIfPartitioned();
     planFor(isWhole);
     String sameKey =
         fitsPrimaryKey() && !primaryKeyOf(live).isEmpty() ? sameKey() : sameHashedKey();
     if (isWhole) {
       database.allowForRowsOf(live);
-    } else {
-      refuseDivertedRows(
-          "%s AND EXISTS (SELECT FROM %s t WHERE %s)".formatted(DELETED, live, sameKey), sameKey);
     }
     if (database.runUnless(UNIQUE_VIOLATION, () -> apply(isWhole))) {
       return;
@@ -267,36 +244,6 @@ final class StagedTable {
       database.run(
           "DELETE FROM ONLY %s t WHERE NOT EXISTS (SELECT FROM %s s WHERE %s)"
               .formatted(live, staging, isPlain ? sameKey() : sameHashedKey()));
-    }
-    refuseDivertedRows("NOT " + DELETED, isPlain ? sameKey() : sameHashedKey());
-  }
-
-  private void refuseIfPartitioned() {
-    String query = "SELECT 1 FROM pg_class WHERE oid = to_regclass(?) AND relkind = 'p'";
-    if (database.value(query, live).isPresent()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "%s is partitioned, and the sink keeps only plain tables. Nothing has changed. Rename or drop it, and the sink loads a new one."
-              .formatted(live));
-    }
-  }
-
-  /**
-   * No step would change or delete a row that a trigger has put into a child.
-   *
-   * @param expected tells which staged rows the live table itself must have
-   */
-  private void refuseDivertedRows(String expected, String sameKey) {
-    List<String> children = new DependentTables(database, live).children();
-    // With OFFSET, children, which may have no index, are searched only for missing keys.
-    String missing =
-        "SELECT 1 FROM (SELECT * FROM %s s WHERE NOT EXISTS (SELECT FROM ONLY %s t WHERE %s) OFFSET 0) s WHERE %s LIMIT 1"
-            .formatted(staging, live, sameKey, expected);
-    if (!children.isEmpty() && database.value(missing).isPresent()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "Rows for %s do not arrive there, and the sink does not keep tables that inherit from it, such as %s. Nothing has changed. Drop the trigger or extension that diverts rows, and the rows that it diverted. Then use `sink sync --reload`."
-              .formatted(live, children.get(0)));
     }
   }
 

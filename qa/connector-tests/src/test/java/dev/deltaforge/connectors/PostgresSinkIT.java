@@ -3,6 +3,7 @@ package dev.deltaforge.connectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.deltaforge.protocol.ConnectorSpec;
 import java.io.IOException;
@@ -19,7 +20,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -219,82 +219,6 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     assertThat(textsInASnapshotFromBefore(() -> deploySized("id"))).containsExactly("1");
   }
 
-  @Test
-  void aReaderOfOneSnapshotKeepsItsValuesWhenAFieldChangesItsType() throws Exception {
-    assertThat(textsInASnapshotFromBefore(() -> deployNumbered("id"))).containsExactly("1");
-  }
-
-  @Test
-  void aReaderOfAnEarlierVersionIsWaitedForBeforeItsRowsAreRewritten() throws Exception {
-    add();
-    library.publish("a", "1");
-    sync(false);
-    try (Connection reader = server.connect()) {
-      PostgresServer.sql(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
-      library.publish("a", "2");
-      sync(false);
-      deployNumbered("id");
-
-      assertThatThrownBy(() -> sync(false)).hasMessageContaining("older transactions");
-
-      assertThat(PostgresServer.sql(reader, "SELECT text FROM " + name + "books"))
-          .containsExactly("1");
-    }
-    syncAndCompare();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aStandbysReaderOfAnEarlierVersionNeverSeesRewrittenRows(
-      boolean givesFeedback, @TempDir Path home) throws Exception {
-    add();
-    library.publish("a", "1");
-    sync(false);
-    String query = "SELECT text FROM " + name + "books";
-    try (var standby = new PostgresServer(home, server, givesFeedback);
-        Connection reader = standby.connect();
-        Connection writer = server.connect()) {
-      PostgresServer.sql(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
-      if (givesFeedback) {
-        server.awaitRow("SELECT 1 FROM pg_stat_replication WHERE backend_xmin IS NOT NULL");
-      } else {
-        // Or else PostgreSQL may prune a page, which ends the reader by chance.
-        PostgresServer.sql(writer, "BEGIN; SELECT txid_current(); SET LOCAL jit = off");
-      }
-      library.publish("a", "2");
-      sync(false);
-      deployNumbered("id");
-
-      assertThatThrownBy(() -> sync(false))
-          .hasMessageContainingAll("older transactions", "process ");
-      PostgresServer.sql(reader, "SAVEPOINT unlocked");
-      assertThat(PostgresServer.sql(reader, query + "; ROLLBACK TO unlocked")).containsExactly("1");
-
-      PostgresServer.sql(givesFeedback ? reader : writer, "COMMIT");
-      syncAndCompare();
-      if (!givesFeedback) {
-        standby.catchUpWith(server);
-        assertThatThrownBy(() -> PostgresServer.sql(reader, query))
-            .isInstanceOf(SQLException.class);
-      }
-    }
-  }
-
-  @Test
-  void aRewriteWorksThoughTheUrlAsksForSavepoints() throws Exception {
-    String url = server.url(gate.port()) + "&autosave=always";
-    library.service.addConnector(
-        new ConnectorSpec(
-            ConnectorSpec.Kind.SINK, name, url, List.of(), Map.of(), Map.of("prefix", name)),
-        null);
-    library.publish("a", "1");
-    sync(false);
-
-    deployNumbered("id");
-
-    syncAndCompare();
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"CHECK (id <> 'old')", "FOREIGN KEY (id) REFERENCES shelved"})
   void aNewFieldIsNotStoppedByAConstraintFromWhichOldRowsAreExempt(String rule) throws Exception {
@@ -314,28 +238,7 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @Test
-  void aNewFieldComesLastOnceDroppedColumnsHaveUsedUpTheirNumbers() throws Exception {
-    add();
-    library.publish("a", "red");
-    sync(false);
-    String used =
-        server
-            .sql("SELECT relnatts FROM pg_class WHERE relname = '%sbooks'".formatted(name))
-            .get(0);
-    server.sql(
-        "ALTER TABLE %1$sbooks ADD x int; ALTER TABLE %1$sbooks DROP x;"
-            .formatted(name)
-            .repeat(1599 - Integer.parseInt(used)));
-
-    deploySized("id");
-    sync(false);
-
-    assertThat(server.sql("SELECT size FROM %sbooks WHERE id = 'a'".formatted(name)))
-        .containsExactly("3");
-  }
-
-  @Test
-  void anIndexGoesWithADroppedColumnThoughItsOtherColumnMoves() throws Exception {
+  void anIndexGoesWithADroppedColumn() throws Exception {
     deploySized("id");
     add();
     sync(false);
@@ -373,6 +276,7 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
             .formatted(name));
 
     deployNumbered("id");
+    retypeAsAdvised();
     syncAndCompare();
 
     assertThat(
@@ -381,46 +285,6 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
                     .formatted(name)))
         .containsExactly(name + "mine");
     assertThat(server.sql("TABLE inserted")).containsExactly("new");
-  }
-
-  @Test
-  void aKeyOfAnotherTypeKeepsGeneratedColumns() throws Exception {
-    record Counted(long id, String text) {}
-    add();
-    library.publish("7", "red");
-    sync(false);
-    server.sql(
-        """
-        ALTER TABLE %1$sbooks ADD loud text GENERATED ALWAYS AS (upper(text)) STORED, FORCE ROW LEVEL SECURITY;
-        CREATE PUBLICATION %1$s FOR TABLE %1$sbooks"""
-            .formatted(name));
-    library.deploy(
-        "counted",
-        (pipeline, books) ->
-            pipeline.output(
-                "books",
-                books.map(Counted.class, it -> new Counted(Long.parseLong(it.id()), it.text())),
-                "id"));
-    library.publish("8", "hen");
-
-    sync(false);
-
-    assertThat(server.sql("SELECT t::text FROM %sbooks t ORDER BY id + 0".formatted(name)))
-        .containsExactly("(7,red,RED)", "(8,hen,HEN)");
-    assertThat(server.sql("SELECT relname FROM pg_class WHERE relforcerowsecurity"))
-        .contains(name + "books");
-  }
-
-  @Test
-  void aFieldChangesItsTypeThoughItsOldValuesDoNotFit() throws Exception {
-    add();
-    library.publish("a", "red");
-    sync(false);
-    library.publish("a", "1");
-
-    deployNumbered("id");
-
-    syncAndCompare();
   }
 
   @ParameterizedTest
@@ -433,7 +297,7 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
         "ALTER TABLE %s ADD UNIQUE (text)",
         "COMMENT ON COLUMN %s.text IS 'mine'"
       })
-  void aNewFieldComesLastIfMovingAColumnWouldLoseSomething(String mine) throws Exception {
+  void aNewFieldComesLastAndSparesWhatAUserAdded(String mine) throws Exception {
     add();
     library.publish("a", "red");
     sync(false);
@@ -454,7 +318,6 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
           CREATE TABLE my_%1$s AS SELECT t AS was FROM %1$s t | (was).text
           CREATE MATERIALIZED VIEW my_%1$s AS SELECT array_agg(t) AS was FROM %1$s t | was[1].text
           CREATE TYPE in_%1$s AS (b %1$s); CREATE TABLE my_%1$s AS SELECT ROW(t)::in_%1$s AS was FROM %1$s t | (was).b.text
-          CREATE TABLE my_%1$s () INHERITS (%1$s); INSERT INTO my_%1$s TABLE %1$s | text
           """)
   void aUsersTableThatSharesTheColumnsKeepsItsValues(String mine, String text) throws Exception {
     record Bare(String id) {}
@@ -468,8 +331,6 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     sync(false);
     assertThat(server.sql(kept)).containsExactly("1");
 
-    deployNumbered("id");
-    assertThatThrownBy(() -> sync(false)).hasMessageContaining("my_" + name);
     library.deploy(
         "bare",
         (pipeline, books) ->
@@ -488,29 +349,10 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
         "CREATE FUNCTION my_%1$s(%1$s) RETURNS SETOF %1$s LANGUAGE sql AS 'TABLE %1$s'"
             .formatted(name + "books"));
 
-    deployNumbered("id");
+    library.deploy("plain", (pipeline, books) -> pipeline.output("books", books, "id"));
+    library.publish("a", "red");
 
     syncAndCompare();
-  }
-
-  @Test
-  void rowsOfATableThatInheritsAreNotTheSinks() throws Exception {
-    add();
-    library.publish("a", "red", "b", "grey");
-    sync(false);
-    server.sql(
-        "CREATE TABLE my_%1$s () INHERITS (%1$s); INSERT INTO my_%1$s TABLE %1$s"
-            .formatted(name + "books"));
-
-    library.publish("a", "blue", "b", null);
-    sync(false);
-    sync(true);
-    deploySized("id", "size");
-    sync(false);
-
-    String rows = "SELECT id || text FROM ONLY %sbooks ORDER BY id";
-    assertThat(server.sql(rows.formatted("my_" + name))).containsExactly("ared", "bgrey");
-    assertThat(server.sql(rows.formatted(name))).hasSize(2).startsWith("ablue");
   }
 
   @Test
@@ -528,7 +370,7 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
 
     assertThatThrownBy(() -> sync(false)).hasMessageContaining("inherit");
 
-    server.sql("DROP FUNCTION divert CASCADE");
+    server.sql("DROP FUNCTION divert CASCADE; DROP TABLE my_%sbooks".formatted(name));
     syncAndCompare();
   }
 
@@ -553,80 +395,6 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     syncAndCompare();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"id", "id size"})
-  void theDumpOfAnInheritingTableRestoresAfterARequiredFieldIsAdded(String key) throws Exception {
-    add();
-    library.publish("a", "red");
-    sync(false);
-    String books = name + "books";
-    server.sql(
-        "CREATE TABLE my_%1$s () INHERITS (%1$s); INSERT INTO my_%1$s TABLE %1$s".formatted(books));
-    deploySized(key.split(" "));
-    sync(false);
-
-    server.client("pg_dump", "-t", books, "-t", "my_" + books, "-f", folder.resolve("dump"));
-    server.sql("DROP TABLE %s CASCADE".formatted(books));
-    server.client("psql", "-f", folder.resolve("dump"));
-
-    assertThat(server.sql("SELECT text FROM my_" + books)).containsExactly("red");
-  }
-
-  @Test
-  void aRetypedKeyThatMissesARowWithAUsersValuesStopsTheSink() throws Exception {
-    retypeNotedDays("T12:34:56Z");
-
-    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("note", "key");
-    assertThat(server.sql("SELECT note FROM %sbooks".formatted(name)))
-        .containsExactly("mine", "mine");
-
-    server.sql("ALTER TABLE %sbooks DROP note".formatted(name));
-    sync(false);
-    assertThat(server.sql("SELECT (id AT TIME ZONE 'UTC')::time FROM %sbooks".formatted(name)))
-        .containsExactly("12:34:56", "12:34:56");
-  }
-
-  private void retypeNotedDays(String time) throws Exception {
-    record Day(LocalDate id) {}
-    record Moment(Instant id) {}
-    library.deploy(
-        "days",
-        (pipeline, books) ->
-            pipeline.output(
-                "books", books.map(Day.class, it -> new Day(LocalDate.parse(it.id()))), "id"));
-    add();
-    library.publish("2020-01-01", "red", "2021-01-01", "grey");
-    sync(false);
-    addNote("books");
-    library.deploy(
-        "moments",
-        (pipeline, books) ->
-            pipeline.output(
-                "books",
-                books.map(Moment.class, it -> new Moment(Instant.parse(it.id() + time))),
-                "id"));
-    library.publish("2020-01-01", "hen");
-  }
-
-  @Test
-  void aColumnKeepsItsSecurityLabelWhenAFieldComesBeforeIt() throws Exception {
-    add();
-    library.publish("a", "red");
-    sync(false);
-    // SECURITY LABEL would need a provider's library.
-    server.sql(
-        "INSERT INTO pg_seclabel VALUES ('%sbooks'::regclass, 'pg_class'::regclass, 2, 'anon', 'masked')"
-            .formatted(name));
-
-    deploySized("id");
-    sync(false);
-
-    assertThat(
-            server.sql(
-                "DELETE FROM pg_seclabel USING pg_attribute WHERE (attrelid, attnum) = (objoid, objsubid) RETURNING attname"))
-        .containsExactly("text");
-  }
-
   @Test
   void aKeyThatCannotFindTheRowsOfAUsersValuesStopsTheSink() throws Exception {
     add();
@@ -640,27 +408,6 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
             pipeline.output(
                 "books", books.map(Renamed.class, it -> new Renamed(it.id())), "title"));
     library.publish("c", "hen");
-
-    assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("note", "key");
-
-    server.sql("ALTER TABLE %sbooks DROP note".formatted(name));
-    syncAndCompare();
-  }
-
-  @Test
-  void aKeyThatPostgresSpellsOtherwiseLosesNoUsersValues() throws Exception {
-    record Dated(Instant id) {}
-    library.deploy(
-        "dated",
-        (pipeline, books) ->
-            pipeline.output(
-                "books", books.map(Dated.class, it -> new Dated(Instant.parse(it.id()))), "id"));
-    add();
-    library.publish("2020-01-01T00:00:00Z", "red", "2021-01-01T00:00:00Z", "grey");
-    sync(false);
-    addNote("books");
-    library.deploy("spelled", (pipeline, books) -> pipeline.output("books", books, "id"));
-    library.publish("2020-01-01T00:00:00Z", "hen");
 
     assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("note", "key");
 
@@ -779,7 +526,9 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     library.publish("a", "red", "b", "hen");
     sync(false);
     String edit = "DELETE FROM %sbooks WHERE id = 'a'".formatted(name);
-    server.sql("DROP TRIGGER deltaforge_sole_writer ON %sbooks; %s".formatted(name, edit));
+    server.sql(
+        "DROP TRIGGER deltaforge_sole_writer ON %1$sbooks; DROP TRIGGER deltaforge_sole_writer_of_rows ON %1$sbooks; %2$s"
+            .formatted(name, edit));
 
     syncAndCompare();
 
@@ -831,32 +580,6 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     assertThat(server.sql("SELECT price FROM " + name + "prices")).containsExactly("1.25");
   }
 
-  @Test
-  void aPublicationWithoutTruncateStopsARewrite() throws Exception {
-    add();
-    library.publish("a", "1");
-    sync(false);
-    server.sql(
-        "CREATE PUBLICATION %1$s FOR TABLE %1$sbooks WITH (publish = 'insert')".formatted(name));
-    deployNumbered("id");
-
-    assertThatThrownBy(() -> sync(false)).hasMessageContaining("omits truncate");
-
-    server.sql("ALTER PUBLICATION %s SET (publish = 'insert, truncate')".formatted(name));
-    syncAndCompare();
-  }
-
-  @Test
-  void aRewriteTakesRowsOfSeveralPieces() throws Exception {
-    add();
-    library.publish("a", "red", "b", "x ".repeat(3 << 20) + "y", "c", "\\.\t\n");
-    sync(false);
-
-    deploySized("id", "size");
-
-    syncAndCompare();
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"text <> 'draft'", "false", "true"})
   void aForcedPolicyHidesNoRowFromTheSink(String rule) throws Exception {
@@ -886,24 +609,6 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
     syncAndCompare();
     assertThat(server.sql("SELECT relname FROM pg_class WHERE relforcerowsecurity"))
         .contains(name + "books");
-  }
-
-  @Test
-  void aRuleOnAFieldThatChangesItsTypeStopsTheSinkUntilItIsDropped() throws Exception {
-    add();
-    library.publish("a", "1");
-    sync(false);
-    server.sql("CREATE POLICY mine ON %sbooks AS RESTRICTIVE USING (text = '')".formatted(name));
-    deployNumbered("id", "text");
-
-    assertThatThrownBy(() -> sync(false)).hasMessageContaining("policy mine");
-
-    server.sql("DROP POLICY mine ON %sbooks".formatted(name));
-    syncAndCompare();
-    deploySized("id");
-    syncAndCompare();
-    deployNumbered("id");
-    syncAndCompare();
   }
 
   private List<String> textsInASnapshotFromBefore(ThrowingCallable deployment) throws Exception {
@@ -942,6 +647,49 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   @Test
+  void aFieldOfAnotherTypeStopsTheSinkAndSparesOpenSnapshots() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    try (Connection reader = server.connect()) {
+      PostgresServer.sql(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      library.publish("a", "1");
+      deployNumbered("id");
+
+      assertThatThrownBy(() -> sync(false)).hasMessageContainingAll("\"text\"", "Drop the table");
+
+      assertThat(PostgresServer.sql(reader, "SELECT text FROM " + name + "books"))
+          .containsExactly("red");
+    }
+    server.sql("DROP TABLE " + name + "books");
+    syncAndCompare();
+  }
+
+  @Test
+  void aStatementOnAParentIsRefusedToo() throws Exception {
+    add();
+    library.publish("a", "red");
+    sync(false);
+    server.sql(
+        "CREATE TABLE my_%1$s (text text); ALTER TABLE %1$s INHERIT my_%1$s"
+            .formatted(name + "books"));
+
+    for (String edit :
+        List.of("DELETE FROM my_%s", "UPDATE my_%s SET text = ''", "TRUNCATE my_%s")) {
+      assertThatThrownBy(() -> server.sql(edit.formatted(name + "books")))
+          .hasMessageContaining("Only DeltaForge writes");
+    }
+    library.publish("a", "grey");
+    syncAndCompare();
+  }
+
+  /** Runs the statement that the refusal of another type gives. */
+  private void retypeAsAdvised() throws SQLException {
+    String refusal = catchThrowable(() -> sync(false)).getMessage();
+    server.sql(refusal.substring(refusal.indexOf("ALTER TABLE")));
+  }
+
+  @Test
   void aNewFieldDoesNotOverwriteAUsersColumnOfItsName() throws Exception {
     add();
     library.publish("a", "red");
@@ -957,13 +705,14 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
 
   @Test
   void aTableReturnsToItsFirstFields() throws Exception {
-    deployNumbered("id");
     add();
+    library.publish("a", "red");
     sync(false);
     deploySized("id");
     sync(false);
 
-    deployNumbered("id");
+    library.deploy("plain", (pipeline, books) -> pipeline.output("books", books, "id"));
+    library.publish("b", "hen");
 
     syncAndCompare();
   }

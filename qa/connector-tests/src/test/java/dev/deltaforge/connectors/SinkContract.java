@@ -448,10 +448,18 @@ abstract class SinkContract<S extends TargetServer> {
 
   private void compare() throws Exception {
     for (var table : library.export().entrySet()) {
-      assertThat(texts(server.rows(name + table.getKey())))
+      assertThat(byColumn(server.rows(name + table.getKey())))
           .as(table.getKey())
-          .isEqualTo(texts(table.getValue().stream().map(this::asKept).toList()));
+          .isEqualTo(byColumn(table.getValue().stream().map(this::asKept).toList()));
     }
+  }
+
+  /** A target may have its columns in another order. */
+  private static List<String> byColumn(List<JsonNode> rows) {
+    return rows.stream()
+        .map(row -> row.properties().stream().map(Object::toString).sorted().toList().toString())
+        .sorted()
+        .toList();
   }
 
   static List<String> texts(List<JsonNode> rows) {

@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -68,19 +67,6 @@ final class S3Storage implements Storage {
       isServerChecked = true;
     }
     return new NewObject(bucket, path).put(RequestBody.fromBytes(content));
-  }
-
-  @Override
-  public boolean putIfWanted(String path, byte[] content, BooleanSupplier isWanted) {
-    var hidden = new HiddenPuts(bucket);
-    return hidden.areSafe(path)
-        ? hidden.put(path, content, isWanted)
-        : Storage.super.putIfWanted(path, content, isWanted);
-  }
-
-  @Override
-  public List<Unfinished> unfinished(String prefix) {
-    return new HiddenPuts(bucket).under(prefix);
   }
 
   @Override
@@ -184,7 +170,7 @@ final class S3Storage implements Storage {
     try {
       for (String top :
           List.of(Folders.UPLOADS, Folders.INPUT, Folders.STATE, Folders.IDS, Folders.JOBS)) {
-        new HiddenPuts(bucket).abandon(top, begunBefore);
+        new UnfinishedUploads(bucket).abandon(top, begunBefore);
       }
     } catch (DeltaForgeException e) {
       LOG.warn(e.getMessage());

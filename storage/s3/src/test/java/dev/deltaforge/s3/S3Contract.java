@@ -20,9 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -83,49 +81,12 @@ abstract class S3Contract extends StorageContract {
     new NewObject(neighbour, "uploads/dead/part").begin();
 
     storage.abandonUnfinished(Instant.EPOCH);
-    assertThat(new HiddenPuts(bucket).under("uploads")).hasSize(1);
+    assertThat(new UnfinishedUploads(bucket).uploads(bucket.keysUnder("uploads"))).hasSize(1);
     storage.abandonUnfinished(Instant.MAX);
 
-    assertThat(new HiddenPuts(bucket).under("uploads")).isEmpty();
-    assertThat(new HiddenPuts(bucket).under("theirs")).hasSize(1);
-    assertThat(new HiddenPuts(neighbour).under("uploads")).hasSize(1);
-  }
-
-  @Test
-  void aPutCanBeAbandonedAfterItsCheckAndNeverReplacesAFile() {
-    BooleanSupplier isAbandonedMeanwhile =
-        () -> {
-          assertThat(storage.unfinished("other")).isEmpty();
-          List<Storage.Unfinished> found = storage.unfinished("a");
-          assertThat(found).map(Storage.Unfinished::name).containsExactly("file");
-          found.get(0).abandon().run();
-          return true;
-        };
-
-    assertThat(storage.putIfWanted("a/file", SMALL, () -> false)).isFalse();
-    assertThat(storage.putIfWanted("a/file", SMALL, isAbandonedMeanwhile)).isFalse();
-    assertThat(storage.list("a")).isEmpty();
-    assertThat(storage.putIfWanted("a/file", SMALL, () -> true)).isTrue();
-    assertThat(storage.putIfWanted("a/file", new byte[1], () -> true)).isFalse();
-    assertThat(storage.size("a/file")).hasValue(SMALL.length);
-  }
-
-  @Test
-  void oneOfManyCheckedPutsWins() {
-    List<Integer> sizes = List.of(1, 2, 3, 4, 5, 6);
-    for (int round = 0; round < 20; round++) {
-      String path = "a/" + round;
-      var together = new Phaser(sizes.size());
-      List<Boolean> won =
-          storage.each(
-              sizes,
-              size ->
-                  storage.putIfWanted(
-                      path, new byte[size], () -> together.arriveAndAwaitAdvance() > 0));
-
-      assertThat(won).containsOnlyOnce(true);
-      assertThat(storage.size(path)).hasValue(sizes.get(won.indexOf(true)));
-    }
+    assertThat(new UnfinishedUploads(bucket).uploads(bucket.keysUnder("uploads"))).isEmpty();
+    assertThat(new UnfinishedUploads(bucket).uploads(bucket.keysUnder("theirs"))).hasSize(1);
+    assertThat(new UnfinishedUploads(neighbour).uploads(neighbour.keysUnder("uploads"))).hasSize(1);
   }
 
   @ParameterizedTest

@@ -16,7 +16,6 @@ import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -80,14 +79,6 @@ public interface Storage extends ObjectStore {
   }
 
   /**
-   * As {@link #putIfAbsent}, unless {@code isWanted} denies it. Where possible, the file is {@link
-   * #unfinished} from before that question, so that others can stop a writer who freezes after it.
-   */
-  default boolean putIfWanted(String path, byte[] content, BooleanSupplier isWanted) {
-    return isWanted.getAsBoolean() && putIfAbsent(path, content);
-  }
-
-  /**
    * As {@link #delete(Collection)}, unless {@code check} throws. A file system takes hold of its
    * folders before the check, so nothing goes from a directory that takes this one's path later.
    */
@@ -97,16 +88,6 @@ public interface Storage extends ObjectStore {
     }
     delete(paths);
   }
-
-  /**
-   * Returns the files under a prefix that have been begun, and that {@link #list} does not show.
-   */
-  default List<Unfinished> unfinished(String prefix) {
-    return List.of();
-  }
-
-  /** A file that is being written. Once {@code abandon} has run, it is there or will never be. */
-  record Unfinished(String name, Runnable abandon) {}
 
   /** Returns the way to take a producer's files over. Without one, a batch copies them. */
   default Optional<Inbox> inbox() {
