@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Every write needs three DataNodes, so a cluster of three workers accepts nothing while one is away.
-One that exists, or is all on loopback, is started with only a warning. The control has four workers."""
+So `cluster new` and `node` must refuse it, also on loopback. The control has four workers, and spares one."""
 import os
+import subprocess
 import time
-from common import WORK, broken, df, verdict
+from common import SCRIPT, WORK, broken, df, verdict
 from machines import CONTROL, OPTIONS, WORKERS, healthy, http, say, start, status, stop
 
 
@@ -31,9 +32,11 @@ def works_without_one(name):
     return answer[0] == 200
 
 
-WORKERS.append("127.0.1.4")
 works_without_one("four") or broken("the control")
-WORKERS.pop()
-held = works_without_one("three")
-verdict(not held, "two of three workers went on" if held
-        else "with one of three workers away, nothing was accepted or published")
+described = open("conf/cluster.toml").read()
+open("conf/cluster.toml", "w").write(described.replace("," + WORKERS.pop(), ""))
+commands = [("cluster", "new", "three", "--control", ",".join(CONTROL), "--workers", ",".join(WORKERS)),
+            ("node", "conf/cluster.toml", "--dir", WORKERS[0], "--host", WORKERS[0])]
+ends = [subprocess.run(["timeout", "30", SCRIPT, *command], capture_output=True, text=True) for command in commands]
+verdict(not all(end.returncode == 2 and "at least 4 workers" in end.stderr for end in ends),
+        f"with three workers, `cluster new` and `node` said {[end.stderr for end in ends]}")

@@ -4,7 +4,7 @@
 from common import *
 from machines import *
 
-WORKERS.append("127.0.1.4")
+WORKERS.append("127.0.1.5")
 df("cluster", "new", "conf", "--control", ",".join(CONTROL), "--workers", ",".join(WORKERS), "--every", "off", *OPTIONS)
 start()
 healthy() or broken("the cluster did not start")

@@ -12,7 +12,7 @@ from typing import Any
 from common import SCRIPT, df
 
 SMALL = "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1 -XX:-UsePerfData"
-CONTROL, WORKERS = [f"127.0.2.{i}" for i in (1, 2, 3)], [f"127.0.1.{i}" for i in (1, 2, 3)]
+CONTROL, WORKERS = [f"127.0.2.{i}" for i in (1, 2, 3)], [f"127.0.1.{i}" for i in (1, 2, 3, 4)]
 OPTIONS = ["--partitions", "2", "--jvm", f"server=-Xmx700m {SMALL}", "--jvm", f"namenode=-Xmx400m {SMALL}",
            "--set", "spark.executor.memory=700m"]
 os.environ["DELTAFORGE_JAVA_OPTS"] = f"-Xmx512m {SMALL}"

@@ -17,15 +17,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Stream;
-import org.slf4j.LoggerFactory;
 
 /** Puts a cluster's description and its secret into a folder. */
 public final class Descriptions {
-  private static final int MOST_WORKERS_WITHOUT_ZONES = 20;
-
   private Descriptions() {}
 
   /** Describes a new cluster in {@code folder}, and returns the file. */
@@ -38,55 +32,6 @@ public final class Descriptions {
     }
     save(folder, description, Secret.generate());
     return file;
-  }
-
-  /**
-   * Refuses a cluster that the loss of one machine would stop. One that is all on this machine is
-   * for trials, and no description could make it survive that.
-   */
-  public static void requireSpareMachines(Description description) {
-    Topology topology = new Topology(description);
-    Optional<String> lack = lackOfSpareDataNode(description).or(() -> sharedControlHost(topology));
-    if (lack.isPresent() && !topology.isOnLoopback()) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, lack.get() + " Nothing was written.");
-    }
-  }
-
-  private static Optional<String> sharedControlHost(Topology topology) {
-    return Stream.of(Role.ZOOKEEPER, Role.JOURNAL, Role.NAMENODE, Role.MASTER)
-        .flatMap(role -> onRepeatedHosts(topology, role).stream())
-        .findFirst()
-        .map(
-            daemon ->
-                "%s is listed twice for '%s', so its loss could stop the cluster. List it once."
-                    .formatted(daemon.host(), daemon.role()));
-  }
-
-  /**
-   * Returns those that share a host with an earlier one, unless the cluster has just one machine.
-   */
-  private static List<Daemon> onRepeatedHosts(Topology topology, Role role) {
-    if (topology.isOnLoopback()
-        || topology.all().stream().map(Daemon::host).distinct().count() == 1) {
-      return List.of();
-    }
-    Set<String> hosts = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    return topology.of(role).stream().filter(daemon -> !hosts.add(daemon.host())).toList();
-  }
-
-  private static Optional<String> lackOfSpareDataNode(Description description) {
-    Topology topology = new Topology(description);
-    int machines =
-        topology.of(Role.DATANODE).size() - onRepeatedHosts(topology, Role.DATANODE).size();
-    boolean needsFewer = description.settings().getOrDefault("dfs.replication", "").matches("[12]");
-    if (!topology.hasHdfs() || machines > Topology.REPLICAS || needsFewer) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        """
-        Every write needs %d DataNodes, and only %d workers have one, so the cluster cannot spare \
-        any. Give it at least %d workers, each listed once."""
-            .formatted(Topology.REPLICAS, machines, Topology.REPLICAS + 1));
   }
 
   /** Names the hosts of the NameNodes, which would otherwise move if a control machine is added. */
@@ -161,9 +106,8 @@ public final class Descriptions {
    * comments.
    */
   static void save(Path folder, Description description, Secret secret) throws IOException {
-    requireZones(new Topology(description));
+    Redundancy.require(description);
     keepStorage(folder, new Topology(description));
-    lackOfSpareDataNode(description).ifPresent(LoggerFactory.getLogger(Descriptions.class)::warn);
     Path file = ClusterFolder.descriptionIn(folder);
     secret.write(Secret.beside(file));
     if (!soundCopy(file).equals(Optional.of(description))) {
@@ -179,32 +123,6 @@ public final class Descriptions {
       return Optional.of(copy);
     } catch (DeltaForgeException | CharacterCodingException damaged) {
       return Optional.empty();
-    }
-  }
-
-  private static void requireZones(Topology topology) {
-    Map<String, String> zones = topology.zoneByHost();
-    if (zones.isEmpty()
-        && !topology.isOnLoopback()
-        && topology.of(Role.DATANODE).size() > MOST_WORKERS_WITHOUT_ZONES) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          """
-          Over %d workers need zones, or one rack's loss takes all replicas of some files. Nothing \
-          was started. Give NAME = "HOSTS" for each under [zones], or --zone NAME=HOSTS to \
-          'cluster new'. If there are none, put all hosts in one zone."""
-              .formatted(MOST_WORKERS_WITHOUT_ZONES));
-    }
-    if (Set.copyOf(zones.values()).size() < 2) {
-      return;
-    }
-    for (Role role : List.of(Role.ZOOKEEPER, Role.JOURNAL, Role.NAMENODE, Role.DATANODE)) {
-      if (topology.of(role).stream().map(it -> zones.get(it.host())).distinct().count() == 1) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE,
-            "One zone has every host of '%s'. Nothing was started. Spread them over the zones."
-                .formatted(role));
-      }
     }
   }
 }

@@ -36,11 +36,21 @@ class DescriptionsTest {
         "{}|need zones",
         "{a='c[1-3],w[1-20]'}|w21 is in no zone",
         "{a='c[1-3],w[1-21]',b='w1'}|in two zones",
-        "{a='c[1-3],w1',b='w[2-21]'}|One zone has every"
+        "{a='c[1-2],w[1-9]',b='c3,w[10-21]'}|zone a, only 1 hosts of 'zookeeper'",
+        "{a='c1,w[1-19]',b='c2,w20',c='c3,w21'}|zone a, only 2 hosts of 'datanode'"
       })
   void zonesMustCoverAndSpreadALargeCluster(String zones, String refusal) throws IOException {
     assertThatThrownBy(() -> saveZones(zones)).hasMessageContaining(refusal);
+    saveZones("{a='c1,w[1-7]',b='c2,w[8-14]',c='c3,w[15-21]'}");
     saveZones("{all='c[1-3],w[1-21]'}");
+  }
+
+  @Test
+  void aNodeRefusesThreeWorkersEvenOnLoopback() throws IOException {
+    String text = "hosts = {control = '127.0.2.[1-3]', worker = '127.0.1.[1-3]'}";
+    var three = DescriptionFile.read(Files.writeString(folder.resolve("given.toml"), text));
+    assertThatThrownBy(() -> Descriptions.save(folder, three, Secret.generate()))
+        .hasMessageContaining("at least 4 workers");
   }
 
   @Test
@@ -62,7 +72,7 @@ class DescriptionsTest {
     Path file =
         Files.writeString(
             folder.resolve("given.toml"),
-            "store = '%s'\nhosts = {control = 'c[1-3]', worker = 'w[1-3]'}".formatted(store));
+            "store = '%s'\nhosts = {control = 'c[1-3]', worker = 'w[1-4]'}".formatted(store));
     Descriptions.save(folder, DescriptionFile.read(file), Secret.generate());
   }
 }

@@ -90,6 +90,6 @@ class MachinesTest {
   }
 
   private static Description withControl(String hosts) {
-    return Description.ofHosts(1000, Map.of("control", hosts, "worker", "w[1-3]"));
+    return Description.ofHosts(1000, Map.of("control", hosts, "worker", "w[1-4]"));
   }
 }

@@ -3,7 +3,9 @@ package dev.deltaforge.dist;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** What {@code cluster up} or {@code cluster status} printed. */
 record ClusterStatus(JsonNode json) {
@@ -41,5 +43,28 @@ record ClusterStatus(JsonNode json) {
     for (String name : names) {
       Product.kill(process(name).get("pid").asLong());
     }
+  }
+
+  String servers() {
+    return json.get("servers").valueStream().map(JsonNode::asText).collect(Collectors.joining(","));
+  }
+
+  List<JsonNode> all(String role) {
+    return with("role", role);
+  }
+
+  List<JsonNode> inZone(String zone) {
+    return with("zone", zone);
+  }
+
+  JsonNode active(String role) {
+    return with("state", "active").stream().filter(all(role)::contains).findAny().orElseThrow();
+  }
+
+  private List<JsonNode> with(String field, String value) {
+    return json.get("processes")
+        .valueStream()
+        .filter(it -> it.path(field).asText().equals(value))
+        .toList();
   }
 }

@@ -41,7 +41,8 @@ class NodeIT {
     product = new Product(folder);
     String hosts = "127.0.0.[1-3]";
     String port = "--first-port=" + ThreadLocalRandom.current().nextInt(3000, 9000);
-    product.run("cluster", "new", folder, "--control", hosts, "--workers", hosts, port).json();
+    String workers = hosts + ",127.0.0.2";
+    product.run("cluster", "new", folder, "--control", hosts, "--workers", workers, port).json();
     for (int machine = 1; machine <= 3; machine++) {
       start(machine);
     }

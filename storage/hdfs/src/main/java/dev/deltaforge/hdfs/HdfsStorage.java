@@ -21,9 +21,12 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -57,6 +60,7 @@ final class HdfsStorage implements FolderStorage {
   private final HedgedWrites hedged;
   private final DataNodeProbe dataNodes;
   private final Set<String> marked = ConcurrentHashMap.newKeySet();
+  private Future<Long> countingLost;
 
   HdfsStorage(String location, Configuration settings) {
     this(location, settings, null);
@@ -137,12 +141,18 @@ final class HdfsStorage implements FolderStorage {
         });
   }
 
+  /** A scrape of the metrics must not wait while the client looks for a NameNode. */
   @Override
-  public OptionalLong lostBlocks() {
+  public synchronized OptionalLong lostBlocks() {
+    if (countingLost == null || countingLost.isDone()) {
+      countingLost = threads.submit(hdfs.client()::getMissingBlocksCount);
+    }
     try {
-      return OptionalLong.of(hdfs.client().getMissingBlocksCount());
-    } catch (IOException unknown) {
+      return OptionalLong.of(countingLost.get(1, TimeUnit.SECONDS));
+    } catch (ExecutionException | TimeoutException unknown) {
       return OptionalLong.empty();
+    } catch (InterruptedException e) {
+      throw hdfs.failure("count the lost blocks of", "", Hdfs.interrupted());
     }
   }
 

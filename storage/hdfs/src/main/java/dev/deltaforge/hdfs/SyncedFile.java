@@ -3,16 +3,22 @@ package dev.deltaforge.hdfs;
 import dev.deltaforge.store.io.Folders;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.hdfs.DistributedFileSystem.HdfsDataOutputStreamBuilder;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.ipc.RemoteException;
 
 /**
  * One write of one file, through one pipeline. Each DataNode syncs each block as it ends, which
  * costs no call to the NameNode. A source-of-truth file is finished only once it has three
- * replicas, or as many as {@code dfs.replication} asks for if that is fewer.
+ * replicas, or as many as {@code dfs.replication} asks for if that is fewer, and they lie in enough
+ * zones.
  */
 final class SyncedFile {
   private static final int REPLICAS = 3;
@@ -79,7 +85,7 @@ final class SyncedFile {
     out.close();
     hdfs.owner().bequeath(hdfs, path);
     if (!Folders.isDerived(path)) {
-      awaitReplicas(wantedReplicas(hdfs));
+      awaitReplicas();
     }
     if (!hdfs.isJournalled(failoversBefore, path, this::isWhole)) {
       throw new IOException("the NameNode that took the file could not journal it");
@@ -100,27 +106,36 @@ final class SyncedFile {
    * locations of an erasure-coded block are its pieces, and no replicas.
    */
   static boolean isSafe(Hdfs hdfs, String path, DataNodeProbe probe) throws IOException {
-    int wanted = wantedReplicas(hdfs);
     return hdfs.client().isFileClosed(hdfs.resolve(path))
         && !hdfs.status(path).isErasureCoded()
-        && hdfs.blocks(path, 0, Long.MAX_VALUE).stream()
-            .allMatch(
-                block ->
-                    !block.isCorrupt()
-                        && Stream.of(block.getLocations())
-                                .filter(probe::isThere)
-                                .limit(wanted)
-                                .count()
-                            == wanted);
+        && shortfall(hdfs, path, probe::isThere).isEmpty();
+  }
+
+  /** Says what the first block lacks that has too few holders, or has them in too few zones. */
+  private static Optional<String> shortfall(Hdfs hdfs, String path, Predicate<DatanodeInfo> counts)
+      throws IOException {
+    int wanted = Math.min(REPLICAS, hdfs.client().getDefaultReplication());
+    int leastZones =
+        Math.min(wanted, hdfs.client().getConf().getInt("deltaforge.hdfs.least-zones", 1));
+    for (LocatedBlock block : hdfs.blocks(path, 0, Long.MAX_VALUE)) {
+      List<String> zones =
+          Stream.<DatanodeInfo>of(block.getLocations())
+              .filter(holder -> !block.isCorrupt() && counts.test(holder))
+              .map(DatanodeInfo::getNetworkLocation)
+              .toList();
+      if (zones.size() < wanted) {
+        return Optional.of("only %d of %d replicas were written".formatted(zones.size(), wanted));
+      }
+      if (Set.copyOf(zones).size() < leastZones) {
+        return Optional.of("all replicas lie in " + Set.copyOf(zones));
+      }
+    }
+    return Optional.empty();
   }
 
   private boolean isWhole() throws IOException {
     return hdfs.client().isFileClosed(hdfs.resolve(path))
         && hdfs.status(path).getLen() == out.getPos();
-  }
-
-  private static int wantedReplicas(Hdfs hdfs) {
-    return Math.min(REPLICAS, hdfs.client().getDefaultReplication());
   }
 
   static int fewestReplicas(Hdfs hdfs, String path, int atMost) throws IOException {
@@ -133,15 +148,15 @@ final class SyncedFile {
    * A DataNode reports a replica after it has synced it, and often just after the file closes. So
    * any NameNode may count them, even a deposed one.
    */
-  private void awaitReplicas(int wanted) throws IOException {
+  private void awaitReplicas() throws IOException {
     long deadline = System.nanoTime() + hdfs.duration("replicas-within").toNanos();
     for (long pause = 1; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
-      int fewest = fewestReplicas(hdfs, path, wanted);
-      if (fewest == wanted) {
+      Optional<String> shortfall = shortfall(hdfs, path, holder -> true);
+      if (shortfall.isEmpty()) {
         return;
       }
       if (System.nanoTime() - deadline > 0) {
-        throw new IOException("only %d of %d replicas were written".formatted(fewest, wanted));
+        throw new IOException(shortfall.get());
       }
       Hdfs.pause(pause);
     }

@@ -4,6 +4,8 @@ import dev.deltaforge.store.io.FolderStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
@@ -19,7 +21,11 @@ final class MiniHdfs implements AutoCloseable {
   final Configuration client = HdfsProvider.defaults();
 
   MiniHdfs(Path folder, int dataNodes) throws IOException {
-    Configuration settings = new HdfsConfiguration();
+    this(folder, Collections.nCopies(dataNodes, "/default-rack"), new HdfsConfiguration());
+  }
+
+  /** {@code zones} has the zone of each DataNode. */
+  MiniHdfs(Path folder, List<String> zones, Configuration settings) throws IOException {
     settings.set("dfs.heartbeat.interval", "1s");
     settings.set("dfs.ha.tail-edits.period", "1s");
     settings.setBoolean("dfs.namenode.redundancy.considerLoad", false);
@@ -28,7 +34,8 @@ final class MiniHdfs implements AutoCloseable {
     cluster =
         new MiniDFSCluster.Builder(settings, folder.toFile())
             .nnTopology(MiniDFSNNTopology.simpleHATopology())
-            .numDataNodes(dataNodes)
+            .numDataNodes(zones.size())
+            .racks(zones.toArray(String[]::new))
             .build();
     cluster.transitionToActive(0);
     client.set("dfs.nameservices", "mini");

@@ -46,7 +46,6 @@ final class NewCommand extends FolderCommand {
         Description.ofHosts(firstPort, Map.of("control", control, "worker", workers))
             .with(Description.ofZones(zones));
     Description description = Descriptions.withFixedNameNodes(hosts.with(options.description()));
-    Descriptions.requireSpareMachines(description);
     Path file = Descriptions.create(folder, description);
     Path secret = Secret.beside(file);
     return report(

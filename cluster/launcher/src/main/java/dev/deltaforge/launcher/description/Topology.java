@@ -105,6 +105,10 @@ public final class Topology {
     return Collections.unmodifiableMap(zoneByHost);
   }
 
+  public boolean hasSeveralZones() {
+    return all().stream().map(daemon -> zoneByHost.get(daemon.host())).distinct().count() > 1;
+  }
+
   public List<Daemon> all() {
     return daemons.values().stream().flatMap(List::stream).toList();
   }

@@ -89,6 +89,9 @@ public final class HadoopSettings {
             .set(
                 "dfs.ha.namenodes." + NAME_SERVICE,
                 nameNodes.stream().map(Daemon::name).collect(joining(",")));
+    if (cluster.topology().hasSeveralZones()) {
+      settings.set("deltaforge.hdfs.least-zones", 2);
+    }
     for (Daemon nameNode : nameNodes) {
       String suffix = "." + NAME_SERVICE + "." + nameNode.name();
       Daemon controller = cluster.topology().partnerOf(nameNode, Role.FAILOVER);
@@ -129,12 +132,15 @@ public final class HadoopSettings {
     };
   }
 
-  /** HDFS then puts each block in two zones, and refuses a DataNode whose zone it does not know. */
+  /** HDFS then gives each replica its own zone, and refuses a DataNode of an unknown zone. */
   private static SettingsFile zones(Topology topology) {
     SettingsFile zones = new SettingsFile();
     if (!topology.zoneByHost().isEmpty()) {
       zones
           .set("net.topology.node.switch.mapping.impl", "dev.deltaforge.hdfs.ZoneMapping")
+          .set(
+              "dfs.block.replicator.classname",
+              "org.apache.hadoop.hdfs.server.blockmanagement.BlockPlacementPolicyRackFaultTolerant")
           .set("dfs.namenode.reject-unresolved-dn-topology-mapping", true);
       topology
           .zoneByHost()

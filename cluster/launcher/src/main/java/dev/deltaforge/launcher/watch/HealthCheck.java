@@ -163,7 +163,7 @@ final class HealthCheck {
     return replicas;
   }
 
-  /** Lost state is recomputed, and an upload is not accepted yet, so neither is a problem. */
+  /** Lost state is recomputed, and so is no problem. */
   private void checkFiles(Daemon nameNode) {
     String store = topology.storePath() + "/";
     Set<String> lost = new TreeSet<>();
@@ -171,9 +171,7 @@ final class HealthCheck {
       for (var block :
           Probe.parse(Probe.attribute(nameNode, "NameNode", "NameNodeInfo", "CorruptFiles"))) {
         String file = block.asText().replaceFirst("^[^/]*", "");
-        if (file.startsWith(store)
-            && !file.startsWith(store + "state/")
-            && !file.startsWith(store + "uploads/")) {
+        if (file.startsWith(store) && !file.startsWith(store + "state/")) {
           lost.add(file);
         }
       }

@@ -31,7 +31,7 @@ class CatchUpTest {
   @BeforeEach
   void describeThreeJournalNodes() throws IOException {
     try (ServerSocket free = new ServerSocket(0)) {
-      Map<String, String> hosts = Map.of("control", "127.0.0.1*3", "worker", "127.0.0.1*3");
+      Map<String, String> hosts = Map.of("control", "127.0.0.1*3", "worker", "127.0.0.1*4");
       Descriptions.create(folder, Description.ofHosts(free.getLocalPort(), hosts));
     }
     cluster = ClusterFolder.open(folder);

@@ -17,7 +17,7 @@ class ClusterStatusTest {
   @Test
   void onlyThisMachinesDaemonsHaveAFolderAndALog(@TempDir Path folder) throws Exception {
     // Workers elsewhere make it a cluster of many machines, and are never asked.
-    Map<String, String> hosts = Map.of("control", "127.0.9.[1-3]", "worker", "worker[1-3]");
+    Map<String, String> hosts = Map.of("control", "127.0.9.[1-3]", "worker", "worker[1-4]");
     Descriptions.create(folder, Description.ofHosts(1000, hosts));
     ClusterFolder cluster = ClusterFolder.open(folder);
     Path log = cluster.log(cluster.topology().of(Role.JOURNAL).get(0));

@@ -42,7 +42,7 @@ class ReplicasTest {
     }
     nameNode.putAll(Map.of("FSState", "Operational", "State", "active", "BlocksTotal", BLOCKS));
     nameNode.putAll(Map.of("LiveNodes", JSON.writeValueAsString(live), "NumLiveDataNodes", 3));
-    Map<String, String> hosts = Map.of("control", "127.0.9.[1-3]", "worker", "worker[1-3]");
+    Map<String, String> hosts = Map.of("control", "127.0.9.[1-3]", "worker", "worker[1-4]");
     Topology from1000 = new Topology(Description.ofHosts(1000, hosts));
     int firstPort = 1000 + serve(nameNode) - from1000.of(Role.NAMENODE).get(0).port("http");
     Descriptions.create(folder, Description.ofHosts(firstPort, hosts));
@@ -87,9 +87,13 @@ class ReplicasTest {
     nameNode.put(
         "CorruptFiles",
         JSON.writeValueAsString(
-            List.of("blk_1\t/store/input/a", "blk_2\t/store/state/b", "blk_3\t/old/input/c")));
+            List.of(
+                "blk_1\t/store/input/a",
+                "blk_2\t/store/state/b",
+                "blk_3\t/old/input/c",
+                "blk_4\t/store/uploads/pending")));
     assertThat(ClusterStatus.of(cluster).problems())
-        .anyMatch(it -> it.contains("such as /store/input/a. Bring back"));
+        .anyMatch(it -> it.contains("such as /store/input/a, /store/uploads/pending. Bring back"));
   }
 
   private void assertInDoubt(int liveDataNodes) throws InterruptedException {

@@ -1,0 +1,89 @@
+package dev.deltaforge.hdfs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.store.io.FolderStorage;
+import dev.deltaforge.zset.io.NewFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.server.blockmanagement.BlockPlacementPolicyRackFaultTolerant;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An HDFS of three zones, placed as the launcher's is. Only the first has three DataNodes. */
+@Timeout(300)
+class ZonesIT {
+  private MiniHdfs hdfs;
+  private FolderStorage storage;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    Configuration settings = new HdfsConfiguration();
+    settings.set(
+        "dfs.block.replicator.classname", BlockPlacementPolicyRackFaultTolerant.class.getName());
+    hdfs = new MiniHdfs(folder, List.of("/a", "/a", "/a", "/b", "/c"), settings);
+    hdfs.client.setInt("deltaforge.hdfs.least-zones", 2);
+    hdfs.client.setBoolean("dfs.datanode.synconclose", true);
+    storage = hdfs.connect("store");
+    storage.makeRoot();
+    List.of("input", "state").forEach(storage::makeFolder);
+  }
+
+  @AfterEach
+  void stop() {
+    storage.close();
+    hdfs.close();
+  }
+
+  @Test
+  void aFileIsAcceptedOnlyWhileTwoZonesTakeIt() throws IOException {
+    assertThat(write("input/calm")).containsExactlyInAnyOrder("/a", "/b", "/c");
+
+    hdfs.cluster.stopDataNode(4);
+    assertThat(write("input/one-away")).containsExactlyInAnyOrder("/a", "/a", "/b");
+
+    hdfs.cluster.stopDataNode(3);
+    assertThatThrownBy(() -> write("input/two-away")).hasMessageContaining("replicas lie in [/a]");
+    assertThat(write("state/file")).containsExactly("/a", "/a", "/a");
+    assertThat(storage.secure("state/file")).isFalse();
+  }
+
+  @Test
+  void lostBlocksAreCounted() throws Exception {
+    write("input/file");
+    while (storage.lostBlocks().isEmpty()) {
+      Thread.sleep(100);
+    }
+    assertThat(storage.lostBlocks().orElse(0)).isZero();
+
+    while (!hdfs.cluster.getDataNodes().isEmpty()) {
+      var lost = hdfs.cluster.getDataNodes().get(0).getDatanodeId();
+      hdfs.cluster.stopDataNode(0);
+      hdfs.cluster.getNamesystem(0).getBlockManager().getDatanodeManager().removeDatanode(lost);
+    }
+
+    // The class's time limit fails a count that stays 0.
+    while (storage.lostBlocks().orElse(0) != 1) {
+      Thread.sleep(100);
+    }
+  }
+
+  /** Returns the zone of each replica. */
+  private List<String> write(String path) throws IOException {
+    try (NewFile file = storage.create(path)) {
+      file.write(new byte[3], 0, 3);
+      file.finish();
+    }
+    var blocks = hdfs.cluster.getFileSystem(0).getClient().getLocatedBlocks("/store/" + path, 0);
+    return Stream.of(blocks.get(0).getLocations()).map(DatanodeInfo::getNetworkLocation).toList();
+  }
+}
