@@ -9,6 +9,7 @@ import dev.deltaforge.engine.run.Phases;
 import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.RunPhase;
 import dev.deltaforge.engine.run.RunResult;
+import dev.deltaforge.engine.run.StateOutage;
 import dev.deltaforge.engine.run.Verifier;
 import dev.deltaforge.engine.run.VersionRepairer;
 import dev.deltaforge.engine.slice.Rerun;
@@ -28,6 +29,7 @@ import dev.deltaforge.store.OpenDrafts;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
 import java.util.Optional;
@@ -103,13 +105,24 @@ public final class Engine {
     return drain(() -> job, Mode.AUTO, Progress.IGNORED, () -> inputVersion);
   }
 
-  /** Makes a full run if the latest version still names a file that a reader found damaged. */
-  public RunReport repair(JobSource job, String file, Progress progress) {
-    return publishOne(
-        job,
-        progress,
-        store::accepted,
-        (head, batches, code) -> ModeChoice.afterDamage(file, store.state(head.number())));
+  /**
+   * Makes a full run if the latest version still names a file that a reader found damaged.
+   *
+   * @param mayReturn whether the file was only out of reach
+   */
+  public RunReport repair(JobSource job, String file, boolean mayReturn, Progress progress) {
+    ModeChooser modes =
+        (head, batches, code) -> ModeChoice.afterDamage(file, store.state(head.number()));
+    Function<Runner, RunReport> rebuild =
+        on -> publishOne(job, on, progress, store::accepted, modes);
+    State state = store.atHead(head -> store.state(head.number()));
+    if (!mayReturn || !state.files().contains(file)) {
+      return rebuild.apply(runner);
+    }
+    StateOutage outage = new StateOutage(store.storage(), runner, file);
+    return outage.awaitEnd(state)
+        ? idleAt(store.head())
+        : outage.rebuildUnlessItEnds(rebuild).orElseGet(() -> idleAt(store.head()));
   }
 
   private RunReport drain(JobSource job, Mode mode, Progress progress, LongSupplier accepted) {
@@ -121,11 +134,12 @@ public final class Engine {
           goal.compareAndSet(-1, now);
           return now;
         };
-    RunReport report = publishOne(job, progress, upTo, asked(mode));
+    RunReport report = publishOne(job, runner, progress, upTo, asked(mode));
     while (report.inputVersion() < goal.get()) {
       Mode later = mode == Mode.FULL ? Mode.AUTO : mode;
       report =
-          report.followedBy(after(report, () -> publishOne(job, progress, upTo, asked(later))));
+          report.followedBy(
+              after(report, () -> publishOne(job, runner, progress, upTo, asked(later))));
     }
     return report;
   }
@@ -162,7 +176,7 @@ public final class Engine {
 
   /** Publishes as many batches as fit. If that fails, it takes more, since one may correct them. */
   private synchronized RunReport publishOne(
-      JobSource job, Progress progress, LongSupplier accepted, ModeChooser modes) {
+      JobSource job, Runner on, Progress progress, LongSupplier accepted, ModeChooser modes) {
     long start = System.nanoTime();
     RunReport report =
         store.atHead(
@@ -175,7 +189,8 @@ public final class Engine {
                 boolean hasAll = after + batches.size() >= upTo;
                 try {
                   var attempt = new Attempt(batches, modes.choose(head, batches, code), hasAll);
-                  return advance(head, attempt, job, runAfter(head, code, progress), start);
+                  return advance(
+                      head, attempt, job, runAfter(head, code, progress).with(on), start);
                 } catch (DeltaForgeException e) {
                   if (!e.code().isLasting() || hasAll) {
                     throw e;

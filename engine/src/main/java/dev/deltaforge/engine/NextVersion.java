@@ -15,6 +15,7 @@ import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.RunPhase;
 import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.run.RunResult;
+import dev.deltaforge.engine.run.StateOutage;
 import dev.deltaforge.engine.slice.SliceSizes;
 import dev.deltaforge.engine.slice.SlicedRun;
 import dev.deltaforge.engine.state.Destination;
@@ -36,7 +37,9 @@ import dev.deltaforge.store.model.Version;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -55,6 +58,7 @@ public final class NextVersion implements AutoCloseable {
 
   private final Version base;
   private final Draft draft;
+  private final Map<String, Integer> outages = new HashMap<>();
   private State state;
   private Compactor compacting;
   private DamagedFileException damage;
@@ -165,8 +169,11 @@ public final class NextVersion implements AutoCloseable {
           || !(Folders.isDerived(e.path()) || DamagedBodies.areIn(e.path(), start.state()))) {
         throw e;
       }
-      return attempt(
-          start.with(ModeChoice.full("saved state is damaged: " + e.getMessage())), phases);
+      Start full = start.with(ModeChoice.full("saved state is damaged: " + e.getMessage()));
+      // A file that only this process can reach must not be waited for again and again.
+      return e.mayReturn() && outages.merge(e.path(), 1, Integer::sum) <= ATTEMPTS
+          ? afterOutage(e.path(), start, full, phases)
+          : attempt(full, phases);
     } catch (DeltaForgeException e) {
       // A task cannot create a file in a folder that another process has deleted.
       if (e.code() == ErrorCode.UNAVAILABLE && !(e instanceof DiskFullException)) {
@@ -185,6 +192,17 @@ public final class NextVersion implements AutoCloseable {
     return obstacles.isEmpty()
         ? result.storedAs(state)
         : result.remarking("removed data was NOT erased: " + obstacles.get(0));
+  }
+
+  private RunResult afterOutage(String file, Start start, Start full, RunPhase phases) {
+    Run run = start.run();
+    StateOutage outage = new StateOutage(start.store().storage(), run.runner(), file);
+    run.tracker().waitFor(file);
+    return outage.awaitEnd(start.state())
+        ? attempt(start, phases)
+        : outage
+            .rebuildUnlessItEnds(runner -> attempt(full.with(run.with(runner)), phases))
+            .orElseGet(() -> attempt(start, phases));
   }
 
   /** Publishes the result of the batches that follow the base, or throws {@code LOST_RACE}. */
@@ -305,7 +323,7 @@ public final class NextVersion implements AutoCloseable {
 
   private synchronized void failed(RuntimeException e) {
     if (!claimed) {
-      damage = e instanceof DamagedFileException found ? found : damage;
+      damage = e instanceof DamagedFileException found && !found.mayReturn() ? found : damage;
       throw e;
     }
   }

@@ -176,7 +176,8 @@ class RunsTest extends ServerCase {
     assertThat(client.awaitAfter(1).inputVersion()).isEqualTo(1);
     assertThat(words(client)).isEqualTo(Map.of("a", 2L, "b", 1L));
     assertThat(Rig.raw(server, "GET /v1/versions/2").body()).contains("damaged", file);
-    assertThat(election.ask(new LeaderRequest.Repair(file)).get("mode").asText()).isEqualTo("none");
+    assertThat(election.ask(new LeaderRequest.Repair(file, false)).get("mode").asText())
+        .isEqualTo("none");
   }
 
   @Test

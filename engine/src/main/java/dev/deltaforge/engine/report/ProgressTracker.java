@@ -74,6 +74,21 @@ public final class ProgressTracker implements AutoCloseable {
     return workflow.run(stage);
   }
 
+  /** Shows what the current stage is held up by, until the next one begins. */
+  public synchronized void waitFor(String what) {
+    if (current != null) {
+      String name = "waiting for " + what;
+      current =
+          new Current(
+              current.workflow,
+              current.number,
+              current.stages,
+              name,
+              current.tasks,
+              current.tasksBefore);
+    }
+  }
+
   public RequestMeter requests() {
     return requests;
   }

@@ -46,6 +46,10 @@ public record Run(
     return new Run(store, runner, other, tracker, irreplaceable, afterMaps);
   }
 
+  public Run with(Runner other) {
+    return new Run(store, other, job, tracker, irreplaceable, afterMaps);
+  }
+
   public Run afterMaps(Runnable action) {
     return new Run(store, runner, job, tracker, irreplaceable, action);
   }

@@ -9,11 +9,13 @@ import dev.deltaforge.store.model.State;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The runs and verifications that one process has under way, which an administrator may cancel.
@@ -47,12 +49,12 @@ public final class Cancellations {
 
   /** Does the work, which must use a {@link #cancellable} runner on this thread. */
   public <T> T during(String name, Supplier<T> work) {
-    Operation operation = new Operation(name);
+    Operation outer = CURRENT.get();
+    Operation operation = new Operation(name, outer);
     underWay.put(Thread.currentThread(), operation);
     Optional<CancelRequests.Listener> requests =
         storage.map(it -> CancelRequests.listen(it, name, operation::cancel));
     boolean stopped = false;
-    Operation outer = CURRENT.get();
     CURRENT.set(operation);
     try {
       return work.get();
@@ -71,7 +73,13 @@ public final class Cancellations {
 
   /** For work that waits without a workflow, which a cancellation would have ended. */
   public static boolean isCancelledOnThisThread() {
-    return CURRENT.get() != null && CURRENT.get().isCancelled();
+    return Stream.iterate(CURRENT.get(), Objects::nonNull, operation -> operation.outer)
+        .anyMatch(Operation::isCancelled);
+  }
+
+  /** Cancels all that is under way, and does not wait. */
+  public void requestAll() {
+    underWay.values().forEach(Operation::cancel);
   }
 
   /**
@@ -105,11 +113,13 @@ public final class Cancellations {
 
   private static final class Operation {
     private final String name;
+    private final Operation outer;
     private final List<Workflow> workflows = new ArrayList<>();
     private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     private boolean cancelled;
 
-    Operation(String name) {
+    Operation(String name, Operation outer) {
+      this.outer = outer;
       this.name = name;
     }
 

@@ -37,8 +37,10 @@ import java.util.concurrent.CompletionException;
 public sealed interface LeaderRequest {
   record Run(Mode mode) implements LeaderRequest {}
 
-  /** A full run, unless the latest version no longer names the damaged file. */
-  record Repair(String file) implements LeaderRequest {}
+  /**
+   * A full run, unless the latest version no longer names the damaged file, or the file returns.
+   */
+  record Repair(String file, boolean mayReturn) implements LeaderRequest {}
 
   record TakeOver(JointBatch batch, String call) implements LeaderRequest {}
 

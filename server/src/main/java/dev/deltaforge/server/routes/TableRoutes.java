@@ -6,6 +6,7 @@ import static io.javalin.http.HandlerType.GET;
 import dev.deltaforge.engine.scan.Split;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.export.Exporter;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.Headers;
@@ -72,7 +73,9 @@ public final class TableRoutes implements AutoCloseable {
         read.handle(request);
       } catch (DamagedFileException damage) {
         onDamage.accept(damage);
-        throw damage;
+        throw damage.mayReturn()
+            ? new DeltaForgeException(ErrorCode.UNAVAILABLE, damage.getMessage(), damage)
+            : damage;
       }
     };
   }

@@ -138,7 +138,7 @@ public final class EngineWork implements LeaderWork {
     if (request instanceof LeaderRequest.Run run) {
       return recorded(progress, each -> service.run(run.mode(), each));
     } else if (request instanceof LeaderRequest.Repair repair) {
-      return recorded(progress, each -> service.repair(repair.file(), each));
+      return recorded(progress, each -> service.repair(repair.file(), repair.mayReturn(), each));
     } else if (request instanceof LeaderRequest.TakeOver takeOver) {
       return service.takeOver(takeOver.batch(), takeOver.call());
     } else if (request instanceof LeaderRequest.ListWorkers) {

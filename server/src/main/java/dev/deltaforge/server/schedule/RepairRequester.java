@@ -60,8 +60,8 @@ public final class RepairRequester implements AutoCloseable {
     try {
       // A repair would do nothing for an older version.
       if (store.atHead(head -> store.state(head.number())).files().contains(damage.path())) {
-        LOG.warn("{} The leader is asked to recompute it.", damage.getMessage());
-        election.ask(new LeaderRequest.Repair(damage.path()));
+        LOG.warn("{} The leader is asked to repair it.", damage.getMessage());
+        election.ask(new LeaderRequest.Repair(damage.path(), damage.mayReturn()));
       }
     } catch (RuntimeException e) {
       LOG.warn("{} is not repaired yet: {}", damage.path(), e.getMessage());

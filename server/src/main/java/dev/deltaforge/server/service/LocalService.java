@@ -206,9 +206,10 @@ public class LocalService implements Service {
   }
 
   /** Makes a full run if the latest version still names a file that a reader found damaged. */
-  public RunReport repair(String file, Progress progress) {
+  public RunReport repair(String file, boolean mayReturn, Progress progress) {
     return cancellations.during(
-        "run", () -> connected().engine().repair(deployments.publisherOr(job), file, progress));
+        "run",
+        () -> connected().engine().repair(deployments.publisherOr(job), file, mayReturn, progress));
   }
 
   /** Builds a newly deployed job beside the runs, and reports the version that it published. */

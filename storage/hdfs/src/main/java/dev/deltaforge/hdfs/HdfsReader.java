@@ -19,8 +19,8 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
  *
  * <ul>
  *   <li>a file is damaged if it is missing or too short, or if all replicas of a block are corrupt;
- *   <li>a derived file is also given up if no holder of a block sends a heartbeat for a good while,
- *       because computing it again is better than an endless wait;
+ *   <li>a derived file is out of reach if no holder of a block sends a heartbeat for a good while.
+ *       The engine then chooses between waiting and computing it again;
  *   <li>a source-of-truth file is never given up for that: its holders may come back.
  * </ul>
  */
@@ -125,7 +125,7 @@ final class HdfsReader implements OpenFile {
         }
         if (System.nanoTime() - deadline > 0) {
           if (areSilent) {
-            throw new DamagedFileException(path, "all replicas of byte " + position + " are lost");
+            throw DamagedFileException.outOfReach(path);
           }
           throw e;
         }

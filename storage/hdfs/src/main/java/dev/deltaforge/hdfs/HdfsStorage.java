@@ -13,6 +13,7 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -139,6 +140,23 @@ final class HdfsStorage implements FolderStorage {
           }
           return put;
         });
+  }
+
+  @Override
+  public boolean isInReach(String path) {
+    try {
+      for (LocatedBlock block : hdfs.blocks(path, 0, Long.MAX_VALUE)) {
+        var unused = reads.read(path, block, 0, 1);
+      }
+      return true;
+    } catch (IOException | DeltaForgeException silent) {
+      return false;
+    }
+  }
+
+  @Override
+  public Duration usualOutage() {
+    return hdfs.duration("usual-outage");
   }
 
   /** A scrape of the metrics must not wait while the client looks for a NameNode. */

@@ -109,10 +109,13 @@ class HdfsFaultsIT {
     write("state/file");
     write("input/file");
 
+    assertThat(storage.isInReach("state/file")).isTrue();
+
     stopDataNodes();
 
     assertFails(ErrorCode.UNAVAILABLE, () -> read("input/file"));
     assertFails(ErrorCode.DAMAGED_FILE, () -> read("state/file"));
+    assertThat(storage.isInReach("state/file")).isFalse();
   }
 
   @Test

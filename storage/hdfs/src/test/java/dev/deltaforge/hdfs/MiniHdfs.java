@@ -48,6 +48,7 @@ final class MiniHdfs implements AutoCloseable {
     }
     client.set("deltaforge.hdfs.replicas-within", "2s");
     client.set("deltaforge.hdfs.lost-after", "5s");
+    client.set("deltaforge.hdfs.usual-outage", "0s");
   }
 
   FolderStorage connect(String directory) {

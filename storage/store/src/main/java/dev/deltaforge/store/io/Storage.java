@@ -6,6 +6,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.BatchFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;
@@ -228,6 +229,16 @@ public interface Storage extends ObjectStore {
    * This is a hint, and never fails.
    */
   default void follow(String route) {}
+
+  /** Returns whether some holder of each part of a file answers now. This never fails. */
+  default boolean isInReach(String path) {
+    return true;
+  }
+
+  /** Returns for how long a file that is out of reach is worth waiting for, however cheap it is. */
+  default Duration usualOutage() {
+    return Duration.ZERO;
+  }
 
   /** Returns how many blocks have no sound replica, if that is known. This never fails. */
   default OptionalLong lostBlocks() {
