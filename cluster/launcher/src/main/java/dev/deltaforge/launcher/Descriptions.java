@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 
 /** Puts a cluster's description and its secret into a folder. */
 public final class Descriptions {
@@ -49,6 +50,35 @@ public final class Descriptions {
                 String.join(",", hosts),
                 Role.MASTER.toString(),
                 String.join(",", hosts))));
+  }
+
+  /** Adds a worker without a DataNode. Only its own machine sees this description. */
+  static Description withSpotWorker(Description listed, String host, Optional<String> zone) {
+    Topology topology = new Topology(listed);
+    if (topology.all().stream().anyMatch(daemon -> daemon.host().equals(host))) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The description lists %s. Nothing was started. Leave out --spot.".formatted(host));
+    } else if (!zone.map(listed.zones()::containsKey).orElse(listed.zones().isEmpty())) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The cluster's zones are %s. Nothing was started. Give --zone one of them, if any."
+              .formatted(new TreeSet<>(listed.zones().keySet())));
+    }
+    String workers = listed.hosts().get(Role.WORKER.toString());
+    String dataNodes = listed.hosts().getOrDefault(Role.DATANODE.toString(), workers);
+    Description joined =
+        listed.with(
+            Description.ofHosts(
+                null,
+                Map.of(
+                    Role.WORKER.toString(),
+                    workers + "," + host,
+                    Role.DATANODE.toString(),
+                    dataNodes)));
+    return zone.map(it -> Description.ofZones(Map.of(it, listed.zones().get(it) + "," + host)))
+        .map(joined::with)
+        .orElse(joined);
   }
 
   /**

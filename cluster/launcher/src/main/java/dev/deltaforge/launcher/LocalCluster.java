@@ -8,6 +8,7 @@ import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Description;
 import dev.deltaforge.launcher.description.DescriptionFile;
 import dev.deltaforge.launcher.description.Role;
+import dev.deltaforge.launcher.description.Topology;
 import dev.deltaforge.launcher.process.Processes;
 import dev.deltaforge.launcher.watch.ClusterStatus;
 import dev.deltaforge.launcher.watch.DaemonSupervisor;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 
@@ -46,7 +48,11 @@ public final class LocalCluster {
               .map(daemon -> new DaemonSupervisor(cluster, daemon, new LocalDisks(cluster)))
               .toList();
       try {
-        return awaitHealth(cluster, supervisors, timeout);
+        ClusterStatus status = awaitHealth(cluster, supervisors, timeout);
+        // A cluster is healthy only once its retired workers are drained.
+        return Processes.of(cluster).stopRetired()
+            ? awaitHealth(cluster, supervisors, timeout)
+            : status;
       } finally {
         for (DaemonSupervisor supervisor : supervisors) {
           supervisor.stop();
@@ -76,11 +82,12 @@ public final class LocalCluster {
           ErrorCode.BAD_USAGE,
           "%s names other machines. Nothing was started. Run 'node' on each.".formatted(file));
     }
-    int had = cluster.topology().of(Role.WORKER).size();
+    int had =
+        cluster.topology().of(Role.WORKER).size() + cluster.topology().retired(Role.WORKER).size();
     if (workers.orElse(had) < had) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
-          "This cluster has %d workers, whose disks hold data. It can grow, but not shrink."
+          "This cluster has had %d workers. To drain some, name their hosts with --retire."
               .formatted(had));
     }
     int hadZones = cluster.description().zones().size();
@@ -90,6 +97,11 @@ public final class LocalCluster {
           "This cluster has %d zones. For others, start one in a new folder.".formatted(hadZones));
     }
     Description description = DescriptionFile.read(file).with(changes);
+    String retired = cluster.description().hosts().getOrDefault(Topology.RETIRED, "");
+    if (!retired.isEmpty() && changes.hosts().containsKey(Topology.RETIRED)) {
+      String all = retired + "," + changes.hosts().get(Topology.RETIRED);
+      description = description.with(Description.ofHosts(null, Map.of(Topology.RETIRED, all)));
+    }
     if (workers.orElse(had) > had) {
       description = description.with(LoopbackDescription.workers(workers.getAsInt(), hadZones > 0));
     }

@@ -17,7 +17,9 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CountDownLatch;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,9 +32,21 @@ public final class NodeLauncher {
 
   private final Path folder;
   private final String host;
+  private final UnaryOperator<Description> joining;
 
   /** {@code host} is this machine's name in the description. */
   public NodeLauncher(Path folder, String host) {
+    this(folder, host, UnaryOperator.identity());
+  }
+
+  /** Returns a worker that the description does not list, and which keeps nothing that lasts. */
+  public static NodeLauncher spot(Path folder, String host, Optional<String> zone) {
+    return new NodeLauncher(
+        folder, host, listed -> Descriptions.withSpotWorker(listed, host, zone));
+  }
+
+  private NodeLauncher(Path folder, String host, UnaryOperator<Description> joining) {
+    this.joining = joining;
     this.folder = folder;
     this.host = host;
   }
@@ -56,21 +70,40 @@ public final class NodeLauncher {
                 .map(one -> new DaemonSupervisor(cluster, one, new RemoteDisks(cluster)))
                 .toList();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(cluster, supervisors)));
-        new CountDownLatch(1).await();
+        follow(descriptionFile);
       }
     }
   }
 
   /** Gives the folder its own copy of the description, so that 'cluster status' works on it. */
   private ClusterFolder settle(Path file, Map<String, Path> elsewhere) throws IOException {
-    Description description =
-        DescriptionFile.read(file).withPathsFrom(file.toAbsolutePath().getParent());
-    Descriptions.requireSameNameNodes(folder, host, description);
-    Descriptions.save(folder, description, Secret.read(Secret.beside(file)));
+    copy(file);
     for (Map.Entry<String, Path> place : elsewhere.entrySet()) {
       link(folder.resolve(place.getKey()), Files.createDirectories(place.getValue()).toRealPath());
     }
     return ClusterFolder.open(folder);
+  }
+
+  private void copy(Path file) throws IOException {
+    Description description =
+        joining.apply(DescriptionFile.read(file).withPathsFrom(file.toAbsolutePath().getParent()));
+    Descriptions.requireSameNameNodes(folder, host, description);
+    Descriptions.save(folder, description, Secret.read(Secret.beside(file)));
+  }
+
+  /** Keeps that copy up to date, since the NameNodes learn of new and retired workers from it. */
+  private void follow(Path file) throws InterruptedException {
+    for (long copied = -1; ; Thread.sleep(2000)) {
+      long modified = file.toFile().lastModified();
+      try {
+        if (modified != copied) {
+          copied = modified;
+          copy(file);
+        }
+      } catch (IOException | DeltaForgeException e) {
+        LOG.warn("The cluster goes on as it was described before. {}", e.getMessage());
+      }
+    }
   }
 
   private static void link(Path link, Path target) throws IOException {
@@ -87,12 +120,17 @@ public final class NodeLauncher {
   }
 
   private List<Daemon> daemonsOf(ClusterFolder cluster) {
+    // A retired machine that restarts may still hold the only replicas of some blocks.
     List<Daemon> daemons =
-        cluster.topology().all().stream().filter(daemon -> daemon.host().equals(host)).toList();
+        Stream.concat(
+                cluster.topology().all().stream(),
+                cluster.topology().retired(Role.DATANODE).stream())
+            .filter(daemon -> daemon.host().equals(host))
+            .toList();
     if (daemons.isEmpty()) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
-          "The description has no host '%s'. Add it, or give this machine's name with --host."
+          "The description has no host '%s'. Add it, give this machine's name with --host, or use --spot."
               .formatted(host));
     }
     return daemons;

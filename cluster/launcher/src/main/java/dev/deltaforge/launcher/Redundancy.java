@@ -17,8 +17,6 @@ import java.util.function.Function;
 
 /** Refuses a cluster that could not spare any one machine, or any one zone. */
 final class Redundancy {
-  private static final int MOST_WORKERS_WITHOUT_ZONES = 20;
-
   private Redundancy() {}
 
   static void require(Description description) {
@@ -32,13 +30,13 @@ final class Redundancy {
       requireSpareZones(topology, replicas);
     } else if (topology.zoneByHost().isEmpty()
         && !topology.isOnLoopback()
-        && topology.of(Role.DATANODE).size() > MOST_WORKERS_WITHOUT_ZONES) {
+        && topology.of(Role.DATANODE).size() > Topology.MOST_OF_A_SMALL_CLUSTER) {
       throw refusal(
           """
           Over %d workers need zones, or one rack's loss takes all replicas of some files. Give \
           NAME = "HOSTS" for each under [zones], or --zone NAME=HOSTS to 'cluster new'. If there \
           are none, put all hosts in one zone."""
-              .formatted(MOST_WORKERS_WITHOUT_ZONES));
+              .formatted(Topology.MOST_OF_A_SMALL_CLUSTER));
     }
   }
 
@@ -77,7 +75,7 @@ final class Redundancy {
           switch (role) {
             case ZOOKEEPER, JOURNAL -> all / 2 + 1;
             case DATANODE -> replicas;
-            case NAMENODE, MASTER, SERVER -> 1;
+            case NAMENODE, MASTER, SERVER, WORKER -> 1;
             default -> 0;
           };
       count(topology, role, daemon -> topology.zoneByHost().get(daemon.host()))

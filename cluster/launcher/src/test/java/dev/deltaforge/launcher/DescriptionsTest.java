@@ -3,11 +3,15 @@ package dev.deltaforge.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.DescriptionFile;
+import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.description.Secret;
+import dev.deltaforge.launcher.description.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +55,23 @@ class DescriptionsTest {
     var three = DescriptionFile.read(Files.writeString(folder.resolve("given.toml"), text));
     assertThatThrownBy(() -> Descriptions.save(folder, three, Secret.generate()))
         .hasMessageContaining("at least 4 workers");
+  }
+
+  @Test
+  void aSpotWorkerGetsAZoneAndNoDataNode() throws IOException {
+    saveZones("{all='c[1-3],w[1-21]'}");
+    var listed = DescriptionFile.read(folder.resolve("cluster.toml"));
+
+    var joined = new Topology(Descriptions.withSpotWorker(listed, "x", Optional.of("all")));
+
+    assertThat(joined.all())
+        .filteredOn(daemon -> daemon.host().equals("x"))
+        .extracting(Daemon::role)
+        .containsExactly(Role.WORKER, Role.INGEST);
+    assertThatThrownBy(() -> Descriptions.withSpotWorker(listed, "x", Optional.empty()))
+        .hasMessageContaining("zones are [all]");
+    assertThatThrownBy(() -> Descriptions.withSpotWorker(listed, "w1", Optional.of("all")))
+        .hasMessageContaining("Leave out --spot");
   }
 
   @Test

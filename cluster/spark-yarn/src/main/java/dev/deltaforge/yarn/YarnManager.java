@@ -44,8 +44,8 @@ public final class YarnManager implements ClusterManager {
     // YARN copies these once for each machine. The driver would send them to each executor.
     conf.set("spark.yarn.dist.jars", joined(conf, "spark.jars", "spark.yarn.dist.jars"));
     conf.remove("spark.jars");
-    // By default a few lost executors end an application, even if they are months apart.
-    conf.setIfMissing("spark.executor.failuresValidityInterval", "10m");
+    // Spark's own limit counts only the executors that we keep, and not those that we borrow.
+    conf.set("spark.executor.maxNumFailures", "" + Integer.MAX_VALUE);
     endOtherApplications(conf);
   }
 

@@ -1,6 +1,8 @@
 package dev.deltaforge.dist;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,5 +68,25 @@ record ClusterStatus(JsonNode json) {
         .valueStream()
         .filter(it -> it.path(field).asText().equals(value))
         .toList();
+  }
+
+  /** Kills the processes at once, and deletes their folders. */
+  static void lose(List<JsonNode> processes) throws Exception {
+    for (JsonNode process : processes) {
+      ProcessHandle.of(process.get("pid").asLong()).ifPresent(ProcessHandle::destroyForcibly);
+    }
+    for (JsonNode process : processes) {
+      Product.kill(process.get("pid").asLong());
+    }
+    for (JsonNode process : processes) {
+      Product.system("rm", "-rf", process.get("folder").asText());
+    }
+  }
+
+  static String get(JsonNode process, String path) throws Exception {
+    String url = "http://" + process.get("host").asText() + ":" + process.at("/ports/http") + path;
+    try (InputStream in = URI.create(url).toURL().openStream()) {
+      return new String(in.readAllBytes());
+    }
   }
 }

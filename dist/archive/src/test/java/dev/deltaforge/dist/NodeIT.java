@@ -1,5 +1,6 @@
 package dev.deltaforge.dist;
 
+import static dev.deltaforge.dist.Product.await;
 import static dev.deltaforge.dist.Product.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -88,11 +88,5 @@ class NodeIT {
 
   private ClusterStatus status(int machine) throws Exception {
     return new ClusterStatus(product.run("cluster", "status", home(machine)).json());
-  }
-
-  private static void await(Callable<Boolean> condition) throws Exception {
-    while (!condition.call()) {
-      Thread.sleep(2000);
-    }
   }
 }

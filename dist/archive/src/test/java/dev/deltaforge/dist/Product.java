@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 
 /** The distribution archive, unpacked, and run through a link to its script. */
@@ -91,6 +92,13 @@ final class Product {
     ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly);
     while (ProcessHandle.of(pid).flatMap(process -> process.info().command()).isPresent()) {
       Thread.sleep(20);
+    }
+  }
+
+  /** The test's time limit fails a condition that never comes. */
+  static void await(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(2000);
     }
   }
 

@@ -1,14 +1,13 @@
 package dev.deltaforge.dist;
 
-import static dev.deltaforge.dist.Product.system;
+import static dev.deltaforge.dist.ClusterStatus.get;
+import static dev.deltaforge.dist.ClusterStatus.lose;
+import static dev.deltaforge.dist.Product.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.InputStream;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -87,32 +86,7 @@ class ZoneLossIT {
     await(() -> get(server, "/metrics").matches("(?s).*\ndeltaforge_storage_lost_blocks [1-9].*"));
   }
 
-  private static void lose(List<JsonNode> processes) throws Exception {
-    for (JsonNode process : processes) {
-      ProcessHandle.of(process.get("pid").asLong()).ifPresent(ProcessHandle::destroyForcibly);
-    }
-    for (JsonNode process : processes) {
-      Product.kill(process.get("pid").asLong());
-    }
-    for (JsonNode process : processes) {
-      system("rm", "-rf", process.get("folder").asText());
-    }
-  }
-
-  private static String get(JsonNode process, String path) throws Exception {
-    String url = "http://" + process.get("host").asText() + ":" + process.at("/ports/http") + path;
-    try (InputStream in = URI.create(url).toURL().openStream()) {
-      return new String(in.readAllBytes());
-    }
-  }
-
   private ClusterStatus status() throws Exception {
     return new ClusterStatus(product.run("cluster", "status", cluster).json());
-  }
-
-  private static void await(Callable<Boolean> condition) throws Exception {
-    while (!condition.call()) {
-      Thread.sleep(1000);
-    }
   }
 }

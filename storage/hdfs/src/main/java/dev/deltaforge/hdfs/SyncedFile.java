@@ -24,6 +24,10 @@ final class SyncedFile {
   private static final int REPLICAS = 3;
   private static final List<String> LOGS_OF_CLEAN_UP =
       List.of(Folders.LOGS + "/upkeep/", Folders.LOGS + "/batches/");
+
+  /** These are small, and without one of their files the whole store stops. */
+  private static final List<String> METADATA = List.of(Folders.LOGS, Folders.IDS, Folders.JOBS);
+
   private static final long SMALL_BLOCK_BYTES = 1 << 20;
   private static final int BUFFER_BYTES = 64 << 10;
   private static final long LONGEST_PAUSE_MILLIS = 200;
@@ -40,6 +44,11 @@ final class SyncedFile {
     // The builder makes no missing folder, unless it is told to.
     var builder = hdfs.client().createFile(hdfs.resolve(path));
     builder.replicate().overwrite(false).syncBlock().bufferSize(BUFFER_BYTES);
+    int more = hdfs.client().getConf().getInt("deltaforge.hdfs.metadata-replicas", 0);
+    if (more > hdfs.client().getDefaultReplication()
+        && METADATA.stream().anyMatch(folder -> path.startsWith(folder + "/"))) {
+      builder.replication((short) more);
+    }
     out =
         LOGS_OF_CLEAN_UP.stream().anyMatch(path::startsWith)
             ? withSmallBlocks(hdfs, builder)

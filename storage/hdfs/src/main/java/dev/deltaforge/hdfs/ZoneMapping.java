@@ -1,6 +1,11 @@
 package dev.deltaforge.hdfs;
 
+import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
+import java.util.Properties;
 import org.apache.hadoop.conf.Configured;
 import org.apache.hadoop.net.DNSToSwitchMapping;
 
@@ -10,10 +15,23 @@ import org.apache.hadoop.net.DNSToSwitchMapping;
  * may use no other module.
  */
 public final class ZoneMapping extends Configured implements DNSToSwitchMapping {
-  /** Returns null if a host is unknown, as Hadoop asks. */
+  private final Properties zoneByHost = new Properties();
+  private long readAt;
+
+  /** Returns null if a host is unknown, as Hadoop asks. The file grows as workers are added. */
   @Override
-  public List<String> resolve(List<String> hosts) {
-    List<String> zones = hosts.stream().map(it -> getConf().get("deltaforge.zone." + it)).toList();
+  public synchronized List<String> resolve(List<String> hosts) {
+    File file = new File(getConf().get("deltaforge.zones"));
+    long modified = file.lastModified();
+    if (modified != readAt) {
+      try (InputStream in = new FileInputStream(file)) {
+        zoneByHost.load(in);
+        readAt = modified;
+      } catch (IOException lostScratchFolder) {
+        // The hosts that are known stay so, and the launcher writes the file again.
+      }
+    }
+    List<String> zones = hosts.stream().map(zoneByHost::getProperty).toList();
     return zones.contains(null) ? null : zones;
   }
 

@@ -58,6 +58,21 @@ class ZonesIT {
   }
 
   @Test
+  void logsIdsAndJarsGetMoreReplicasIfAsked() throws IOException {
+    hdfs.client.setInt("deltaforge.hdfs.metadata-replicas", 5);
+    storage.close();
+    storage = hdfs.connect("store");
+
+    for (String folder : List.of("logs", "ids", "jobs", "input")) {
+      storage.makeFolder(folder);
+      storage.putIfAbsent(folder + "/file", new byte[1]);
+      var file =
+          hdfs.cluster.getFileSystem(0).getClient().getFileInfo("/store/" + folder + "/file");
+      assertThat(file.getReplication()).isEqualTo((short) (folder.equals("input") ? 3 : 5));
+    }
+  }
+
+  @Test
   void lostBlocksAreCounted() throws Exception {
     write("input/file");
     while (storage.lostBlocks().isEmpty()) {

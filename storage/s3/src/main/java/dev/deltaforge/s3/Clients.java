@@ -11,6 +11,7 @@ import javax.xml.stream.XMLStreamException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
@@ -33,7 +34,7 @@ final class Clients {
 
   static final BackoffStrategy BACKOFF =
       BackoffStrategy.exponentialDelay(Duration.ofMillis(25), Duration.ofSeconds(2));
-  private static final BackoffStrategy BACKOFF_IF_THROTTLED =
+  static final BackoffStrategy BACKOFF_IF_THROTTLED =
       BackoffStrategy.exponentialDelay(Duration.ofMillis(100), Duration.ofSeconds(10));
 
   private static final Duration SILENCE = Duration.ofSeconds(10);
@@ -67,10 +68,17 @@ final class Clients {
                             .maxAttempts(TRIES)
                             .backoffStrategy(BACKOFF)
                             .throttlingBackoffStrategy(BACKOFF_IF_THROTTLED)
+                            .treatAsThrottling(Clients::isThrottling)
                             .circuitBreakerEnabled(false)
                             // A listing that was cut off.
                             .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
                             .build()));
+  }
+
+  /** The answer to a HEAD has no body, and so no name for its error. */
+  static boolean isThrottling(Throwable failure) {
+    return failure instanceof SdkServiceException answer
+        && (answer.statusCode() == 503 || answer.isThrottlingException());
   }
 
   /** After the last write comes the wait for the reply, so writes get twice the time. */

@@ -9,6 +9,9 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.SdkPlugin;
@@ -23,7 +26,14 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  * all the paths that it passes, so a thousand uploads go in a few requests.
  */
 record Deleter(Bucket bucket) {
-  private static final int KEYS_PER_REQUEST = 1000;
+  private static final int KEYS_PER_REQUEST = 250;
+
+  /** Amazon counts each key against a prefix's 3,500 writes a second. Half are left to uploads. */
+  private static final int KEYS_A_SECOND = 1750;
+
+  /** When this process may send its next request. */
+  private static final AtomicLong NEXT_TURN_NANOS = new AtomicLong(System.nanoTime());
+
   private static final SdkPlugin ONE_TRY =
       client -> client.overrideConfiguration(it -> it.retryStrategy(AwsRetryStrategy.doNotRetry()));
 
@@ -136,11 +146,21 @@ record Deleter(Bucket bucket) {
         throw bucket.failure("delete", path, "the server answered " + errors.get(0).code() + ".");
       }
       left = errors.stream().map(S3Error::key).toList();
-      Bucket.backOff(tries);
+      boolean isThrottled = errors.stream().anyMatch(error -> error.code().startsWith("SlowDown"));
+      var backOff = isThrottled ? Clients.BACKOFF_IF_THROTTLED : Clients.BACKOFF;
+      LockSupport.parkNanos(backOff.computeDelay(tries + 1).toNanos());
     }
   }
 
+  private static void awaitTurn(int keys) {
+    long now = System.nanoTime();
+    long nanos = TimeUnit.SECONDS.toNanos(keys) / KEYS_A_SECOND;
+    long turn = NEXT_TURN_NANOS.getAndUpdate(next -> now + Math.max(0, next - now) + nanos);
+    LockSupport.parkNanos(turn - now);
+  }
+
   private List<S3Error> tryToDelete(List<String> keys) {
+    awaitTurn(keys.size());
     List<ObjectIdentifier> objects =
         keys.stream().map(key -> ObjectIdentifier.builder().key(key).build()).toList();
     try {

@@ -14,8 +14,10 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,8 +25,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 class S3StorageTest extends S3Contract {
@@ -94,6 +100,47 @@ class S3StorageTest extends S3Contract {
 
     assertThat(storage.list("a")).containsExactly("file");
     assertThat(wasCut).isTrue();
+  }
+
+  @Test
+  void deletesGoInSmallRequestsAndThrottledKeysAreSentAgain() {
+    List<Integer> sizes = new CopyOnWriteArrayList<>();
+    S3Client client =
+        new S3Client() {
+          @Override
+          public ListObjectsV2Response listObjectsV2(ListObjectsV2Request request) {
+            return ListObjectsV2Response.builder().isTruncated(false).build();
+          }
+
+          @Override
+          public DeleteObjectsResponse deleteObjects(DeleteObjectsRequest request) {
+            var keys = request.delete().objects();
+            sizes.add(keys.size());
+            var slow = S3Error.builder().key(keys.get(0).key()).code("SlowDown").build();
+            return DeleteObjectsResponse.builder()
+                .errors(keys.size() == 100 ? List.of(slow) : List.of())
+                .build();
+          }
+
+          @Override
+          public String serviceName() {
+            return SERVICE_NAME;
+          }
+
+          @Override
+          public void close() {}
+        };
+
+    new Deleter(Bucket.at("s3://b/p", () -> client))
+        .delete(IntStream.range(0, 600).mapToObj(i -> "state/" + i).toList());
+
+    assertThat(sizes).containsExactlyInAnyOrder(250, 250, 100, 1);
+  }
+
+  @Test
+  void a503WithoutABodyIsThrottling() {
+    assertThat(Clients.isThrottling(S3Exception.builder().statusCode(503).build())).isTrue();
+    assertThat(Clients.isThrottling(S3Exception.builder().statusCode(500).build())).isFalse();
   }
 
   /** No server that keeps its objects as files can hold these keys. */

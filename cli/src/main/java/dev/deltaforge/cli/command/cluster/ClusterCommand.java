@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
     subcommands = {
       UpCommand.class,
       ClusterStatusCommand.class,
+      BalanceCommand.class,
       DownCommand.class,
       EnvCommand.class,
       NewCommand.class

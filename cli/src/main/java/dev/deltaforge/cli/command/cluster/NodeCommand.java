@@ -1,6 +1,8 @@
 package dev.deltaforge.cli.command.cluster;
 
 import dev.deltaforge.cli.command.Subcommand;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.launcher.NodeLauncher;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,6 +41,14 @@ public final class NodeCommand extends Subcommand {
   @Option(names = "--logs", paramLabel = "DIR", description = "Where logs go, if not under --dir.")
   Path logs;
 
+  @Option(
+      names = "--spot",
+      description = "Join as a worker that FILE does not list, and that may go at any time.")
+  boolean spot;
+
+  @Option(names = "--zone", paramLabel = "NAME", description = "Where that worker is.")
+  String zone;
+
   @Mixin HostOption host;
 
   @Override
@@ -46,7 +56,15 @@ public final class NodeCommand extends Subcommand {
     Map<String, Path> elsewhere = new HashMap<>();
     Optional.ofNullable(scratch).ifPresent(path -> elsewhere.put("scratch", path));
     Optional.ofNullable(logs).ifPresent(path -> elsewhere.put("logs", path));
-    new NodeLauncher(folder, host.name()).run(description, elsewhere);
+    if (zone != null && !spot) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE, "--zone needs --spot. Other machines have theirs under [zones].");
+    }
+    NodeLauncher node =
+        spot
+            ? NodeLauncher.spot(folder, host.name(), Optional.ofNullable(zone))
+            : new NodeLauncher(folder, host.name());
+    node.run(description, elsewhere);
     return DONE;
   }
 }

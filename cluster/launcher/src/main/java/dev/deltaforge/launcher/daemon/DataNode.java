@@ -7,6 +7,7 @@ import dev.deltaforge.launcher.description.DiskFiles;
 import dev.deltaforge.launcher.process.JavaCommand;
 import dev.deltaforge.launcher.process.Probe;
 import dev.deltaforge.launcher.settings.HadoopSettings;
+import dev.deltaforge.launcher.settings.Sizes;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
@@ -26,7 +27,7 @@ final class DataNode extends Program {
     DiskFiles.write(cluster.conf(daemon).resolve("hadoop-metrics2.properties"), "*.period=1\n");
     forgetFormatIfUnused();
     return JavaCommand.onHdfs(cluster, daemon)
-        .tuned(JavaCommand.QUIET + " -Xmx384m -XX:ActiveProcessorCount=2")
+        .tuned(JavaCommand.QUIET + " " + Sizes.of(cluster).dataNodeJvm())
         .tuned("-XX:CompileThresholdScaling=0.1")
         .arguments("org.apache.hadoop.hdfs.server.datanode.DataNode");
   }

@@ -12,6 +12,7 @@ import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.process.JavaCommand;
 import dev.deltaforge.launcher.process.Probe;
 import dev.deltaforge.launcher.settings.HadoopSettings;
+import dev.deltaforge.launcher.settings.HostLists;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -42,6 +43,9 @@ public final class NameNode extends Program {
     List<Daemon> nameless =
         cluster.topology().of(Role.JOURNAL).stream().filter(NameNode::isNameless).toList();
     HadoopSettings.writeForDaemon(cluster, daemon, nameless);
+    String stamp = descriptionStamp();
+    writeHostLists();
+    DiskFiles.write(followedFile(), stamp);
     DiskFiles.write(
         namelessFile(), String.join("\n", nameless.stream().map(Daemon::name).toList()));
     try {
@@ -56,8 +60,9 @@ public final class NameNode extends Program {
     if (isBlank()) {
       format(disks);
     }
+    // A full pause of the serial collector outlasts the health check from five million blocks on.
     return JavaCommand.onHdfs(cluster, daemon)
-        .tuned("-XX:+UseSerialGC -Xms128m -XX:MaxRAMPercentage=25")
+        .tuned("-XX:+UseG1GC -Xms128m -XX:MaxRAMPercentage=25")
         .arguments(MAIN);
   }
 
@@ -80,6 +85,38 @@ public final class NameNode extends Program {
       }
     }
     return Optional.empty();
+  }
+
+  /** Tells it of new and retired workers, without a restart. */
+  @Override
+  public void followDescription() throws IOException, InterruptedException {
+    String stamp = descriptionStamp();
+    if (Files.exists(followedFile()) && Files.readString(followedFile()).equals(stamp)) {
+      return;
+    }
+    // Asked first, so that no tool is started for one that cannot answer.
+    attribute("NameNodeStatus", "State");
+    writeHostLists();
+    JavaCommand refresh =
+        JavaCommand.onHdfs(cluster, daemon)
+            .arguments("org.apache.hadoop.hdfs.tools.DFSAdmin", "-Dipc.client.rpc-timeout.ms=30000")
+            .arguments("-fs", "hdfs://" + daemon.address("rpc"), "-refreshNodes");
+    if (refresh.run() == 0) {
+      DiskFiles.write(followedFile(), stamp);
+    }
+  }
+
+  /** The description may have changed since this launcher started. */
+  private void writeHostLists() throws IOException {
+    HostLists.of(cluster, daemon).write(ClusterFolder.open(cluster.folder()).topology());
+  }
+
+  private String descriptionStamp() throws IOException {
+    return Files.getLastModifiedTime(ClusterFolder.descriptionIn(cluster.folder())).toString();
+  }
+
+  private Path followedFile() {
+    return cluster.conf(daemon).resolve("followed");
   }
 
   private static boolean isNameless(Daemon daemon) {

@@ -53,6 +53,9 @@ public abstract class Program {
     return lostFiles();
   }
 
+  /** Hands the running daemon those changes of the description that need no restart. */
+  public void followDescription() throws IOException, InterruptedException {}
+
   /** Returns what the running daemon needs in its scratch folder, and only its start makes. */
   List<String> neededFiles() {
     return List.of();

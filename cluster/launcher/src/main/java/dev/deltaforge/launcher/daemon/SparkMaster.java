@@ -7,6 +7,7 @@ import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.process.JavaCommand;
 import dev.deltaforge.launcher.process.Probe;
+import dev.deltaforge.launcher.settings.Sizes;
 import dev.deltaforge.launcher.settings.SparkSettings;
 import dev.deltaforge.launcher.settings.ZooKeeperSettings;
 import java.io.IOException;
@@ -27,7 +28,7 @@ public final class SparkMaster extends Program {
   public JavaCommand prepare(Disks disks) throws IOException {
     awaitZooKeeper();
     return command(cluster, daemon, "org.apache.spark.deploy.master.Master")
-        .tuned("-Xmx768m")
+        .tuned(Sizes.of(cluster).masterJvm())
         .options(ZooKeeperSettings.writeLogin(cluster, daemon));
   }
 

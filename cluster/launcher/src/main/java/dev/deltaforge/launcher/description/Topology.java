@@ -1,6 +1,7 @@
 package dev.deltaforge.launcher.description;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.partitioningBy;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -21,13 +23,19 @@ import java.util.stream.Stream;
  * The daemons that a description calls for.
  *
  * <p>Invariant: adding hosts at the end of a list changes no other daemon's name or ports, so
- * workers can join a running cluster.
+ * workers can join a running cluster. A retired host stays in its list for the same reason.
  */
 public final class Topology {
   /** The name by which HDFS's clients know the pair of NameNodes. */
   public static final String NAME_SERVICE = "deltaforge";
 
   public static final int REPLICAS = 3;
+
+  /** With more DataNodes, a cluster must say what its zones are. */
+  public static final int MOST_OF_A_SMALL_CLUSTER = 20;
+
+  /** The list under {@code [hosts]} of the workers that are to leave, or have left. */
+  public static final String RETIRED = "retired";
 
   /**
    * How many ports a machine needs for itself and one daemon of each role. A second daemon of a
@@ -37,11 +45,14 @@ public final class Topology {
 
   private static final int LEAST_PARTITIONS = 64;
   private static final int MOST_PARTITIONS = 32_768;
-  private static final int PARTITIONS_A_CORE = 8;
+
+  /** A full run needs four, so the cluster can grow tenfold. */
+  private static final int PARTITIONS_A_CORE = 40;
 
   private static final Pattern LOOPBACK = Pattern.compile("localhost|127(\\.\\d+){3}");
 
   private final Map<Role, List<Daemon>> daemons = new EnumMap<>(Role.class);
+  private final Map<Role, List<Daemon>> retired = new EnumMap<>(Role.class);
   private final Map<String, String> zoneByHost = new HashMap<>();
   private final int firstPort;
   private final int partitions;
@@ -55,12 +66,13 @@ public final class Topology {
       throw wrong(
           "the store's name may have only letters, digits and dashes, unless it is s3://BUCKET/PREFIX");
     }
-    requireRoles("hosts", description.hosts().keySet(), "control");
+    requireRoles("hosts", description.hosts().keySet(), "control", RETIRED);
     requireRoles("jvm", description.jvm().keySet(), "executor");
     for (Role role : Role.values()) {
       boolean isNeeded = hasHdfs() || !role.isOfHdfs();
       daemons.put(role, place(role, isNeeded ? hostsOf(role, description.hosts()) : List.of()));
     }
+    retire(description.hosts().getOrDefault(RETIRED, ""));
     long cores = (long) daemons.get(Role.WORKER).size() * whole.workerCores();
     int enough = LEAST_PARTITIONS;
     while (enough < PARTITIONS_A_CORE * cores && enough < MOST_PARTITIONS) {
@@ -69,6 +81,7 @@ public final class Topology {
     partitions = Objects.requireNonNullElse(whole.partitions(), enough);
     readZones(description.zones());
     requireCount(Role.ZOOKEEPER, 3, 7);
+    requireCount(Role.WORKER, 1, Integer.MAX_VALUE);
     if (hasHdfs()) {
       requireCount(Role.JOURNAL, 3, 7);
       requireCount(Role.NAMENODE, 2, 5);
@@ -76,7 +89,7 @@ public final class Topology {
     }
   }
 
-  /** Returns those of a new store: as described, or else at least eight for each worker's core. */
+  /** Returns those of a new store: as described, or else enough for ten times the workers. */
   public int partitions() {
     return partitions;
   }
@@ -115,6 +128,11 @@ public final class Topology {
 
   public List<Daemon> of(Role role) {
     return daemons.get(role);
+  }
+
+  /** Returns the daemons of retired hosts, which {@link #of} and {@link #all} leave out. */
+  public List<Daemon> retired(Role role) {
+    return retired.getOrDefault(role, List.of());
   }
 
   /** Returns the other daemons of {@code daemon}'s role. */
@@ -193,6 +211,20 @@ public final class Topology {
     return List.copyOf(placed);
   }
 
+  private void retire(String list) {
+    List<String> hosts = list.isEmpty() ? List.of() : Hosts.expand(list);
+    Set<String> unknown = new TreeSet<>(hosts);
+    for (Role role : List.of(Role.WORKER, Role.DATANODE, Role.INGEST)) {
+      var byLeaving = of(role).stream().collect(partitioningBy(it -> hosts.contains(it.host())));
+      daemons.put(role, byLeaving.get(false));
+      retired.put(role, byLeaving.get(true));
+      retired(role).forEach(daemon -> unknown.remove(daemon.host()));
+    }
+    if (!unknown.isEmpty()) {
+      throw wrong("the retired hosts %s must stay in the list of workers".formatted(unknown));
+    }
+  }
+
   private void readZones(Map<String, String> zones) {
     zones.forEach(
         (zone, hosts) -> {
@@ -213,9 +245,9 @@ public final class Topology {
     }
   }
 
-  private static void requireRoles(String table, Set<String> names, String other) {
+  private static void requireRoles(String table, Set<String> names, String... others) {
     List<String> known =
-        Stream.concat(Arrays.stream(Role.values()).map(Role::toString), Stream.of(other)).toList();
+        Stream.concat(Arrays.stream(Role.values()).map(Role::toString), Stream.of(others)).toList();
     for (String name : names) {
       if (!known.contains(name)) {
         throw wrong("%s.%s is unknown. %s".formatted(table, name, Names.hint(name, known)));

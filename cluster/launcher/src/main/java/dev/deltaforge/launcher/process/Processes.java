@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * The processes of one cluster on this machine, at one moment.
@@ -76,9 +77,24 @@ public final class Processes {
     cluster.topology().of(Role.SERVER).forEach(server -> find(server).ifPresent(servers::add));
     List<ProcessHandle> all = new ArrayList<>(containing(MARK + cluster.folder() + File.separator));
     cluster.topology().of(Role.WORKER).forEach(worker -> all.addAll(executorsOf(worker)));
+    all.addAll(ofRetired().stream().filter(one -> !all.contains(one)).toList());
     stop(servers);
     stop(all);
     return all.size();
+  }
+
+  /** Ends the daemons of retired hosts, and returns whether there were any. */
+  public boolean stopRetired() throws InterruptedException {
+    List<ProcessHandle> retired = ofRetired();
+    stop(retired);
+    return !retired.isEmpty();
+  }
+
+  private List<ProcessHandle> ofRetired() {
+    return Stream.of(Role.values())
+        .flatMap(role -> cluster.topology().retired(role).stream())
+        .flatMap(daemon -> Stream.concat(find(daemon).stream(), executorsOf(daemon).stream()))
+        .toList();
   }
 
   /** A process that has ended but has not been reaped is alive, yet has no command. */

@@ -52,6 +52,7 @@ public final class HadoopSettings {
         cluster,
         shared(cluster)
             .setAll(SettingsFile.defaults("hdfs-daemon"))
+            .setAll(Sizes.of(cluster).forHdfsDaemons())
             .setAll(own(cluster, daemon, nameless)),
         conf);
     SettingsFile.defaults("hdfs-log").writeProperties(conf.resolve("log4j.properties"));
@@ -81,8 +82,7 @@ public final class HadoopSettings {
             // HDFS does not sync a closed file unless told to. Clients trust the inbox by this.
             .set("dfs.datanode.synconclose", true)
             .set("dfs.client.use.datanode.hostname", true)
-            // A DataNode reserves a whole block for each file that is being written.
-            .set("dfs.blocksize", "32m")
+            .setAll(Sizes.of(cluster).forHdfsClients())
             .set(
                 "dfs.client.failover.proxy.provider." + NAME_SERVICE,
                 "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider")
@@ -116,7 +116,7 @@ public final class HadoopSettings {
               .set("dfs.namenode.shared.edits.dir", journal(topology, nameless));
       case NAMENODE, FAILOVER -> {
         Daemon nameNode = topology.partnerOf(daemon, Role.NAMENODE);
-        yield own.setAll(zones(topology))
+        yield own.setAll(HostLists.of(cluster, nameNode).settings(topology))
             .set("dfs.ha.namenode.id", nameNode.name())
             .set("dfs.namenode.name.dir", cluster.data(nameNode).toUri())
             .set("dfs.namenode.shared.edits.dir", journal(topology, nameless))
@@ -130,23 +130,6 @@ public final class HadoopSettings {
               .set("dfs.datanode.http.address", daemon.address("http"));
       default -> throw new IllegalArgumentException(daemon + " is no part of HDFS");
     };
-  }
-
-  /** HDFS then gives each replica its own zone, and refuses a DataNode of an unknown zone. */
-  private static SettingsFile zones(Topology topology) {
-    SettingsFile zones = new SettingsFile();
-    if (!topology.zoneByHost().isEmpty()) {
-      zones
-          .set("net.topology.node.switch.mapping.impl", "dev.deltaforge.hdfs.ZoneMapping")
-          .set(
-              "dfs.block.replicator.classname",
-              "org.apache.hadoop.hdfs.server.blockmanagement.BlockPlacementPolicyRackFaultTolerant")
-          .set("dfs.namenode.reject-unresolved-dn-topology-mapping", true);
-      topology
-          .zoneByHost()
-          .forEach((host, zone) -> zones.set("deltaforge.zone." + host, "/" + zone));
-    }
-    return zones;
   }
 
   private static String journal(Topology topology, List<Daemon> nameless) {

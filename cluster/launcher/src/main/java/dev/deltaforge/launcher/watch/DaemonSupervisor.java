@@ -122,13 +122,16 @@ public final class DaemonSupervisor {
     }
   }
 
-  private void lookAfter(ProcessHandle process) {
+  private void lookAfter(ProcessHandle process) throws InterruptedException {
     DaemonLog.cutIfLong(cluster.log(daemon));
     try {
-      Optional<String> reason = Program.of(cluster, daemon).reasonToRestart(disks);
+      Program program = Program.of(cluster, daemon);
+      Optional<String> reason = program.reasonToRestart(disks);
       if (reason.isPresent()) {
         LOG.warn("{} is started afresh: {}", daemon, reason.get());
         process.destroyForcibly();
+      } else {
+        program.followDescription();
       }
     } catch (IOException | RuntimeException e) {
       LOG.debug("Cannot tell whether {} is stuck", daemon, e);

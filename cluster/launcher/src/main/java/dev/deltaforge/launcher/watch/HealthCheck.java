@@ -122,22 +122,22 @@ final class HealthCheck {
     int live = 0;
     try {
       live = master.isPresent() ? master.get().liveWorkers() : 0;
-      if (live < all) {
-        problems.add(tooFew(live, all, Role.WORKER));
+      // Spot and retired workers are live too, and must not hide a missing one.
+      List<Daemon> missing =
+          master.isPresent() ? master.get().missingWorkers() : topology.of(Role.WORKER);
+      if (!missing.isEmpty()) {
+        problems.add(tooFew(all - missing.size(), all, Role.WORKER));
       }
-      if (live < all && master.isPresent()) {
-        master.get().missingWorkers().stream()
-            .filter(worker -> !obstacles.containsKey(worker))
-            .limit(MOST_WORKERS_NAMED)
-            .forEach(it -> problems.add("%s on %s is not live".formatted(it, it.host())));
-      }
+      missing.stream()
+          .filter(worker -> master.isPresent() && !obstacles.containsKey(worker))
+          .limit(MOST_WORKERS_NAMED)
+          .forEach(it -> problems.add("%s on %s is not live".formatted(it, it.host())));
     } catch (IOException e) {
       problems.add("the active master is waiting for " + e.getMessage());
     }
     return live;
   }
 
-  /** A node's folder has the list with which it started, and so still counts a retired worker. */
   private String tooFew(int live, int all, Role role) {
     return "%d of %d %ss are live, by the list in %s"
         .formatted(live, all, role, ClusterFolder.descriptionIn(cluster.folder()));
@@ -148,7 +148,7 @@ final class HealthCheck {
     Replicas replicas = Replicas.UNKNOWN;
     try {
       if (nameNode.isPresent()) {
-        replicas = Replicas.of(nameNode.get());
+        replicas = Replicas.of(nameNode.get(), topology.retired(Role.DATANODE));
       }
     } catch (IOException e) {
       problems.add(nameNode.get() + " is waiting for " + e.getMessage());
@@ -156,6 +156,11 @@ final class HealthCheck {
     int all = topology.of(Role.DATANODE).size();
     if (replicas.dataNodes() < all) {
       problems.add(tooFew(replicas.dataNodes(), all, Role.DATANODE));
+    }
+    if (!replicas.undrained().isEmpty()) {
+      problems.add(
+          "%d retired workers are not drained yet, such as %s. The NameNodes' machines need this list"
+              .formatted(replicas.undrained().size(), replicas.undrained().get(0)));
     }
     if (replicas.hasDoubt()) {
       problems.add("HDFS still counts replicas on a DataNode that may be gone");

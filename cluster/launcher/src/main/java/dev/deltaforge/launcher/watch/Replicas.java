@@ -1,9 +1,11 @@
 package dev.deltaforge.launcher.watch;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.process.Probe;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -20,26 +22,42 @@ import java.util.concurrent.Future;
  * @param dataNodes how many answered, and have told the NameNode what their disks hold
  * @param hasDoubt whether the NameNode counts replicas on any other
  * @param shortBlocks how many blocks lack a replica. Where there is doubt, any of them may
+ * @param undrained the hosts of the retired DataNodes whose replicas it still needs
  */
-record Replicas(int dataNodes, boolean hasDoubt, int shortBlocks) {
-  static final Replicas UNKNOWN = new Replicas(0, false, 0);
+record Replicas(int dataNodes, boolean hasDoubt, int shortBlocks, List<String> undrained) {
+  static final Replicas UNKNOWN = new Replicas(0, false, 0, List.of());
+  private static final int STALE_SECONDS = 3;
   private static final int MOST_THREADS = 128;
 
-  static Replicas of(Daemon activeNameNode) throws IOException, InterruptedException {
-    JsonNode live =
-        Probe.parse(Probe.attribute(activeNameNode, "NameNode", "NameNodeInfo", "LiveNodes"));
+  static Replicas of(Daemon activeNameNode, List<Daemon> retired)
+      throws IOException, InterruptedException {
+    ObjectNode live =
+        Probe.parse(Probe.attribute(activeNameNode, "NameNode", "NameNodeInfo", "LiveNodes"))
+            .deepCopy();
+    int listed = live.size();
+    List<String> undrained = new ArrayList<>();
+    int silent = 0;
+    for (Daemon leaving : retired) {
+      JsonNode node = live.remove(leaving.address("data"));
+      if (node != null && !node.path("adminState").asText().equals("Decommissioned")) {
+        undrained.add(leaving.host());
+      } else if (node != null && node.path("lastContact").asInt() >= STALE_SECONDS) {
+        silent++;
+      }
+    }
     int there = countThere(live);
     // The list has one entry for each name, so only the count shows a namesake. And a node that is
     // too silent to be live stays stale until the NameNode has given up its replicas.
     boolean hasDoubt =
-        Math.max(live.size(), number(activeNameNode, "NumLiveDataNodes")) > there
-            || number(activeNameNode, "NumStaleDataNodes") > 0;
+        Math.max(live.size(), number(activeNameNode, "NumLiveDataNodes") - (listed - live.size()))
+                > there
+            || number(activeNameNode, "NumStaleDataNodes") > silent;
     int shortBlocks =
         hasDoubt
             ? number(activeNameNode, "BlocksTotal")
             : number(activeNameNode, "LowRedundancyBlocks")
                 + number(activeNameNode, "PendingReplicationBlocks");
-    return new Replicas(there, hasDoubt, shortBlocks);
+    return new Replicas(there, hasDoubt, shortBlocks, undrained);
   }
 
   private static int number(Daemon nameNode, String name) throws IOException {

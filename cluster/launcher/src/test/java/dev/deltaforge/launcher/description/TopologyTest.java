@@ -33,10 +33,26 @@ class TopologyTest {
   }
 
   @Test
-  void aNewStoreGetsPartitionsForAllWorkers() {
-    assertThat(topology("c[1-3]", "w[1-3]").partitions()).isEqualTo(64);
-    assertThat(topology("c[1-3]", "w[1-30]").partitions()).isEqualTo(256);
-    assertThat(topology("c[1-3]", "w[1-1200]").partitions()).isEqualTo(16_384);
+  void aNewStoreGetsPartitionsForTenTimesItsWorkers() {
+    assertThat(topology("c[1-3]", "w[1-3]").partitions()).isEqualTo(128);
+    assertThat(topology("c[1-3]", "w[1-30]").partitions()).isEqualTo(2048);
+    assertThat(topology("c[1-3]", "w[1-1200]").partitions()).isEqualTo(32_768);
+  }
+
+  @Test
+  void retiredWorkersChangeNoOtherDaemon() {
+    Map<String, String> hosts = Map.of("control", "127.0.0.1*3", "worker", "127.0.1.[1-6]");
+    Description all = Description.ofHosts(null, hosts);
+    Topology fewer = new Topology(all.with(retiring("127.0.1.[2-3]")));
+
+    assertThat(fewer.of(Role.DATANODE)).extracting(Daemon::number).containsExactly(1, 4, 5, 6);
+    assertThat(new Topology(all).all()).containsAll(fewer.all());
+    assertThatThrownBy(() -> new Topology(all.with(retiring("127.0.1.7"))))
+        .hasMessageContaining("[127.0.1.7] must stay in the list");
+  }
+
+  private static Description retiring(String hosts) {
+    return Description.ofHosts(null, Map.of(Topology.RETIRED, hosts));
   }
 
   @Test

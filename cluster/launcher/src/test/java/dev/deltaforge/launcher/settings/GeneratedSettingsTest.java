@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.launcher.Descriptions;
 import dev.deltaforge.launcher.description.ClusterFolder;
+import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.DescriptionFile;
+import dev.deltaforge.launcher.description.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -50,6 +52,29 @@ class GeneratedSettingsTest {
     assertThat(read(SparkSettings.FILE))
         .containsEntry("spark.blockManager.port", port)
         .containsEntry("spark.executor.memory", "4g");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20,32m,0,32,false", "1000,128m,230000,138,true"})
+  void hdfsIsSizedFromTheDescription(
+      int workers, String block, int safeModeMillis, int handlers, boolean hasMoreReplicas)
+      throws IOException {
+    String text =
+        "hosts = {control = 'c[1-3]', worker = 'w[1-%d]'}\nzones = {all = 'c[1-3],w[1-1000]'}";
+    Path file = Files.writeString(folder.resolve("given.toml"), text.formatted(workers));
+    Descriptions.create(folder, DescriptionFile.read(file));
+    ClusterFolder cluster = ClusterFolder.open(folder);
+    Daemon nameNode = cluster.topology().of(Role.NAMENODE).get(0);
+
+    HadoopSettings.writeForDaemon(cluster, nameNode);
+
+    String site = Files.readString(cluster.conf(nameNode).resolve("hdfs-site.xml"));
+    assertThat(site.replaceAll("\\s*</name>\\s*<value>", "="))
+        .contains(
+            "dfs.blocksize=" + block + "<",
+            "safemode.extension=" + safeModeMillis + "<",
+            "dfs.namenode.handler.count=" + handlers + "<");
+    assertThat(site.contains("metadata-replicas")).isEqualTo(hasMoreReplicas);
   }
 
   private ClusterFolder cluster(String more) throws IOException {

@@ -99,6 +99,7 @@ final class Settings {
     plugin.ifPresent(chosen -> chosen.install(conf));
     withDefaults(conf);
     conf.set(EXECUTOR_OPTIONS, ownDefaults() + " " + conf.get(EXECUTOR_OPTIONS, ""));
+    conf.set("spark.eventLog.enabled", conf.get("spark.deltaforge.eventLog"));
     SharedCluster.configure(conf, masterUrl);
     if (masterUrl.matches("local(\\[(\\d+|\\*)])?")) {
       // Unless told otherwise in this way, local mode retries nothing.
