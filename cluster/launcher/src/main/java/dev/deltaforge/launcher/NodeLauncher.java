@@ -8,6 +8,7 @@ import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Description;
 import dev.deltaforge.launcher.description.DescriptionFile;
+import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.description.Secret;
 import dev.deltaforge.launcher.process.Processes;
 import dev.deltaforge.launcher.watch.DaemonSupervisor;

@@ -85,7 +85,11 @@ final class Settings {
   static SparkConf withDefaults(SparkConf conf) {
     try (InputStream ours = Settings.class.getResourceAsStream("defaults.conf")) {
       fillGaps(conf, new String(ours.readAllBytes(), StandardCharsets.UTF_8));
-      return conf;
+      // A cluster's own settings must not apply here. An executor that is being decommissioned gets
+      // no tasks, yet would stay the preferred one for its shards, since no public event tells of
+      // it.
+      conf.set("spark.decommission.enabled", "false");
+      return conf.set("spark.eventLog.enabled", conf.get("spark.deltaforge.eventLog"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -99,7 +103,6 @@ final class Settings {
     plugin.ifPresent(chosen -> chosen.install(conf));
     withDefaults(conf);
     conf.set(EXECUTOR_OPTIONS, ownDefaults() + " " + conf.get(EXECUTOR_OPTIONS, ""));
-    conf.set("spark.eventLog.enabled", conf.get("spark.deltaforge.eventLog"));
     SharedCluster.configure(conf, masterUrl);
     if (masterUrl.matches("local(\\[(\\d+|\\*)])?")) {
       // Unless told otherwise in this way, local mode retries nothing.

@@ -33,4 +33,17 @@ class SettingsTest {
         .as("seconds for which a missing link is tried")
         .isGreaterThanOrEqualTo(60);
   }
+
+  @Test
+  void aClustersEventLogAndDecommissioningAreNotInherited() {
+    SparkConf cluster =
+        new SparkConf(false)
+            .set("spark.eventLog.enabled", "true")
+            .set("spark.decommission.enabled", "true");
+
+    assertThat(Settings.withDefaults(cluster).get("spark.eventLog.enabled")).isEqualTo("false");
+    assertThat(cluster.get("spark.decommission.enabled")).isEqualTo("false");
+    cluster.set("spark.deltaforge.eventLog", "true");
+    assertThat(Settings.withDefaults(cluster).get("spark.eventLog.enabled")).isEqualTo("true");
+  }
 }
