@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /** A site whose pages change and go, and {@code wget}, which archives them into a folder. */
 final class CrawledSite implements AutoCloseable {
-  private static final int PAGES = 300;
+  private static final int PAGES = 10_000;
 
   final Path archives;
   private final Path folder;
@@ -49,7 +49,7 @@ final class CrawledSite implements AutoCloseable {
   int crawl() throws Exception {
     List<String> urls = new ArrayList<>();
     for (int page = 0; page < PAGES; page++) {
-      if (crawls == 0 || random.nextInt(30) == 0) {
+      if (crawls == 0 || random.nextInt(PAGES / 5) == 0 || page == crawls) {
         urls.add(url(page));
         htmlByUrl.compute(url(page), (url, old) -> random.nextInt(8) == 0 ? null : html());
       }

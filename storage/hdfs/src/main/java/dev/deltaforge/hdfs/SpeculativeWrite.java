@@ -25,6 +25,7 @@ final class SpeculativeWrite {
   private static final Logger LOG = LoggerFactory.getLogger(SpeculativeWrite.class);
   private static final int MOST_ATTEMPTS = 5;
   private static final int SLOW_FACTOR = 5;
+  private static final String NO_PIPELINE = "Unable to create new block";
 
   /** Gives a speculative attempt's empty file the pieces that came before this one. */
   interface CatchUp {
@@ -92,6 +93,10 @@ final class SpeculativeWrite {
           if (++failed == MOST_ATTEMPTS || isRefusal(e.getCause())) {
             giveUp();
             throw Hdfs.causeOf(e);
+          }
+          if (String.valueOf(e.getCause().getMessage()).startsWith(NO_PIPELINE)) {
+            // Each pipeline crosses every zone, also a lost one until the NameNode misses it.
+            Thread.sleep((failed - 1) * leastDelayMillis);
           }
         }
         if (started < MOST_ATTEMPTS && !winner.isDone()) {

@@ -30,6 +30,8 @@ class ZonesIT {
     Configuration settings = new HdfsConfiguration();
     settings.set(
         "dfs.block.replicator.classname", BlockPlacementPolicyRackFaultTolerant.class.getName());
+    settings.setInt("dfs.namenode.stale.datanode.interval", 3000);
+    settings.setBoolean("dfs.namenode.avoid.write.stale.datanode", true);
     hdfs = new MiniHdfs(folder, List.of("/a", "/a", "/a", "/b", "/c"), settings);
     hdfs.client.setInt("deltaforge.hdfs.least-zones", 2);
     hdfs.client.setBoolean("dfs.datanode.synconclose", true);

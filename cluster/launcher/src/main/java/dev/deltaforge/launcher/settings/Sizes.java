@@ -34,8 +34,8 @@ public record Sizes(int workers, int dataNodes, int workerCores) {
   }
 
   SettingsFile forHdfsDaemons() {
-    // The first is Hadoop's usual rule.
-    int handlers = Math.max(32, (int) (20 * Math.log(Math.max(1, dataNodes))));
+    // Hadoop's usual rule.
+    int handlers = isLarge() ? (int) (20 * Math.log(dataNodes)) : 32;
     // Safe mode would end once 63% of the DataNodes have reported, with most blocks still short.
     int extensionSeconds = isLarge() ? Math.min(300, 30 + dataNodes / 5) : 0;
     return new SettingsFile()
