@@ -2,6 +2,7 @@ package dev.deltaforge.cli;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.lifecycle.restore.Divergence;
 import dev.deltaforge.lifecycle.restore.Restore;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FilePosition;
@@ -87,7 +88,7 @@ public final class LeftBehind {
       try (Store old = Store.open(Storage.at(oldLocation))) {
         // A store that `init` has made is a fresh start.
         if (restored.id().equals(old.id()) || restored.cameFromBackup()) {
-          Restore.findLacking(old, restored, lacking);
+          Divergence.findLacking(old, restored, lacking);
         }
       }
     }

@@ -123,7 +123,7 @@ class BucketStoreTest {
   }
 
   @Test
-  void aRestoreGoesOnAfterACleanUpAndBringsBackNoDeletedFile() throws IOException {
+  void aRestoreStopsAfterACleanUpAndBringsBackNoDeletedFile() throws IOException {
     String restored = bucket + "/restored";
     json("backup", store, bucket + "/backup");
     json("submit", store, book.batch("a", "later"));
@@ -133,11 +133,10 @@ class BucketStoreTest {
     List<String> drafts = Storage.at(restored).list("state");
     json("submit", store, book.batch("d", "last"));
 
-    json("restore", bucket + "/backup", restored, "--catch-up-from", store);
+    run("restore", bucket + "/backup", restored, "--catch-up-from", store)
+        .failed(2, "another place");
 
     assertThat(Storage.at(restored).list("state")).isEqualTo(drafts);
-    json("run", restored);
-    assertThat(wordsIn(restored)).isEqualTo(book.expected());
   }
 
   @Test

@@ -62,7 +62,7 @@ class LeftBehindTest {
   }
 
   @Test
-  void anIdDoesNotCountWithOtherRecordsOrOutOfItsOrder() throws IOException {
+  void aBatchThatIsSentToBothStoresDoesNotCountAsCopied() throws IOException {
     shop.catchUp().succeeded();
     for (String id : List.of("one", "two", "three")) {
       shop.submit(shop.old, id, "a");
@@ -72,7 +72,7 @@ class LeftBehindTest {
     shop.submit(shop.restored, "one", "a");
     shop.submit(shop.restored, "three", "b");
 
-    assertThat(lacking()).containsExactly("batch 'two'", "batch 'three'");
+    assertThat(lacking()).containsExactly("batch 'one'", "batch 'two'", "batch 'three'");
   }
 
   @Test

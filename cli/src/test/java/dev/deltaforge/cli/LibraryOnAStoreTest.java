@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -55,61 +54,32 @@ class LibraryOnAStoreTest extends LibraryContract {
   }
 
   @Test
-  void aRestoreReplaysBatchesOverTwoInputsAndAnApprovedDeployment() throws IOException {
+  void aSalvagedBatchOverTwoInputsHasAFileForEach() throws IOException {
     Path backup = folder.resolve("backup");
-    Path batches = folder.resolve("batches");
     json("backup", store, backup);
-    String secret = movedTo(batches.resolve("t"), docs("9", "secret"));
-    String boss = movedTo(batches.resolve("t"), grants("456789", "boss"));
-    json("submit", store, "--id", "t", "--snapshot-of", "grants", "--into", secret, boss);
-    json("run", store);
+    json("submit", store, "--into", docs("8", "pending"), grants("8", "pending"));
+    Folders.damage(store.resolve("logs/versions"));
+    target = folder.resolve("restored").toString();
+
+    var files =
+        json(
+                "restore",
+                backup,
+                target,
+                "--catch-up-from",
+                store,
+                "--take-over",
+                "--salvage",
+                folder.resolve("out"))
+            .at("/resend/batches/0/files");
+
     json(
         "submit",
-        store,
-        "--id",
-        "undone",
-        "--snapshot",
-        "--confirm",
+        target,
         "--into",
-        docs("1", "x"),
-        grants("1", "x"));
-    json("rollback", store, "--to", 2, "--confirm");
-    json("run", store);
-    deploy(", Optional<String> colour", "0123");
-    run("run", store).failed(1, "holds deployment 2");
-    approveNewest(store);
-    json("run", store);
-    json("submit", store, "--into", docs("8", "pending"), grants("8", "pending"));
-    Folders.damage(store.resolve("input"));
-
-    target = folder.resolve("restored").toString();
-    run("restore", backup, target, "--catch-up-from", store)
-        .failed(2, "'t' (snapshot of 'docs,grants')");
-    json("restore", backup, target, "--catch-up-from", store, "--batches", batches);
+        "docs=" + files.get("docs").asText(),
+        "grants=" + files.get("grants").asText());
     json("run", target);
-
-    assertThat(column("index", "text")).hasSize(6).contains("secret", "pending");
-    assertThat(column("readers", "colour")).hasSize(6).containsOnlyOnce("red");
-    assertThat(
-            json(
-                    "submit",
-                    target,
-                    "--id",
-                    "undone",
-                    "--snapshot",
-                    "--into",
-                    docs("1", "x"),
-                    grants("1", "x"))
-                .get("duplicate")
-                .asBoolean())
-        .isTrue();
-  }
-
-  /** Moves the file of INPUT=PATH into a folder named for the input, and returns INPUT=FOLDER. */
-  private static String movedTo(Path parent, String argument) throws IOException {
-    String[] halves = argument.split("=", 2);
-    Path own = Files.createDirectories(parent.resolve(halves[0]));
-    Files.move(Path.of(halves[1]), own.resolve("lines.jsonl"));
-    return halves[0] + "=" + own;
+    assertThat(column("index", "text")).contains("pending");
   }
 }

@@ -5,7 +5,6 @@ import static dev.deltaforge.cli.Cli.onTerminal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,15 +44,21 @@ class OperatorsMessagesTest {
   }
 
   @Test
-  void restoreSaysThatItCountsTheBatchesOfASourcesPosition() throws IOException {
-    Path feed = Files.createDirectory(folder.resolve("feed"));
-    json("source", "add", shop.old, "feed", "--from", feed, "--option", "renamed=true");
+  void restoreListsWhatToSendAgain() throws IOException {
     json("backup", shop.old, shop.backup, "--partitions", "3");
-    Files.writeString(feed.resolve("a.jsonl"), "{\"id\": \"fed\", \"size\": 9}\n");
-    json("source", "sync", shop.old, "feed");
+    shop.submit(shop.old, "late", "d");
 
-    assertThat(onTerminal("restore", shop.backup, shop.restored, "--catch-up-from", shop.old).out())
-        .contains("since the backup: 3 (2 with only a source's position)");
+    assertThat(
+            onTerminal(
+                    "restore",
+                    shop.backup,
+                    shop.restored,
+                    "--catch-up-from",
+                    shop.old,
+                    "--salvage",
+                    shop.salvaged)
+                .out())
+        .contains("'late' (changes): " + shop.salvaged.resolve("batch-2.items.jsonl"));
   }
 
   private String cleanAll() {

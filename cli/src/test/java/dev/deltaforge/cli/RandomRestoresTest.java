@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Replays random histories from a random backup, and compares with a store that lost nothing. */
+/** Salvages random histories, sends again what is listed, and compares with the intact store. */
 class RandomRestoresTest {
   private static final int STEPS = 24;
 
@@ -26,9 +26,9 @@ class RandomRestoresTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void aReplayGivesTheOldStoresRecords(int seed) throws IOException {
+  void whatASalvageListsGivesTheOldStoresRecords(int seed) throws IOException {
     Random random = new Random(seed);
-    Shop shop = new Shop(folder);
+    Shop shop = new Shop(folder, (it, store) -> it.deploy(store, Shop.COLOURED));
     int backupAt = random.nextInt(STEPS / 2);
     for (int step = 0; step < STEPS; step++) {
       if (step == backupAt) {
@@ -36,14 +36,25 @@ class RandomRestoresTest {
       }
       act(shop, "step" + step, random);
     }
+    shop.submit(shop.old, "last", "a");
     Path intact = folder.resolve("intact");
     json("backup", shop.old, intact);
-    Folders.damage(shop.old.resolve(random.nextBoolean() ? "input" : "logs/versions"));
+    Folders.damage(shop.old.resolve("logs/versions"));
 
-    shop.catchUp("--batches", shop.batches).succeeded();
-    shop.catchUp().succeeded();
+    for (JsonNode batch : shop.salvage("--take-over").get("batches")) {
+      String id = batch.get("id").asText();
+      String kind = batch.get("kind").asText();
+      String lines =
+          batch.at("/files/items").asText(shop.batches.resolve(id + ".jsonl").toString());
+      switch (kind) {
+        case "changes" -> json("submit", shop.restored, lines, "--id", id);
+        case "snapshot" ->
+            json("submit", shop.restored, lines, "--id", id, "--snapshot", "--confirm");
+        default -> json(kind, shop.restored, id.substring(0, 1), "--id", id);
+      }
+    }
 
-    assertThat(outcome(shop, shop.restored)).isEqualTo(outcome(shop, intact));
+    assertThat(outcome(shop.restored)).isEqualTo(outcome(intact));
   }
 
   /** A request that the store refuses, such as a needless release, is part of the history too. */
@@ -51,25 +62,16 @@ class RandomRestoresTest {
     String key = Character.toString('a' + random.nextInt(5));
     switch (random.nextInt(12)) {
       case 0, 1, 2 -> json("run", shop.old);
-      case 3 -> shop.deploy(shop.old, random.nextInt(3) == 0 ? Shop.PLAIN : Shop.COLOURED);
-      case 4 -> run("cancel", shop.old, "--deployment");
-      case 5 -> run(random.nextBoolean() ? "quarantine" : "release", shop.old, key, "--id", id);
-      case 6 -> {
-        long head = json("status", shop.old).get("version").asLong();
-        json("rollback", shop.old, "--to", 1 + random.nextLong(head), "--confirm");
-      }
-      case 7 -> shop.submit(shop.old, id, "a b " + key, "--snapshot", "--confirm");
+      case 3, 4 ->
+          run(random.nextBoolean() ? "quarantine" : "release", shop.old, key, "--id", key + id);
+      case 5 -> shop.submit(shop.old, id, "a b " + key, "--snapshot", "--confirm");
       default -> shop.submit(shop.old, id, key);
     }
   }
 
-  /** The last deployment shows which records have kept a colour. */
-  private static List<Object> outcome(Shop shop, Path store) throws IOException {
-    json("run", store);
-    List<JsonNode> rows = run("get", store, "large").lines();
-    shop.deploy(store, Shop.COLOURED);
+  private static List<Object> outcome(Path store) {
     json("run", store);
     return List.of(
-        rows, run("get", store, "large").lines(), json("quarantined", store).findValues("key"));
+        run("get", store, "large").lines(), json("quarantined", store).findValues("key"));
   }
 }

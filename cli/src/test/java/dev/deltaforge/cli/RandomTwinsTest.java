@@ -3,17 +3,13 @@ package dev.deltaforge.cli;
 import static dev.deltaforge.cli.Cli.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.cli.Twins.Pair;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -26,9 +22,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Two stores get the same random commands, and one is again and again replaced by its restore: by
- * copy, by replay or with other partitions. The twin is the oracle, so a new feature costs one more
- * action here. Replay one case with {@code -Dseed=N}.
+ * Two stores get the same random commands, and one is again and again replaced by its restore: with
+ * the same or other partitions. The twin is the oracle, so a new feature costs one more action
+ * here. Replay one case with {@code -Dseed=N}.
  */
 @Tag("seeded")
 class RandomTwinsTest {
@@ -42,15 +38,13 @@ class RandomTwinsTest {
   private final List<List<Object>> sent = new ArrayList<>();
   private final List<String> docs = new ArrayList<>();
 
-  /** The source's files, newest first. */
-  private final Deque<Path> landed = new ArrayDeque<>();
-
   /** The versions that both stores have. */
   private final List<Pair<Long>> versions = new ArrayList<>();
 
   private Random random;
   private Twins twins;
   private int step;
+  private String order;
 
   /** Whether a pending batch may be a rollback, or repeat a large record. */
   private boolean mayDependOnAVersion;
@@ -70,11 +64,12 @@ class RandomTwinsTest {
   void aRestoredStoreEqualsItsTwin(long seed) throws IOException {
     random = new Random(seed * 7919);
     twins = new Twins(folder);
+    order = anyOrder();
     try {
       begin();
       for (int move = 0; move < MOVES; move++) {
         actAWhile();
-        move(backUp(folder.resolve("backup" + move)));
+        move(folder.resolve("backup" + move));
       }
       actAWhile();
       settle();
@@ -90,7 +85,14 @@ class RandomTwinsTest {
     Files.createDirectories(folder.resolve("sent"));
     Path drop = Files.createDirectories(folder.resolve("drop"));
     twins
-        .both("init", stores, "--pipeline=com.example.Catalog", "--jar", jar, "--partitions=2")
+        .both(
+            "init",
+            stores,
+            "--pipeline=com.example.Catalog",
+            "--jar",
+            jar,
+            "--partitions=2",
+            "--param=order=" + order)
         .succeeded();
     twins
         .both(
@@ -98,7 +100,9 @@ class RandomTwinsTest {
         .succeeded();
     twins.both("sink", "add", stores, "out", "--to", twins.sinks()).succeeded();
     Path first =
-        Files.writeString(folder.resolve("sent/first.jsonl"), "{\"id\": \"a\", \"text\": \"x\"}\n");
+        Files.writeString(
+            folder.resolve("sent/first.jsonl"),
+            "{\"id\": \"a\", \"text\": \"x\", \"at\": 0, \"seen\": 0}\n");
     sent.add(List.of("--id=first", first, "--input=docs"));
     twins.both("submit", stores, sent.get(0)).succeeded();
     settle();
@@ -161,23 +165,6 @@ class RandomTwinsTest {
         versions.clear(); // So that a later replay has only the newest files.
       }
     }
-    landed.push(file);
-    keepTheSourcesBatches();
-  }
-
-  private void keepTheSourcesBatches() throws IOException {
-    Iterator<Path> files = landed.iterator();
-    for (JsonNode batch : json("batches", twins.stores().moving()).get("batches")) {
-      Path kept = folder.resolve("sent").resolve(batch.get("id").asText());
-      if (!batch.get("id").asText().startsWith("source.") || Files.exists(kept)) {
-        return;
-      }
-      Files.createDirectories(kept);
-      for (int lines = batch.get("lines").asInt(); lines > 0; ) {
-        Path file = files.next();
-        lines -= Files.readAllLines(Files.copy(file, kept.resolve(file.getFileName()))).size();
-      }
-    }
   }
 
   private void rollBack(String id) {
@@ -191,7 +178,7 @@ class RandomTwinsTest {
   private void deploy() throws IOException {
     List<String> parameters =
         List.of(
-            "--param=order=" + anyOf("", "at", "seen"),
+            "--param=order=" + (oneIn(6) ? anyOrder() : order),
             "--param=wide=" + oneIn(2),
             "--param=fixed=" + oneIn(4));
     twins.both("deploy", twins.stores(), "--jar", jar, parameters);
@@ -229,7 +216,7 @@ class RandomTwinsTest {
                 stores,
                 "--jar",
                 jar,
-                "--param=order=",
+                "--param=order=" + order,
                 "--param=wide=true",
                 "--param=fixed=true")
             .succeeded();
@@ -239,11 +226,12 @@ class RandomTwinsTest {
     }
   }
 
-  private Path backUp(Path backup) throws IOException {
+  /** Returns whether the backup has the same partitions, and so can catch up. */
+  private boolean backUp(Path backup) throws IOException {
     Path store = twins.stores().moving();
     if (!oneIn(4)) {
       twins.one("backup", store, backup).succeeded();
-      return backup;
+      return true;
     }
     // Such a copy publishes a pending rollback or marker by itself, and has one version.
     String partitions = "--partitions=" + anyOf(3, 5, 7);
@@ -252,40 +240,50 @@ class RandomTwinsTest {
     }
     twins.one("backup", store, backup, partitions).succeeded();
     versions.clear();
-    return backup;
+    return false;
   }
 
   private void move(Path backup) throws IOException {
-    List<Pair<Long>> backedUp = List.copyOf(versions);
+    boolean catchesUp = backUp(backup);
     restoreWhatVerifyPasses(backup);
-    actAWhile();
+    if (catchesUp) {
+      actAWhile();
+    }
     Path restored = Path.of(backup + "-restored");
-    if (oneIn(3)) {
-      restore(backup, restored, oneIn(3), List.of()).succeeded();
-      twins.assertShowsWhatWasPublished(restored);
+    if (catchesUp && oneIn(3)) {
+      restore(backup, restored, List.of());
       twins
           .one("submit", restored, write("stray.jsonl", "prices"), "--input=prices")
           .failed(1, "--take-over");
       actAWhile();
     }
-    boolean isSound = oneIn(3);
-    Cli.Result result = restore(backup, restored, isSound, List.of("--take-over"));
-    if (Files.exists(restored) && result.err().contains("Restore to another place")) {
-      restored = Path.of(backup + "-elsewhere");
-      result = restore(backup, restored, isSound, List.of("--take-over"));
-    }
-    result.succeeded();
-    twins.assertShowsWhatWasPublished(restored);
+    restore(backup, restored, List.of("--take-over"));
     twins
         .one("submit", twins.stores().moving(), write("stray.jsonl", "prices"), "--input=prices")
         .failed(1, "sealed");
     twins.moveTo(restored);
-    if (result.json().get("catch_up").asText().equals("replay")) {
-      versions.retainAll(backedUp);
-      run(List.of());
-    } else {
+    if (catchesUp) {
       twins.assertEqual();
+    } else {
+      run(List.of());
     }
+  }
+
+  /**
+   * Mostly, the old store has damage in all that the backup has. A second flip undoes the first.
+   */
+  private void restore(Path backup, Path restored, List<String> options) throws IOException {
+    Path old = twins.stores().moving();
+    List<Path> lost = new ArrayList<>(oneIn(3) ? List.of() : Folders.bySize(old.resolve("input")));
+    lost.removeIf(it -> !Files.exists(backup.resolve(old.relativize(it))));
+    for (Path file : lost) {
+      Folders.damage(file);
+    }
+    twins.one("restore", backup, restored, "--catch-up-from", old, options).succeeded();
+    for (Path file : lost) {
+      Folders.damage(file);
+    }
+    twins.assertShowsWhatWasPublished(restored);
   }
 
   /** Flips bits, and keeps those that {@code verify} passes. They must then make no difference. */
@@ -319,32 +317,6 @@ class RandomTwinsTest {
     }
   }
 
-  /** Damages the old store for as long as the restore takes. A second flip undoes the first. */
-  private Cli.Result restore(Path backup, Path restored, boolean isSound, List<String> options)
-      throws IOException {
-    Path old = twins.stores().moving();
-    List<Path> lost = isSound ? List.of() : Folders.bySize(old.resolve("input"));
-    for (Path file : lost) {
-      Folders.damage(file);
-    }
-    Path batches = folder.resolve("sent");
-    Cli.Result result =
-        twins.one(
-            "restore",
-            backup,
-            restored,
-            "--catch-up-from",
-            old,
-            "--batches",
-            batches,
-            "--json",
-            options);
-    for (Path file : lost) {
-      Folders.damage(file);
-    }
-    return result;
-  }
-
   private Path write(String name, String input) throws IOException {
     Path file = folder.resolve(name);
     Files.createDirectories(file.getParent());
@@ -370,6 +342,10 @@ class RandomTwinsTest {
     String text = oneIn(10) ? "boom" : HexFormat.of().formatHex(bytes);
     docs.add(start + "\"text\": \"%s\", \"tag\": \"%s\"}".formatted(text, anyOf("p", "q")));
     return docs.get(docs.size() - 1);
+  }
+
+  private String anyOrder() {
+    return anyOf("", "at", "seen");
   }
 
   private String key() {

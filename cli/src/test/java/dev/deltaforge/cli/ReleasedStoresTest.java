@@ -115,12 +115,17 @@ class ReleasedStoresTest extends UpgradeChecks {
     json("restore", backup, copied, "--catch-up-from", old);
     assertThat(export(copied, "--format=jsonl")).isEqualTo(expected);
 
-    Path replayed = folder.resolve("replayed");
     Folders.damage(old.resolve("input"));
-    json("restore", backup, replayed, "--catch-up-from", old, "--batches", batches);
-    json("run", replayed);
-    assertThat(export(replayed, "--table=labelled"))
-        .containsEntry("labelled", expected.get("labelled"));
+    JsonNode salvaged =
+        json(
+            "restore",
+            backup,
+            folder.resolve("salvaged"),
+            "--catch-up-from",
+            old,
+            "--salvage",
+            folder.resolve("out"));
+    assertThat(salvaged.get("resend").findValuesAsText("id")).containsExactly("next");
   }
 
   @ParameterizedTest

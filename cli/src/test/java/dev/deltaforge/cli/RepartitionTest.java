@@ -58,18 +58,19 @@ class RepartitionTest {
   }
 
   @Test
-  void aRestoreCatchesTheCopyUpWithItsOrderAndQuarantines() throws IOException {
-    Shop shop = new Shop(folder);
-    shop.deployOrdered(shop.old);
+  void aRestoredCopyHasItsOrderAndQuarantines() throws IOException {
+    Shop shop = new Shop(folder, Shop::deployOrdered);
     shop.publish("the-longest-id", "a d e f g h");
     json("quarantine", shop.old, "d", "e");
     json("run", shop.old);
     shop.submit(shop.old, "pending", "a i");
     json("backup", shop.old, shop.backup, "--partitions=11");
-    shop.submit(shop.old, "later", "f j");
-    json("release", shop.old, "d");
-
     shop.catchUp().succeeded();
+    shop.rehearse();
+    for (Path store : List.of(shop.old, shop.restored)) {
+      shop.submit(store, "later", "f j");
+      json("release", store, "d");
+    }
 
     json("run", shop.old);
     json("run", shop.restored);
@@ -92,13 +93,13 @@ class RepartitionTest {
   }
 
   @Test
-  void aLaterRollbackToAVersionThatTheCopyLacksRefusesTheRestore() throws IOException {
+  void aBatchThatTheCopyLacksRefusesTheRestore() throws IOException {
     Shop shop = new Shop(folder);
     shop.publish("mistake", "a x");
     json("backup", shop.old, shop.backup, "--partitions=3");
     json("rollback", shop.old, "--to=1");
 
-    shop.catchUp().failed(2, "Make a new backup");
+    shop.catchUp().failed(2, "Pause the producers");
     assertThat(Store.exists(new LocalStorage(shop.restored))).isFalse();
   }
 

@@ -2,13 +2,11 @@ package dev.deltaforge.cli;
 
 import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -21,28 +19,22 @@ import dev.deltaforge.store.Limits;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.LocalStorage;
-import dev.deltaforge.store.log.Epochs;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
-import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestoreTest {
   @TempDir Path folder;
@@ -71,34 +63,150 @@ class RestoreTest {
   }
 
   @Test
-  void withOnlyItsLogsTheProducersFilesAreReplayedInTheirOrderAndSchemas() throws IOException {
+  void lostNewerFilesRefuseTheCopyAndNameTheBatches() throws IOException {
     shop.backUp();
     goOnInEveryWay();
     loseTheInput();
 
-    Cli.Result refused = shop.catchUp();
-    refused.failed(
-        2, "'early' (changes of 'items') needs its files", "'snapshot' (snapshot", "'coloured'");
-    assertThat(refused.err()).doesNotContain("'mistake'", "'pending'", "'aside'");
+    shop.catchUp("--take-over")
+        .failed(2, "'early'", "'undo'", "'pending'", "deployment 2", "--salvage");
+
     assertThat(shop.restored).doesNotExist();
-
-    Files.delete(shop.batches.resolve("mistake.jsonl"));
-    Files.delete(shop.batches.resolve("pending.jsonl"));
-    assertCaughtUpBy("replay", "--batches", shop.batches);
-    assertCaughtUpBy("replay");
-
-    assertSameLogs();
-    assertThat(shop.submit(shop.restored, "mistake", "a b c d e").get("duplicate").asBoolean())
-        .isTrue();
-    assertThat(colours()).isEqualTo("a=pending b=snapshot c=snapshot d=coloured");
-    assertThat(json("quarantined", shop.restored).findValuesAsText("id")).containsExactly("f");
-    run("verify", shop.restored).succeeded();
+    shop.submit(shop.old, "unsealed", "a");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"copy", "replay"})
-  void eachBatchKeepsTheFieldsOfItsTimeAndACancelledJobStaysCancelled(String method)
-      throws IOException {
+  @Test
+  void aSalvageListsAllThatIsLackingAndWritesOutThePendingBatch() throws IOException {
+    shop.backUp();
+    goOnInEveryWay();
+    loseTheInput();
+
+    JsonNode resend = shop.salvage("--take-over");
+
+    assertThat(resend.get("changes").toString()).contains("deployment 2");
+    assertThat(resend.findValuesAsText("id"))
+        .containsExactly(
+            "early", "snapshot", "coloured", "mistake", "undo", "aside", "back", "pending");
+    assertThat(Cli.parse(Files.readString(shop.salvaged.resolve("resend.json")))).isEqualTo(resend);
+    LeftBehind.find(shop.restored.toString(), shop.old.toString(), lacking -> fail(lacking));
+    assertThat(run("submit", shop.old, shop.batches.resolve("first.jsonl")).err())
+        .contains("sealed");
+    shop.deploy(shop.restored, Shop.COLOURED);
+    json("submit", shop.restored, resend.at("/batches/7/files/items").asText(), "--id=pending");
+    assertThat(colours()).isEqualTo("a=pending b=null c=null");
+  }
+
+  @Test
+  void aSalvageOfAStoreThatCanBeCopiedIsACopy() throws IOException {
+    shop.backUp();
+    goOnInEveryWay();
+
+    shop.catchUp("--salvage", shop.batches).failed(2, "not empty");
+    assertCaughtUpBy("copy", "--salvage", shop.salvaged);
+
+    assertThat(shop.salvaged).isEmptyDirectory();
+    assertSameLogs();
+  }
+
+  @Test
+  void aSalvageWritesOutThePublishedRecordsButNoPartOfADamagedBatch() throws IOException {
+    shop.deploy(shop.old, Shop.COLOURED);
+    shop.backUp();
+    shop.publish("published", "a d");
+    shop.submit(shop.old, "damaged", "e");
+    Folders.damage(shop.old.resolve("uploads"));
+    shop.submit(shop.old, "sound", "f");
+
+    JsonNode resend = shop.salvage();
+
+    assertThat(resend.findValues("files")).extracting(JsonNode::size).containsExactly(0, 0, 1);
+    assertThat(Folders.files(shop.salvaged))
+        .filteredOn(it -> it.toString().contains("batch-"))
+        .hasSize(1);
+    String records = resend.at("/records/0/file").asText();
+    assertThat(run("submit", shop.restored, records).err()).contains("no batch of its own");
+    shop.rehearse();
+    json("submit", shop.restored, records);
+    assertThat(colours()).isEqualTo("a=published b=null c=null d=published");
+  }
+
+  @Test
+  void aSalvageNamesTheRecordsWhoseBodiesAreLost() throws IOException {
+    shop.deploy(shop.old, Shop.COLOURED);
+    shop.backUp();
+    byte[] noise = new byte[200_000];
+    new Random(1).nextBytes(noise);
+    String line = "{\"id\": \"big\", \"size\": 9, \"colour\": \"%s\"}";
+    json(
+        "submit",
+        shop.old,
+        Files.writeString(
+            folder.resolve("big.jsonl"), line.formatted(HexFormat.of().formatHex(noise))));
+    json("run", shop.old);
+    List<Path> files = Folders.bySize(shop.old.resolve("input"));
+    Folders.flipABit(files.get(files.size() - 1));
+
+    JsonNode records = shop.salvage().at("/records/0");
+
+    assertThat(Path.of(records.get("lost_keys").asText())).hasContent("{\"id\":\"big\"}");
+    assertThat(Folders.rows(Path.of(records.get("file").asText()))).hasSize(3);
+    assertThat(records.get("lost_partitions")).isEmpty();
+  }
+
+  @Test
+  void aSalvagedBatchKeepsItsDeletesAndItsOrder() throws IOException {
+    shop = new Shop(folder.resolve("ordered"), Shop::deployOrdered);
+    shop.backUp();
+    String lines =
+        """
+        {"id": "a", "size": 9, "colour": "new"}
+        {"id": "a", "size": 8, "colour": "old"}
+        {"id": "b", "size": 9, "deleted": true}
+        {"id": "b", "size": 8, "colour": "old"}
+        {"id": "c", "size": null, "deleted": true}
+        """;
+    json("submit", shop.old, Files.writeString(folder.resolve("mixed.jsonl"), lines));
+    Folders.damage(shop.old.resolve("logs/versions"));
+
+    JsonNode resend = shop.salvage("--take-over");
+
+    json("submit", shop.restored, resend.at("/batches/0/files/items").asText());
+    assertThat(colours()).isEqualTo("a=new");
+  }
+
+  @Test
+  void withoutItsNewerIdsTheOldStoreGivesItsPendingBatchesButNoSeal() throws IOException {
+    shop.backUp();
+    for (int i = 0; i < 40; i++) {
+      shop.submit(shop.old, "archived-" + i, "d");
+    }
+    json("run", shop.old);
+    shop.submit(shop.old, "pending", "e");
+    Folders.damage(shop.old.resolve("ids"));
+
+    shop.catchUp().failed(2, "lost ids", "--salvage");
+    shop.catchUp("--salvage", shop.salvaged, "--take-over")
+        .failed(2, "nothing shows that the backup is of its history");
+    JsonNode resend = shop.salvage();
+
+    assertThat(resend.get("unnamed").asInt())
+        .isPositive()
+        .isEqualTo(41 - resend.get("batches").size());
+    assertThat(resend.findValues("items")).hasSize(1);
+  }
+
+  @Test
+  void theBackupOfAnotherCopyIsRefused() throws IOException {
+    Path staging = folder.resolve("staging");
+    json("backup", shop.old, staging);
+    shop.submit(staging, "test", "t");
+    json("backup", staging, shop.backup);
+
+    shop.catchUp("--salvage", shop.salvaged).failed(2, "not in the history");
+  }
+
+  @Test
+  void eachBatchKeepsTheFieldsOfItsTimeAndACancelledJobStaysCancelled() throws IOException {
     shop.backUp();
     shop.publish("before", "a");
     shop.deploy(shop.old, Shop.COLOURED);
@@ -107,157 +215,22 @@ class RestoreTest {
     shop.submit(shop.old, "during", "c");
     json("cancel", shop.old, "--deployment");
     json("run", shop.old);
-    if (method.equals("replay")) {
-      loseTheInput();
-    }
 
-    assertCaughtUpBy(method, "--batches", shop.batches);
+    assertCaughtUpBy("copy");
 
     assertThat(colours()).isEqualTo("a=null b=after c=during");
     assertSameLogs();
   }
 
   @Test
-  void aFieldThatWasDroppedAndAddedAgainStaysEmpty() throws IOException {
-    shop.deploy(shop.old, Shop.COLOURED);
-    shop.publish("backed-up", "a");
-    shop.backUp();
-    shop.publish("before", "b");
-    shop.deploy(shop.old, Shop.PLAIN);
-    json("run", shop.old);
-    shop.publish("without", "c");
-    shop.deploy(shop.old, Shop.COLOURED);
-    shop.publish("again", "d");
-    List<JsonNode> expected = run("get", shop.old, "large").lines();
-    loseTheInput();
-
-    assertCaughtUpBy("replay", "--batches", shop.batches);
-
-    json("run", shop.restored);
-    assertThat(run("get", shop.restored, "large").lines()).isEqualTo(expected);
-  }
-
-  @Test
-  void aReplayStopsAtOtherRecordsAndGoesOnFromThere() throws IOException {
-    shop.backUp();
-    goOnInEveryWay();
-    loseTheInput();
-    Path file = shop.batches.resolve("coloured.jsonl");
-    String right = Files.readString(file);
-    Files.writeString(file, right.replace("coloured", "bleached"));
-
-    shop.catchUp("--batches", shop.batches).failed(2, "other records than batch 'coloured'");
-    Files.writeString(file, right);
-    assertCaughtUpBy("replay", "--batches", shop.batches);
-
-    assertSameLogs();
-    assertThat(colours()).isEqualTo("a=pending b=snapshot c=snapshot d=coloured");
-  }
-
-  @Test
-  void rollbacksMayReturnToTheBackupAndUndoEachOther() throws IOException {
-    shop.deploy(shop.old, Shop.COLOURED);
-    long good = shop.publish("good", "a");
-    shop.submit(shop.old, "mistake", "a b");
-    shop.backUp();
-    json("rollback", shop.old, "--to", good, "--confirm");
-    long wanted = shop.publish("wanted", "c");
-    json("rollback", shop.old, "--to", 1);
-    shop.publish("astray", "b");
-    json("rollback", shop.old, "--to", wanted);
-    json("run", shop.old);
-    loseTheInput();
-
-    assertCaughtUpBy("replay", "--batches", shop.batches);
-
-    assertThat(colours()).isEqualTo("a=good b=null c=wanted");
-  }
-
-  @Test
-  void aRollbackMayReturnToTheMiddleOfTheBackupsPendingBatches() throws IOException {
-    shop.deploy(shop.old, Shop.COLOURED);
-    json("run", shop.old);
-    shop.submit(shop.old, "good", "a");
-    shop.backUp();
-    long good = json("run", shop.old).get("version").asLong();
-    shop.submit(shop.old, "mistake", "a b");
-    // As if it had come during that run, and the backup right after it.
-    for (String name : List.of("uploads", "logs/batches")) {
-      for (Path file : Folders.files(shop.old.resolve(name))) {
-        Path copy = shop.backup.resolve(shop.old.relativize(file));
-        Files.createDirectories(copy.getParent());
-        Files.copy(file, copy, StandardCopyOption.REPLACE_EXISTING);
-      }
-    }
-    json("rollback", shop.old, "--to", good, "--confirm");
-    shop.publish("later", "c");
-    loseTheInput();
-
-    assertCaughtUpBy("replay", "--batches", shop.batches);
-
-    assertThat(colours()).isEqualTo("a=good b=null c=later");
-  }
-
-  @Test
-  void aSkippedBatchIsLeftOutAndItsIdIsNoDuplicate() throws IOException {
-    shop.backUp();
-    shop.deploy(shop.old, Shop.COLOURED);
-    shop.submit(shop.old, "unwanted", "a");
-    shop.submit(shop.old, "wanted", "b");
-
-    shop.catchUp("--skip", "mistyped").failed(2, "no batch 'mistyped'");
-    assertCaughtUpBy("replay", "--skip", "unwanted");
-    assertCaughtUpBy("replay");
-
-    assertThat(colours()).isEqualTo("a=null b=wanted c=null");
-    run("submit", shop.restored, shop.batches.resolve("unwanted.jsonl"), "--id", "unwanted")
-        .failed(2, "new id");
-  }
-
-  @Test
-  void pendingFilesFromTheInboxAreReplayedAndDoNotReturnToIt() throws IOException {
-    shop.backUp();
-    shop.submit(shop.old, "unwanted", "a");
-    Path inbox = Files.createDirectories(shop.old.resolve("inbox/day"));
-    String line = "{\"id\": \"%s\", \"size\": 1}\n";
-    Files.writeString(inbox.resolve("plain.jsonl"), line.formatted("d"));
-    try (var packed =
-        new GZIPOutputStream(Files.newOutputStream(inbox.resolve("packed.jsonl.gz")))) {
-      packed.write(line.formatted("e").getBytes(StandardCharsets.UTF_8));
-    }
-    json("submit", shop.old, inbox);
-
-    assertCaughtUpBy("replay", "--skip", "unwanted");
-
-    assertThat(colours()).isEqualTo("a=null b=null c=null d=null e=null");
-    assertThat(shop.restored.resolve("uploads")).isEmptyDirectory();
-    assertThat(Folders.files(shop.restored)).noneMatch(file -> file.toString().contains("inbox"));
-  }
-
-  @Test
-  void batchesWhoseEntriesAreGoneAreReplayedWithTheirQuarantine() throws IOException {
-    shop.backUp();
-    json("quarantine", shop.old, "a", "--id", "aside");
-    for (int i = 0; i < 70; i++) {
-      shop.submit(shop.old, "b" + i, "b");
-    }
-    json("run", shop.old);
-    Folders.damage(shop.old.resolve("logs/versions"));
-
-    assertCaughtUpBy("replay", "--batches", shop.batches);
-
-    assertThat(json("run", shop.restored).get("input_version").asLong()).isEqualTo(72);
-    assertThat(json("quarantined", shop.restored).findValuesAsText("id")).containsExactly("a");
-  }
-
-  @Test
-  void aRefusalStaysFinalAfterAReplay() throws IOException {
+  void aRefusalStaysFinalAfterASalvage() throws IOException {
     shop.backUp();
     shop.publish("more", "d e f g h i j k");
     Path dump = shop.batches.resolve("first.jsonl");
     run("submit", shop.old, dump, "--id", "dump", "--snapshot").failed(2, "--confirm");
 
-    assertCaughtUpBy("replay", "--skip", "more");
+    loseTheInput();
+    shop.salvage();
 
     run("submit", shop.restored, dump, "--id", "dump", "--snapshot").failed(2, "refusal is final");
     shop.rehearse();
@@ -347,7 +320,7 @@ class RestoreTest {
     for (Path target : List.of(shop.old, shop.backup, second, shop.batches)) {
       List<Path> before = Folders.files(target);
       run("restore", shop.backup, target, "--catch-up-from", shop.old).failed(2, "empty");
-      run("restore", shop.backup, target, "--catch-up-from", shop.old, "--skip", "late")
+      run("restore", shop.backup, target, "--catch-up-from", shop.old, "--salvage", shop.salvaged)
           .failed(2, "empty");
       assertThat(Folders.files(target)).isEqualTo(before);
     }
@@ -364,36 +337,6 @@ class RestoreTest {
     json("restore", shop.backup, shop.restored, "--no-catch-up");
 
     assertThat(run("get", shop.restored, "large").lines()).hasSize(3);
-  }
-
-  @Test
-  void aBatchFromBeforeItsInputWasOrderedIsReplayedWithoutAnOrder() throws IOException {
-    shop.deploy(shop.old, Shop.COLOURED);
-    shop.backUp();
-    shop.publish("earlier", "a");
-    shop.publish("last", "a");
-    shop.deployOrdered(shop.old);
-    json("run", shop.old);
-    loseTheInput();
-
-    assertCaughtUpBy("replay", "--batches", shop.batches);
-
-    assertThat(colours()).isEqualTo("a=last b=null c=null");
-  }
-
-  @Test
-  void aBatchKeepsItsOrderThoughItsInputHasNoneAnyMore() throws IOException {
-    shop.backUp();
-    shop.deployOrdered(shop.old);
-    shop.publish("greatest", "a");
-    shop.publish("stale", "a");
-    shop.deploy(shop.old, Shop.COLOURED);
-    json("run", shop.old);
-    loseTheInput();
-
-    assertCaughtUpBy("replay", "--batches", shop.batches);
-
-    assertThat(colours()).isEqualTo("a=greatest b=null c=null");
   }
 
   @Test
@@ -437,7 +380,7 @@ class RestoreTest {
   }
 
   @Test
-  void aReplayReadsTheArchivedIdsThatTheOldStoreHasLostFromTheBackup() throws IOException {
+  void aSalvageReadsTheArchivedIdsThatTheOldStoreHasLostFromTheBackup() throws IOException {
     shop.publish("more", "d e f g h i j k");
     Path dump = shop.batches.resolve("first.jsonl");
     run("submit", shop.old, dump, "--id", "dump", "--snapshot").failed(2, "--confirm");
@@ -450,13 +393,7 @@ class RestoreTest {
     loseTheInput();
     Folders.damage(shop.old.resolve("ids"));
 
-    assertThat(
-            shop.catchUp("--batches", shop.batches)
-                .succeeded()
-                .json()
-                .get("later_batches")
-                .asLong())
-        .isOne();
+    assertThat(shop.salvage("--take-over").findValuesAsText("id")).containsExactly("later");
   }
 
   @Test
@@ -482,8 +419,7 @@ class RestoreTest {
 
     try (Store old = Store.open(Intercepted.storage(cleaning));
         Store backup = Store.open(new LocalStorage(shop.backup))) {
-      new Restore(backup, shop.restored.toString())
-          .catchUpFrom(old, new Restore.Options(id -> Optional.empty(), Set.of()));
+      new Restore(backup, shop.restored.toString()).catchUpFrom(old);
     }
 
     assertThat(hasCleaned).isTrue();
@@ -491,18 +427,15 @@ class RestoreTest {
         .isEqualTo(run("get", shop.old, "large").lines());
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"copy", "replay"})
-  void aRepeatBringsAConsumerThatCameWithoutABatch(String method) throws IOException {
+  @Test
+  void aRepeatBringsAConsumerThatCameWithoutABatch() throws IOException {
     shop.backUp();
     shop.publish("later", "d");
-    if (method.equals("replay")) {
-      loseTheInput();
-    }
-    assertCaughtUpBy(method, "--batches", shop.batches);
+
+    assertCaughtUpBy("copy");
     json("consumers", shop.old, "--save", "follower=1");
 
-    assertCaughtUpBy(method);
+    assertCaughtUpBy("copy");
 
     assertThat(json("consumers", shop.restored).toString()).contains("follower");
   }
@@ -534,9 +467,8 @@ class RestoreTest {
 
     try (Store old = Store.open(Intercepted.storage(failing));
         Store backup = Store.open(new LocalStorage(shop.backup))) {
-      var options = new Restore.Options(id -> Optional.empty(), Set.of());
-      assertThatThrownBy(
-              () -> new Restore(backup, shop.restored.toString()).catchUpFrom(old, options))
+
+      assertThatThrownBy(() -> new Restore(backup, shop.restored.toString()).catchUpFrom(old))
           .hasMessage("Too many open files");
     }
   }
@@ -579,160 +511,6 @@ class RestoreTest {
     assertThat(run("changes", shop.old, "large", "--from=1", "--to=3").succeeded().lines())
         .isNotEmpty()
         .isEqualTo(expected);
-  }
-
-  @Test
-  void withoutItsNewerIdsTheOldStoreGivesTheBatchesInItsLog() throws IOException {
-    Path feed = Files.createDirectory(folder.resolve("feed"));
-    json("source", "add", shop.old, "feed", "--from", feed);
-    shop.backUp();
-    Path fed = Files.writeString(feed.resolve("a.jsonl"), "{\"id\": \"fed\", \"size\": 9}\n");
-    Files.setLastModifiedTime(fed, FileTime.fromMillis(1_000_000));
-    json("source", "sync", shop.old, "feed");
-    for (int i = 0; i < 40; i++) {
-      shop.submit(shop.old, "archived-" + i, "d");
-    }
-    json("run", shop.old);
-    shop.submit(shop.old, "pending", "e");
-    Folders.damage(shop.old.resolve("ids"));
-
-    shop.catchUp("--batches", shop.batches).failed(2, "--skip-lost-ids");
-    shop.catchUp("--batches", shop.batches, "--skip-lost-ids", "--take-over").succeeded();
-
-    assertThat(colours()).contains(" e=").doesNotContain("fed=");
-    assertThat(run("source", "sync", shop.restored, "feed").err()).contains("lost its position");
-  }
-
-  @Test
-  void withoutItsIdsTheOldStoreStillKnowsItsOwnBackups() throws IOException {
-    Path staging = folder.resolve("staging");
-    Path sound = folder.resolve("sound");
-    json("backup", shop.old, staging);
-    json("backup", staging, sound, "--partitions=3");
-    backUpATestBatchAndLoseTheIds(staging);
-
-    shop.catchUp("--batches", shop.batches, "--skip-lost-ids").failed(2, "another copy accepted");
-    json(
-        "restore",
-        sound,
-        shop.restored,
-        "--catch-up-from",
-        shop.old,
-        "--batches",
-        shop.batches,
-        "--skip-lost-ids");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aReplayedVersionKnowsWhereTheSourcesStood(boolean deploys) throws IOException {
-    Path feed = Files.createDirectory(folder.resolve("feed"));
-    json("source", "add", shop.old, "feed", "--from", feed);
-    json("backup", shop.old, shop.backup, "--partitions=3");
-    Files.write(feed.resolve("1.jsonl"), SourceCase.lines("published=1"));
-    json("source", "sync", shop.old, "feed");
-    if (deploys) {
-      shop.deploy(shop.old, Shop.COLOURED);
-    }
-    String id = json("batches", shop.old).at("/batches/0/id").asText();
-    Files.move(feed.resolve("1.jsonl"), shop.batches.resolve(id + ".jsonl"));
-    json("run", shop.old);
-    Files.write(feed.resolve("2.jsonl"), SourceCase.lines("pending=2"));
-    json("source", "sync", shop.old, "feed");
-    shop.catchUp("--batches", shop.batches, "--take-over").succeeded();
-    long newest = json("run", shop.restored).get("version").asLong();
-
-    json("rollback", shop.restored, "--to", newest - 1, "--confirm");
-    assertThat(colours()).contains("published=").doesNotContain("pending=");
-    json("source", "sync", shop.restored, "feed", "--replay", "--confirm=overwrite");
-    assertThat(colours()).contains("published=", "pending=");
-  }
-
-  @Test
-  void aLaterDeploymentReachesAStoreInWhichTheReplayHasPublished() throws IOException {
-    json("backup", shop.old, shop.backup, "--partitions=3");
-    shop.deploy(shop.old, "int size, Optional<String> shape");
-    json("run", shop.old);
-    shop.catchUp().succeeded();
-    shop.deploy(shop.old, Shop.COLOURED);
-    json("run", shop.old);
-    shop.submit(shop.old, "late", "d");
-
-    shop.catchUp("--take-over").succeeded();
-    shop.submit(shop.restored, "own", "e");
-    assertThat(colours()).isEqualTo("a=null b=null c=null d=late e=own");
-  }
-
-  @Test
-  void withoutItsIdsTheOldStoreRefusesTheBackupOfAUsedPlainCopy() throws IOException {
-    Path staging = folder.resolve("staging");
-    try (var paths = Files.walk(shop.old)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, staging.resolve(shop.old.relativize(path)));
-      }
-    }
-    backUpATestBatchAndLoseTheIds(staging);
-
-    shop.catchUp("--batches", shop.batches, "--skip-lost-ids").failed(2, "another copy accepted");
-  }
-
-  @Test
-  void aKeptVersionShowsThatAnEarlierReleasesBackupIsOfAnotherCopy() throws IOException {
-    Path sound = folder.resolve("sound");
-    json("backup", shop.old, sound);
-    backUpATestBatchOfAnEarlierRelease();
-    forgetWhoAccepted(sound);
-
-    shop.catchUp("--batches", shop.batches, "--skip-lost-ids").failed(2, "another copy accepted");
-    json(
-        "restore",
-        sound,
-        shop.restored,
-        "--catch-up-from",
-        shop.old,
-        "--batches",
-        shop.batches,
-        "--skip-lost-ids");
-  }
-
-  @Test
-  @ExpectedToFail(value = "nothing is left to compare", withExceptions = AssertionError.class)
-  void anEarlierReleasesBackupOfAnotherCopyIsRefusedWithoutThatVersion() throws IOException {
-    backUpATestBatchOfAnEarlierRelease();
-    Folders.damage(shop.old.resolve("logs/versions"));
-
-    shop.catchUp("--batches", shop.batches, "--skip-lost-ids").failed(2, "another copy accepted");
-  }
-
-  private void backUpATestBatchOfAnEarlierRelease() throws IOException {
-    Path staging = folder.resolve("staging");
-    json("backup", shop.old, staging);
-    backUpATestBatchAndLoseTheIds(staging);
-    forgetWhoAccepted(shop.old);
-    forgetWhoAccepted(shop.backup);
-  }
-
-  private static void forgetWhoAccepted(Path store) throws IOException {
-    Epochs log = new Epochs(new LocalStorage(store), "logs/batches");
-    for (Path file : Folders.bySize(store.resolve(log.log()))) {
-      log.rewrite(
-          Long.parseLong(file.getFileName().toString()),
-          json -> {
-            ObjectNode entry = (ObjectNode) Cli.parse(new String(json, UTF_8));
-            entry.remove("acceptors");
-            return entry.toString().getBytes(UTF_8);
-          });
-    }
-  }
-
-  private void backUpATestBatchAndLoseTheIds(Path staging) throws IOException {
-    shop.submit(staging, "test", "t");
-    json("backup", staging, shop.backup);
-    for (int i = 0; i < 40; i++) {
-      shop.submit(shop.old, "archived-" + i, "d");
-    }
-    json("run", shop.old);
-    Folders.damage(shop.old.resolve("ids"));
   }
 
   private void goOnInEveryWay() throws IOException {

@@ -17,15 +17,27 @@ final class Shop {
   final Path backup;
   final Path restored;
   final Path batches;
+  final Path salvaged;
   private final Path folder;
 
+  /** What happens to the store before its first batch. */
+  interface Opening {
+    void run(Shop shop, Path store) throws IOException;
+  }
+
   Shop(Path folder) throws IOException {
+    this(folder, (shop, store) -> {});
+  }
+
+  Shop(Path folder, Opening opening) throws IOException {
+    salvaged = folder.resolve("salvaged");
     this.folder = folder;
     old = folder.resolve("old");
     backup = folder.resolve("backup");
     restored = folder.resolve("restored");
     batches = Files.createDirectories(folder.resolve("batches"));
     json("init", old, "--pipeline", "com.example.Sizes", "--jar", jar(PLAIN), "--partitions", 2);
+    opening.run(this, old);
     publish("first", "a b c");
   }
 
@@ -73,6 +85,12 @@ final class Shop {
                 Stream.of("restore", backup, restored, "--catch-up-from", old, "--json"),
                 Stream.of(options))
             .toArray());
+  }
+
+  /** Restores from an old store that cannot be copied, and returns what to send again. */
+  JsonNode salvage(Object... options) {
+    Object[] all = Stream.concat(Stream.of("--salvage", salvaged), Stream.of(options)).toArray();
+    return catchUp(all).succeeded().json().required("resend");
   }
 
   private Path jar(String fields) throws IOException {

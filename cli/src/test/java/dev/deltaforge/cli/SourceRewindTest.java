@@ -109,25 +109,6 @@ class SourceRewindTest extends SourceCase {
     assertThat(sync(next).json().at("/source/batches").asInt()).isEqualTo(2);
   }
 
-  @Test
-  void aRestoreWithoutARollbackStopsTheSources() throws IOException {
-    Path east = upstream("east", "a=1");
-    Path next = init("next");
-    follow(next, "in", east);
-    json("run", next);
-    publish(east, "wrong=1");
-    synced(next);
-    Path copy = folder.resolve("copy");
-    json("backup", next, copy, "--partitions", 4);
-    publish(east, "wrong=-1 b=2");
-    json("rollback", next, "--to", 1, "--id", "undo");
-    sync(next, "--replay").succeeded();
-
-    Path restored = folder.resolve("restored");
-    json("restore", copy, restored, "--catch-up-from", next, "--skip", "undo");
-    sync(restored).failed(2, "lost its position");
-  }
-
   private Path upstream(String name, String items) throws IOException {
     Path upstream = init(name);
     publish(upstream, items);

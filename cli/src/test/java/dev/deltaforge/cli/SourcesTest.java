@@ -4,7 +4,6 @@ import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.deltaforge.lifecycle.restore.Restore;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
@@ -13,8 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -224,35 +221,27 @@ class SourcesTest extends SourceCase {
   }
 
   @Test
-  void aRestoreThatReplaysBatchesEndsAtTheOldStoresPosition() throws IOException {
+  void afterASalvageASourceReadsOnFromTheBackupsPosition() throws IOException {
     write("a.jsonl", "a=1");
     synced(store);
     Path backup = folder.resolve("backup");
     json("backup", store, backup);
     write("b.jsonl", "b=2");
     synced(store);
-    String id = json("batches", store).at("/batches/0/id").asText();
-    write("c.jsonl", "c=3");
-    sync(store).succeeded();
     Folders.damage(store.resolve("input"));
-    Path resent = Files.createDirectories(folder.resolve("resent"));
-    Files.copy(drop.resolve("b.jsonl"), resent.resolve(id + ".jsonl"));
+    Path restored = folder.resolve("restored");
 
-    Path whole = folder.resolve("whole");
-    for (int repeat = 0; repeat < 2; repeat++) {
-      assertThat(
-              json("restore", backup, whole, "--catch-up-from", store, "--batches", resent)
-                  .get("catch_up")
-                  .asText())
-          .isEqualTo("replay");
-    }
-    assertThat(synced(whole)).isEqualTo("a=1 b=2 c=3");
-    assertThat(sync(whole).json().at("/source/batches").asInt()).isEqualTo(3);
+    json(
+        "restore",
+        backup,
+        restored,
+        "--catch-up-from",
+        store,
+        "--take-over",
+        "--salvage",
+        folder.resolve("out"));
 
-    Path partial = folder.resolve("partial");
-    json("restore", backup, partial, "--catch-up-from", store, "--skip", id, "--take-over");
-    sync(partial).failed(2, "lost its position");
-    assertThat(synced(partial, "--reload")).isEqualTo("a=1 b=2 c=3");
+    assertThat(synced(restored)).isEqualTo("a=1 b=2");
   }
 
   @Test
@@ -264,38 +253,6 @@ class SourcesTest extends SourceCase {
     }
 
     assertThat(sync(store).err()).contains("runs no connector", "successor");
-  }
-
-  @Test
-  void aReplayTakesOverTheOldStoresConnectorsButNoRollbackThatItLacks() throws IOException {
-    write("a.jsonl", "a=1");
-    synced(store);
-    json("source", "add", store, "removed", "--from", folder.resolve("elsewhere"));
-    json("backup", store, folder.resolve("backup"));
-    json("source", "remove", store, "removed");
-    json("source", "add", store, "added", "--from", folder.resolve("elsewhere"));
-    write("b.jsonl", "b=2");
-    synced(store);
-    Folders.damage(store.resolve("input"));
-    Path restored = folder.resolve("restored");
-
-    try (Store backup = Store.open(Storage.at(folder.resolve("backup").toString()));
-        Store old = Store.open(Storage.at(store.toString()))) {
-      var rollingBackMeanwhile =
-          new Restore.Options(
-              id -> {
-                old.rollBack("late", 1, true);
-                return Optional.of(drop.resolve("b.jsonl").toString());
-              },
-              Set.of());
-      new Restore(backup, restored.toString()).catchUpFrom(old, rollingBackMeanwhile);
-      assertThat(old.receiptOf("late")).isPresent();
-    }
-
-    assertThat(synced(restored)).isEqualTo("a=1 b=2");
-    var listed = json("source", "list", restored);
-    assertThat(listed.findValuesAsText("name")).containsExactly("added", "in");
-    assertThat(listed.findValuesAsText("paused")).containsExactly("true", "false");
   }
 
   @Test

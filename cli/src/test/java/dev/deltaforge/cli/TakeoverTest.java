@@ -4,8 +4,6 @@ import static dev.deltaforge.cli.Cli.json;
 import static dev.deltaforge.cli.Cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assertions.fail;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.lifecycle.restore.Restore;
@@ -13,7 +11,6 @@ import dev.deltaforge.lifecycle.restore.Takeover;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.LocalStorage;
-import dev.deltaforge.store.model.SourcePosition;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -21,8 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -148,11 +143,11 @@ class TakeoverTest {
     }
 
     try (Store served = Store.open(new LocalStorage(shop.restored))) {
-      shop.catchUp().succeeded();
+      assertThat(shop.catchUp().err().contains("Restore to another place")).isEqualTo(isBehind);
       served.identityGuard().check();
     }
     submit(shop.restored, "own").succeeded();
-    assertThat(run("batches", shop.restored).out().contains("late")).isEqualTo(isBehind);
+    assertThat(run("batches", shop.restored).out()).doesNotContain("late");
   }
 
   @Test
@@ -174,27 +169,6 @@ class TakeoverTest {
   }
 
   @Test
-  void theLauncherWaitsForAReplayThatWasKilledAfterItsLastBatch() throws IOException {
-    shop = new Shop(folder.resolve("moving"));
-    json("backup", shop.old, shop.backup, "--partitions=3");
-    shop.catchUp().succeeded();
-    json("source", "add", shop.old, "files", "--from", shop.batches);
-    submit(shop.old, "late").succeeded();
-    Runnable kill =
-        () -> {
-          if (run("batches", shop.restored).out().contains("late")) {
-            throw new IllegalStateException("killed");
-          }
-        };
-    assertThatThrownBy(() -> catchUpWith(kill)).hasMessageContaining("killed");
-
-    assertThat(LeftBehind.takeOver(shop.restored.toString(), shop.old.toString())).isFalse();
-    shop.catchUp().succeeded();
-    assertThat(LeftBehind.takeOver(shop.restored.toString(), shop.old.toString())).isTrue();
-    assertThat(run("source", "list", shop.restored).out()).contains("files");
-  }
-
-  @Test
   void aSourceThatWasAddedJustBeforeTheLaunchersTakeoverComesWithARepeat() {
     shop.catchUp().succeeded();
     json("source", "add", shop.old, "files", "--from", shop.batches);
@@ -212,56 +186,10 @@ class TakeoverTest {
     shop.catchUp().succeeded();
     json("source", "add", shop.old, "files", "--from", shop.batches);
 
-    LeftBehind.find(shop.restored.toString(), shop.old.toString(), lacking -> shop.catchUp());
+    List<String> lacking = new ArrayList<>();
+    LeftBehind.find(shop.restored.toString(), shop.old.toString(), lacking::add);
 
-    assertThat(run("source", "list", shop.restored).out()).contains("files");
-    json("source", "remove", shop.restored, "files");
-    LeftBehind.find(shop.restored.toString(), shop.old.toString(), lacking -> fail(lacking));
-  }
-
-  @Test
-  void aPausedReplayPutsNoOlderBatchAfterOneThatAServerHasTaken() throws IOException {
-    shop.rehearse();
-    shop.submit(shop.old, "older", "a");
-    try (Store served = Store.open(new LocalStorage(shop.restored))) {
-      served.succession().follow(served);
-      served.succession().stopFollowing(); // It has passed the gate.
-      Runnable takeABatch =
-          () -> {
-            if (restoredHas("follows")) {
-              served.history().acceptPlaceholder("newer", "items", "newer");
-            }
-          };
-
-      assertThatThrownBy(() -> catchUpWith(takeABatch)).hasMessageContaining("during the replay");
-      assertThat(served.receiptOf("newer")).isPresent();
-      assertThat(served.receiptOf("older")).isEmpty();
-    }
-  }
-
-  @Test
-  void aPausedReplayResetsNoPositionThatASyncHasMoved() throws IOException {
-    Path feed = Files.createDirectory(folder.resolve("feed"));
-    json("source", "add", shop.old, "feed", "--from", feed);
-    Files.write(feed.resolve("1.jsonl"), SourceCase.lines("early=1"));
-    json("source", "sync", shop.old, "feed");
-    shop.catchUp().succeeded();
-    shop.rehearse();
-    Files.write(feed.resolve("2.jsonl"), SourceCase.lines("late=1"));
-    List<Optional<SourcePosition>> moved = new ArrayList<>();
-    try (Store served = Store.open(new LocalStorage(shop.restored))) {
-      Runnable sync =
-          () -> {
-            if (moved.isEmpty() && restoredHas("catching-up-")) {
-              json("source", "sync", shop.restored, "feed");
-              moved.add(served.sources().of("feed"));
-            }
-          };
-
-      Throwable refusal = catchThrowable(() -> catchUpWith(sync));
-      assertThat(moved).containsExactly(served.sources().of("feed"));
-      assertThat(refusal).isInstanceOf(DeltaForgeException.class);
-    }
+    assertThat(lacking).containsExactly("a change to the connector source/files");
   }
 
   private boolean restoredHas(String prefix) {
@@ -281,8 +209,8 @@ class TakeoverTest {
         };
     try (Store old = Store.open(Intercepted.storage(acting));
         Store backup = Store.open(new LocalStorage(shop.backup))) {
-      var options = new Restore.Options(id -> Optional.empty(), Set.of());
-      new Restore(backup, shop.restored.toString()).catchUpFrom(old, options);
+
+      new Restore(backup, shop.restored.toString()).catchUpFrom(old);
     }
   }
 
@@ -356,34 +284,39 @@ class TakeoverTest {
   }
 
   @Test
-  void aCopyThatPublishesDuringTheLastCheckStillGetsTheLastBatch() {
+  void aCopyThatPublishesDuringTheLastCheckLeavesTheTakeoverToAnother() {
     submit(shop.old, "pending").succeeded();
     var checks = new AtomicInteger();
-    takeOverWith(
-        () -> submit(shop.old, "late").succeeded(),
+    Consumer<Object> publish =
         listed -> {
           if (listed.equals("state") && isOldSealed() && checks.getAndIncrement() == 0) {
             json("run", shop.restored);
           }
-        });
+        };
 
-    assertThat(checks).hasPositiveValue();
-    assertThat(run("batches", shop.restored).out()).contains("late");
+    assertThatThrownBy(() -> takeOverWith(() -> submit(shop.old, "late").succeeded(), publish))
+        .hasMessageContainingAll("is sealed", "'late'", "another place");
+
+    assertThat(submit(shop.restored, "own").err()).contains("no batch of its own");
+    Path other = folder.resolve("other");
+    json("restore", shop.backup, other, "--catch-up-from", shop.old, "--take-over");
+    assertThat(run("batches", other).out()).contains("late");
   }
 
   @Test
-  void aBatchThatIsPublishedBetweenTheCatchUpsKeepsItsFiles() throws IOException {
+  void aBatchThatOvertakesACopyWithOtherPartitionsComesWithANewCopy() throws IOException {
     shop = new Shop(folder.resolve("moving"));
     json("backup", shop.old, shop.backup, "--partitions=3");
-    takeOverWith(
-        () -> {
-          submit(shop.old, "late").succeeded();
-          json("run", shop.old);
-        },
-        listed -> {});
 
-    submit(shop.restored, "own").succeeded();
-    assertThat(run("batches", shop.restored).out()).contains("late");
+    assertThatThrownBy(() -> takeOverWith(() -> submit(shop.old, "late").succeeded(), listed -> {}))
+        .hasMessageContainingAll("'late'", "make it again");
+
+    Path copy = folder.resolve("copy");
+    Path other = folder.resolve("other");
+    json("backup", shop.old, copy, "--partitions=3");
+    json("restore", copy, other, "--catch-up-from", shop.old, "--take-over");
+    submit(other, "own").succeeded();
+    assertThat(run("batches", other).out()).contains("late");
   }
 
   @Test
@@ -397,8 +330,7 @@ class TakeoverTest {
     json("run", shop.old);
     json("clean", shop.old);
 
-    shop.catchUp("--take-over").succeeded();
-    assertThat(run("batches", shop.restored).out()).contains("late");
+    assertThat(shop.salvage("--take-over").at("/batches/0/files")).hasSize(1);
   }
 
   @Test
@@ -410,15 +342,11 @@ class TakeoverTest {
     assertThat(submit(shop.old, "late").err()).contains("sealed");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void aRepeatedCatchUpDropsTheSourcesThatTheOldStoreHasRemoved(int partitions) throws IOException {
-    shop = new Shop(folder.resolve("moving"));
-    json("backup", shop.old, shop.backup, "--partitions", partitions);
+  @Test
+  void aRepeatedCatchUpDropsTheSourcesThatTheOldStoreHasRemoved() {
     json("source", "add", shop.old, "retired", "--from", shop.batches);
     submit(shop.old, "pending").succeeded();
     shop.catchUp().succeeded();
-    json("run", shop.restored);
     json("source", "remove", shop.old, "retired");
     shop.catchUp("--take-over").succeeded();
 
@@ -444,8 +372,8 @@ class TakeoverTest {
         };
     try (Store old = Store.open(Intercepted.storage(acting));
         Store backup = Store.open(new LocalStorage(shop.backup))) {
-      var options = new Restore.Options(id -> Optional.empty(), Set.of());
-      new Takeover(new Restore(backup, shop.restored.toString()), old, options).run();
+
+      new Takeover(new Restore(backup, shop.restored.toString()), old).run();
     }
   }
 

@@ -100,11 +100,6 @@ public final class Engine {
     return drain(job, mode, progress, store::accepted);
   }
 
-  /** Publishes the pending batches up to an input version, and leaves the later ones pending. */
-  public RunReport runUpTo(JobCode job, long inputVersion) {
-    return drain(() -> job, Mode.AUTO, Progress.IGNORED, () -> inputVersion);
-  }
-
   /**
    * Makes a full run if the latest version still names a file that a reader found damaged.
    *

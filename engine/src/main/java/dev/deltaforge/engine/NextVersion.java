@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.compaction.Compactor;
 import dev.deltaforge.engine.input.Erasure;
-import dev.deltaforge.engine.input.LapsedOrder;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.SampleReport;
 import dev.deltaforge.engine.job.JobCode;
@@ -228,34 +227,8 @@ public final class NextVersion implements AutoCloseable {
             job.identity(),
             result.tables(job.graph()),
             saved);
-    State published =
-        LapsedOrder.notedIn(
-            result.state(),
-            job.graph().inputs(),
-            job.identity().equals(base.job())
-                ? LapsedOrder.Waiting.NONE
-                : waitingAfter(inputVersion, run.store()));
-    draft.commit(version, published, result.written());
-    try {
-      run.store().history().keepNotesOf(version, published);
-    } catch (DeltaForgeException e) {
-      // The version is published, and clean-up makes up for this.
-      LoggerFactory.getLogger(NextVersion.class)
-          .debug("The notes for a replay are not kept yet.", e);
-    }
+    draft.commit(version, result.state(), result.written());
     return report.withVersionId(version.id());
-  }
-
-  private LapsedOrder.Waiting waitingAfter(long inputVersion, Store store) {
-    try {
-      return LapsedOrder.Waiting.after(inputVersion, store);
-    } catch (DeltaForgeException e) {
-      if (store.head().number() == base.number()) {
-        throw e;
-      }
-      // A rival has published those batches, so the commit will lose its race.
-      return LapsedOrder.Waiting.NONE;
-    }
   }
 
   @Override

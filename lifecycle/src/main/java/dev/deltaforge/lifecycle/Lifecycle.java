@@ -18,7 +18,6 @@ import dev.deltaforge.lifecycle.backfill.Backfill;
 import dev.deltaforge.lifecycle.backfill.BackfillPlan;
 import dev.deltaforge.lifecycle.check.Checks;
 import dev.deltaforge.lifecycle.check.Holds;
-import dev.deltaforge.lifecycle.check.Precedent;
 import dev.deltaforge.lifecycle.costly.SavedAnswers;
 import dev.deltaforge.lifecycle.deploy.BundleSweep;
 import dev.deltaforge.lifecycle.deploy.Jobs;
@@ -42,15 +41,11 @@ import java.util.function.Function;
  */
 public final class Lifecycle implements Phases {
   private final PoisonPolicy poison;
-  private final RunPhase outermost;
+
   private final boolean quarantinesAutomatically;
 
   Lifecycle(PoisonPolicy poison) {
-    this(poison, RunPhase.NONE);
-  }
 
-  private Lifecycle(PoisonPolicy poison, RunPhase outermost) {
-    this.outermost = outermost;
     this.poison = poison;
     quarantinesAutomatically = poison.quarantines();
   }
@@ -64,14 +59,9 @@ public final class Lifecycle implements Phases {
     return new Engine(store, runner, new Lifecycle(poison));
   }
 
-  /** As {@link #engine(Store, Runner)}, with one more phase around all others. */
-  public static Engine engineWithin(RunPhase outermost, Store store, Runner runner) {
-    return new Engine(store, runner, new Lifecycle(PoisonPolicy.FAIL, outermost));
-  }
-
   @Override
   public RunPhase aroundAttempts() {
-    return outermost
+    return RunPhase.NONE
         .then(start -> !start.job().graph().checks().isEmpty(), Checks::around)
         .then(
             start -> quarantinesAutomatically || start.has(Batch.Kind.QUARANTINE),
@@ -94,9 +84,8 @@ public final class Lifecycle implements Phases {
 
   @Override
   public Optional<Long> approvedInput(Store store, Version head, JobCode job) {
-    Optional<Long> replayed = Precedent.inputAfter(head, store);
-    return replayed.isPresent() || job.graph().checks().isEmpty()
-        ? replayed
+    return job.graph().checks().isEmpty()
+        ? Optional.empty()
         : new Holds(store)
             .approvedRun(head, it -> JobIdentity.areOfOneDeployment(it, job.identity()))
             .map(Hold::inputVersion);

@@ -47,21 +47,12 @@ public sealed interface OrderEvent extends Serializable {
     return !batch.parts().isEmpty() && OrderMark.tellsOrder(batch.content());
   }
 
-  /**
-   * Returns the events of one input's pending batches, in log order.
-   *
-   * @param lapses after how many of the batches the input was not ordered for a while
-   */
-  static List<OrderEvent> in(List<Batch> batches, Set<Integer> lapses) {
+  /** Returns the events of one input's pending batches, in log order. */
+  static List<OrderEvent> in(List<Batch> batches) {
     List<OrderEvent> events = new ArrayList<>();
     String field = null;
     int parts = 0;
-    for (int place = 0; place < batches.size(); place++) {
-      Batch batch = batches.get(place);
-      if (lapses.contains(place)) {
-        field = "";
-        events.add(new Field(parts, field));
-      }
+    for (Batch batch : batches) {
       String next = OrderMark.fieldIn(batch.content()).orElse("");
       if (tellsField(batch) && !next.equals(field)) {
         field = next;
@@ -73,9 +64,7 @@ public sealed interface OrderEvent extends Serializable {
       }
       parts += batch.parts().size();
     }
-    if (lapses.contains(batches.size())) {
-      events.add(new Field(parts, ""));
-    }
+
     return List.copyOf(events);
   }
 }

@@ -51,21 +51,6 @@ public final class OrderMark {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  /** Adds to a replayed batch's content that an input's values are dropped before it. */
-  public static String withRestart(String content, String input) {
-    return restarts(content, input)
-        ? content
-        : content.replace(SINCE_FORMAT_6, SINCE_FORMAT_6 + restartOf(input));
-  }
-
-  public static boolean restarts(String content, String input) {
-    return content.contains(restartOf(input));
-  }
-
-  private static String restartOf(String input) {
-    return "#restart:" + HexFormat.of().formatHex(input.getBytes(UTF_8)) + "#";
-  }
-
   public static Optional<String> fieldIn(String content) {
     Matcher mark = FIELD.matcher(content);
     return mark.find()

@@ -4,7 +4,6 @@ import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.engine.batch.OrderEvent;
 import dev.deltaforge.engine.state.Note;
 import dev.deltaforge.engine.state.SetNames;
-import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
 import java.util.List;
 import java.util.Optional;
@@ -34,14 +33,11 @@ public final class OrderSweep {
   }
 
   /** Notes each input's field in the state that these batches have led to. */
-  public static State notedIn(State base, State result, PendingInput pending) {
+  public static State notedIn(State result, PendingInput pending) {
     State state = result;
     for (String input : pending.operations().keySet()) {
       List<String> fields = fieldsOf(input, pending);
-      state =
-          fields.isEmpty()
-              ? state
-              : LapsedOrder.afterBatches(pending.batches().get(input), input, base, state);
+
       if (!fields.isEmpty() && hasStamps(input, state)) {
         state = noteOf(input).savedIn(state, swept(input, state, fields.get(fields.size() - 1)));
       }
@@ -50,18 +46,13 @@ public final class OrderSweep {
   }
 
   /** Returns the head's state with the notes of the values that a pending rollback restores. */
-  public static State rolledBack(State head, State target, List<Batch> pending) {
-    State state = LapsedOrder.rolledBack(head, head, target, pending);
+  public static State rolledBack(State head, State target) {
+    State state = head;
     for (String input : Note.lastingUnder(SetNames.order(""), head, target)) {
       state =
           noteOf(input).savedIn(state, noteOf(input).readFrom(target).orElse(new Swept("", "")));
     }
     return state;
-  }
-
-  /** Returns the field of the last batch that left stamps, if it was ordered. */
-  static Optional<String> savedField(String input, State state) {
-    return noteOf(input).readFrom(state).map(Swept::field).filter(it -> !it.isEmpty());
   }
 
   private static boolean hasStamps(String input, State state) {

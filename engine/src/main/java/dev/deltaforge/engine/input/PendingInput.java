@@ -8,7 +8,6 @@ import dev.deltaforge.errors.UnfitJobException;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Part;
-import dev.deltaforge.store.model.State;
 import java.io.Serializable;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -66,35 +65,6 @@ public record PendingInput(
     Map<String, PendingOperations> operations = new HashMap<>();
     byInput.forEach((input, own) -> operations.put(input, PendingOperations.of(own)));
     return new PendingInput(parts, replaced, superseded, operations, byInput, Optional.empty());
-  }
-
-  /** Returns these lines as they apply to a state, which may have a {@link LapsedOrder}. */
-  public PendingInput after(State state) {
-    PendingInput all = this;
-    for (var own : batches.entrySet()) {
-      Set<Integer> lapses = new HashSet<>(lapsesOf(own.getKey(), state));
-      lapses.remove(own.getValue().size());
-      all = all.withLapses(own.getKey(), lapses);
-    }
-    return all;
-  }
-
-  /** As {@link #after}, for one input that is about to get a batch. */
-  public PendingInput withBatchFor(String input, State state) {
-    return withLapses(input, lapsesOf(input, state));
-  }
-
-  private Set<Integer> lapsesOf(String input, State state) {
-    return LapsedOrder.placesAmong(batches.getOrDefault(input, List.of()), input, state);
-  }
-
-  private PendingInput withLapses(String input, Set<Integer> lapses) {
-    if (lapses.isEmpty()) {
-      return this;
-    }
-    Map<String, PendingOperations> all = new HashMap<>(operations);
-    all.put(input, PendingOperations.of(batches.getOrDefault(input, List.of()), lapses));
-    return new PendingInput(parts, replaced, superseded, all, batches, share);
   }
 
   public PendingInput mapping(MapShare only) {
@@ -219,11 +189,7 @@ public record PendingInput(
 
     /** Returns the operations in one input's pending batches. */
     public static PendingOperations of(List<Batch> batches) {
-      return of(batches, Set.of());
-    }
 
-    /** {@code lapses} are as for {@link OrderEvent#in}. */
-    private static PendingOperations of(List<Batch> batches, Set<Integer> lapses) {
       List<Snapshot> snapshots = new ArrayList<>();
       BitSet stamped = new BitSet();
       Map<String, List<Mark>> marks = new HashMap<>();
@@ -248,10 +214,7 @@ public record PendingInput(
               .computeIfAbsent(record.key(), key -> new ArrayList<>())
               .add(new Mark(place, parts, record.fingerprint(), note));
         }
-        if (lapses.contains(place)) {
-          order = new Order("", parts, Instant.MAX);
-          orders.put(parts, order);
-        }
+
         Order next = order.followedBy(batch, parts);
         if (!batch.parts().isEmpty() && !next.equals(order)) {
           order = next;
@@ -260,8 +223,7 @@ public record PendingInput(
         stamped.set(parts, parts + batch.parts().size(), OrderMark.mayHaveStamps(batch.content()));
         parts += batch.parts().size();
       }
-      return new PendingOperations(
-          snapshots, marks, orders, OrderEvent.in(batches, lapses), stamped);
+      return new PendingOperations(snapshots, marks, orders, OrderEvent.in(batches), stamped);
     }
 
     /** Returns how many parts come before the last snapshot, which supersedes them. */

@@ -64,12 +64,11 @@ public record Run(
 
   /** Returns the audited result, whose files are durable. */
   public RunResult compute(
-      State base, PendingInput lines, ModeChoice requested, Destination destination) {
-    PendingInput pending = lines.after(base);
+      State base, PendingInput pending, ModeChoice requested, Destination destination) {
     pending.checkDeclaredIn(job.graph());
     if (requested.jobChanged()) {
       // No phase has made the state this job's.
-      return compute(base, lines, ModeChoice.full(requested.reason()), destination);
+      return compute(base, pending, ModeChoice.full(requested.reason()), destination);
     }
     long shareBytes = pending.share().map(MapShare::bytes).orElse(0L);
     if (shareBytes > 0) {

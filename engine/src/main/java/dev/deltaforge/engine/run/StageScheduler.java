@@ -108,7 +108,7 @@ final class StageScheduler implements AutoCloseable {
     run(Role.PROPAGATES);
     auditing(() -> Audit.checkDeferredWrites(totals.additions()));
     State start = choice.isFull() ? StateEdit.inputOf(tasks.base()) : tasks.base();
-    State next = OrderSweep.notedIn(start, totals.applyTo(start, tasks.coordinators()), pending);
+    State next = OrderSweep.notedIn(totals.applyTo(start, tasks.coordinators()), pending);
     Audit.checkState(plan, totals, start, next, pending.share().map(MapShare::isLast).orElse(true));
     // A later slice of a full run says nothing of what either kind of run costs.
     State measured =

@@ -134,15 +134,6 @@ public record InputSchema(
     return problemWith(input).isEmpty();
   }
 
-  /**
-   * Returns whether it has, unchanged, each version that a batch may have under the earlier one.
-   */
-  boolean continues(InputSchema earlier) {
-    return IntStream.rangeClosed(0, Math.max(earlier.usage.written(), earlier.usage.claimed()))
-        .filter(earlier::has)
-        .allMatch(it -> has(it) && versions.get(it).equals(earlier.versions.get(it)));
-  }
-
   Shape.Struct version(int version) {
     if (!has(version)) {
       throw new DeltaForgeException(
@@ -174,6 +165,24 @@ public record InputSchema(
                     .or(() -> SchemaEvolution.problem(kept, input.shape(), ""))
                     .stream())
         .findFirst();
+  }
+
+  /**
+   * As {@link #problemWith}, and also if the job could read all versions, but would not get what a
+   * rerun gets. What an earlier release has let through is in {@link #current} or {@link
+   * #deployed}, and stays allowed.
+   */
+  Optional<String> problemWithDeploying(Input<?> input) {
+    return problemWith(input)
+        .or(
+            () ->
+                IntStream.range(0, versions.size())
+                    .filter(it -> has(it) && !deployed.equals(input.shape()))
+                    .mapToObj(versions::get)
+                    .flatMap(
+                        kept ->
+                            SchemaEvolution.distortion(kept, current(), input.shape(), "").stream())
+                    .findFirst());
   }
 
   /** Returns the schema under which new batches suit this job as well as those before it. */
@@ -216,7 +225,9 @@ public record InputSchema(
         number() > usage.written()
             && previous >= 0
             && SchemaEvolution.keepsAllOf(versions.get(previous), live);
-    return isSpare && !suits(input) && retiringCurrent(live).suits(input)
+    return isSpare
+            && problemWithDeploying(input).isPresent()
+            && retiringCurrent(live).problemWithDeploying(input).isEmpty()
         ? retiringCurrent(live)
         : this;
   }

@@ -22,6 +22,9 @@ public record SchemaChange(Graph job, Past past, SchemaRetirement retirement) {
     /** Returns the input's delete marker, if that is known. */
     Optional<String> deleteMarkerOf(String input);
 
+    /** Returns the field that orders the input's records, if they are ordered. */
+    Optional<String> orderOf(Input<?> input);
+
     /** Returns whether the job that was last deployed has made the newest version. */
     boolean lastIsLive();
 
@@ -54,6 +57,7 @@ public record SchemaChange(Graph job, Past past, SchemaRetirement retirement) {
         after = after.with(input.name(), evolve(FormatParser.parse(format.get()), input));
       } else {
         checkDeleteMarker(input);
+        checkOrder(input);
       }
     }
     return after;
@@ -63,7 +67,8 @@ public record SchemaChange(Graph job, Past past, SchemaRetirement retirement) {
   private InputSchema withoutUnwritten(InputSchema schema, Input<?> input) {
     boolean isSame =
         InputFormat.of(schema.deployed(), schema.keyFields()).equals(InputFormat.of(input))
-            && changedDeleteMarker(input).isEmpty();
+            && changedDeleteMarker(input).isEmpty()
+            && past.orderOf(input).equals(input.orderField());
     if (isSame || schema.number() <= schema.usage().written()) {
       return schema;
     } else if (!past.goesOnPublishing()) {
@@ -90,7 +95,8 @@ public record SchemaChange(Graph job, Past past, SchemaRetirement retirement) {
       return schema.restartedAs(input);
     }
     checkDeleteMarker(input);
-    Optional<String> problem = schema.problemWith(input);
+    checkOrder(input);
+    Optional<String> problem = schema.problemWithDeploying(input);
     if (problem.isPresent()) {
       throw refusal(input, problem.get());
     }
@@ -99,7 +105,7 @@ public record SchemaChange(Graph job, Past past, SchemaRetirement retirement) {
         past.lastIsLive()
             && InputFormat.of(schema.deployed(), schema.keyFields())
                 .equals(past.formatOf(input.name()).orElse(null))
-            && schema.afterCutover().problemWith(input).isEmpty();
+            && schema.afterCutover().problemWithDeploying(input).isEmpty();
     return (hasCutOver ? schema.afterCutover() : schema).alsoFor(input.shape());
   }
 
@@ -112,6 +118,23 @@ public record SchemaChange(Graph job, Past past, SchemaRetirement retirement) {
           "the delete marker is '%s', but the store's batches mark deletes with '%s'. Keep that marker"
               .formatted(input.deleteMarker(), old.get()));
     }
+  }
+
+  /**
+   * Kept records and remembered deletes have no value of another order, so older lines would win.
+   */
+  private void checkOrder(Input<?> input) {
+    Optional<String> old = past.orderOf(input);
+    if (!old.equals(input.orderField())) {
+      throw refusal(
+          input,
+          "the lines are %s, but the store's are %s. An input's order is as fixed as its key"
+              .formatted(describe(input.orderField()), describe(old)));
+    }
+  }
+
+  private static String describe(Optional<String> order) {
+    return order.map("ordered by '%s'"::formatted).orElse("not ordered");
   }
 
   private Optional<String> changedDeleteMarker(Input<?> input) {

@@ -11,7 +11,10 @@ import java.util.stream.IntStream;
 
 /** The rules by which an input's schema may change. Fields and constants are matched by name. */
 final class SchemaEvolution {
-  /** A long is not widened to a double, nor an int to a float, which would round them. */
+  /**
+   * A long is not widened to a double, nor an int to a float, which would round them. Only earlier
+   * releases began to widen a float: see {@link #distortion}.
+   */
   private static final Map<Shape, List<Shape>> WIDER =
       Map.of(
           Shape.Scalar.INT,
@@ -56,6 +59,37 @@ final class SchemaEvolution {
     return Optional.of(
         "the field '%s' has the type %s, but kept records may have it as %s. Keep that type, or add an Optional field with another name"
             .formatted(path, InputFormat.describe(to), InputFormat.describe(from)));
+  }
+
+  /**
+   * Says why records in the version {@code kept} would differ from equal lines that are sent later,
+   * once new batches go from {@code current} to {@code wanted}.
+   */
+  static Optional<String> distortion(Shape kept, Shape current, Shape wanted, String path) {
+    if (!(contents(kept) instanceof Shape.Struct old
+        && contents(current) instanceof Shape.Struct now
+        && contents(wanted) instanceof Shape.Struct next)) {
+      return contents(current) == Shape.Scalar.FLOAT && contents(wanted) == Shape.Scalar.DOUBLE
+          ? Optional.of(
+              "the field '%s' is a double, but kept records have it rounded to a float. Keep that type, or add an Optional field with another name"
+                  .formatted(path))
+          : Optional.empty();
+    }
+    return next.fields().stream()
+        .filter(field -> find(old, field.name()).isPresent())
+        .flatMap(field -> fieldDistortion(old, now, field, path).stream())
+        .findFirst();
+  }
+
+  private static Optional<String> fieldDistortion(
+      Shape.Struct kept, Shape.Struct current, Shape.Field field, String path) {
+    String name = path.isEmpty() ? field.name() : path + "." + field.name();
+    Optional<Shape> now = find(current, field.name());
+    return now.isPresent()
+        ? distortion(find(kept, field.name()).orElseThrow(), now.get(), field.shape(), name)
+        : Optional.of(
+            "the field '%s' was dropped, so only records from before that would have it. Give the field another name"
+                .formatted(name));
   }
 
   /** A key decides a record's partition and order, so its bytes must stay as they are. */

@@ -50,15 +50,6 @@ public record Schemas(Map<String, InputSchema> changed) implements Serializable 
     return !parse(saved).changed.isEmpty();
   }
 
-  /** Returns whether these read every record that may have been written under the earlier ones. */
-  public boolean continues(Schemas earlier) {
-    return earlier.changed.entrySet().stream()
-        .allMatch(
-            it ->
-                changed.containsKey(it.getKey())
-                    && changed.get(it.getKey()).continues(it.getValue()));
-  }
-
   public InputSchema of(Input<?> input) {
     return of(InputLayout.of(input));
   }

@@ -254,7 +254,7 @@ record BatchIngestion(
    * Returns what to add to this machine's time to date a batch. A run ignores the time in a record
    * that is far ahead of that date, so a slow clock would let older lines win.
    */
-  Duration clockLagFor(ParsedFile lines) {
+  private Duration clockLagFor(ParsedFile lines) {
     return input.orderField().filter(schema.current().names()::contains).isPresent()
             && !lines.orderKinds().contains(Stamp.Kind.NUMBER)
         ? StorageClock.lagBehind(store.storage())
@@ -265,8 +265,8 @@ record BatchIngestion(
     return new RefetchLists(store.storage(), submission.id());
   }
 
-  /** Returns the parts under which these lines are accepted, the first time and in a replay. */
-  List<Part> partsOf(ParsedFile lines) {
+  /** Returns the parts under which these lines are accepted. */
+  private List<Part> partsOf(ParsedFile lines) {
     return hasRevisits(lines)
         ? revisits.judge(lines.parts(), upload, refetchLists())
         : lines.parts();

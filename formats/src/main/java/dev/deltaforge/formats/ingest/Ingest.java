@@ -34,7 +34,6 @@ import dev.deltaforge.store.StorageClock;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.UploadFile;
 import dev.deltaforge.store.metadata.Attempt;
-import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.Outlook;
 import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.model.Batch;
@@ -330,15 +329,6 @@ public final class Ingest implements AutoCloseable {
     return batch.shares().stream()
         .map(share -> files.stream().filter(it -> it.input().equals(share.input())).toList())
         .toList();
-  }
-
-  /**
-   * Accepts the files of a batch that the original of this restored store has accepted. They are
-   * read in the schema version of that time, and must give the same records. A batch over several
-   * inputs has a folder for each, under the input's name.
-   */
-  public void replay(Receipt original, String location) {
-    new BatchReplay(this, store).replay(original, location);
   }
 
   @Override

@@ -160,11 +160,6 @@ final class Ingestions {
         newest, outgoing, outgoing.isPresent() && store.head().inputVersion() > 0);
   }
 
-  /** Begins to read one input's lines as the batch with this receipt did. */
-  BatchIngestion beginReplay(Submission submission, Receipt original) {
-    return beginRepeat(job.get(), submission, original).orElseThrow();
-  }
-
   /** Returns nothing if the id was spent on another input. */
   private Optional<BatchIngestion> beginRepeat(JobCode now, Submission submission, Receipt first) {
     String name = submission.input().orElseGet(() -> now.input(Optional.empty()).name());

@@ -6,7 +6,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.batch.KeyOrder;
-import dev.deltaforge.engine.input.LapsedOrder;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
 import dev.deltaforge.store.Store;
@@ -37,8 +36,8 @@ record InputKeys(Store store, String input, Shape.Struct shape) {
    */
   Contents after(Version head, List<Batch> batches) {
     PendingRollback rollback = PendingRollback.of(batches);
-    State state = LapsedOrder.baseOf(store, head, batches);
-    PendingInput pending = PendingInput.of(rollback.later()).withBatchFor(input, state);
+    State state = store.state(rollback.toVersion().orElse(head.number()));
+    PendingInput pending = PendingInput.of(rollback.later());
     return new Contents(
         state,
         pending.allParts(input),

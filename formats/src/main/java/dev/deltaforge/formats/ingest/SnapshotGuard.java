@@ -134,7 +134,7 @@ final class SnapshotGuard implements Precondition {
           .check(
               before.state(),
               PendingInput.of(PendingRollback.of(pending).later())
-                  .withBatchFor(input, before.state()));
+                  );
     }
     return loss;
   }

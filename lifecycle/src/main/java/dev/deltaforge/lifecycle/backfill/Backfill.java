@@ -50,7 +50,7 @@ public record Backfill(Start start, Function<Start, RunResult> rest) {
     Run run = start.run();
     State base = start.state();
     ModeChoice requested = start.choice();
-    PendingInput pending = PendingInput.of(start.batches()).after(base);
+    PendingInput pending = PendingInput.of(start.batches());
     pending.checkDeclaredIn(run.job().graph());
     BackfillPlan plan = BackfillPlan.of(run.job(), base);
     ModeChoice choice = foresee(plan, requested);

@@ -82,18 +82,14 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
         new Holds(store).approvalsFor(base, deployment, job.identity(), inputVersion);
     Map<String, ShownRows> shown = new HashMap<>();
     Passed before = passedBy(base, store);
-    Optional<Precedent> precedent =
-        Precedent.after(base, store).filter(it -> it.inputVersion() <= inputVersion);
+
     Passed after = new Passed(job.identity(), new HashMap<>(), new HashSet<>());
     List<FailedCheck> failed = new ArrayList<>();
     List<Table> tables = result.tables(job.graph());
     for (Check check : job.graph().checks()) {
       Table table = named(check.table(), tables).orElseThrow();
       if (check instanceof Check.ShrinksAtMost limit) {
-        RecentSizes sizes =
-            precedent
-                .map(it -> it.sizes().get(table.name()))
-                .orElseGet(() -> sizesBefore(table.name(), before));
+        RecentSizes sizes = sizesBefore(table.name(), before);
         OptionalLong approved = approvals.sizeOf(table);
         if (approved.isPresent() && shrinkage(table, sizes.largest(), limit.share()).isPresent()) {
           // An approved size replaces all the earlier ones.
@@ -113,18 +109,14 @@ public record Checks(Store store, Version base, JobCode job, Long deployment) {
         }
       }
     }
-    if (!failed.isEmpty()
-        && precedent
-            .filter(
-                it -> deployment == null && it.isRepeatedBy(job.identity(), inputVersion, tables))
-            .isEmpty()) {
+    if (!failed.isEmpty()) {
       throw hold(inputVersion, failed, approvals, shown);
     }
     return result.withState(PASSED.savedIn(result.state(), after));
   }
 
   /** Returns what a version's checks have left for those of the next. */
-  static Passed passedBy(Version version, Store store) {
+  private static Passed passedBy(Version version, Store store) {
     return PASSED
         .readFrom(store.state(version.number()))
         .filter(it -> it.job.equals(version.job()))

@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.slf4j.LoggerFactory;
 
 /**
  * The saved answers that a new deployment may meet. Each deployment records its own functions over
@@ -47,45 +46,6 @@ record AnswerHistory(Map<String, FunctionSignature> givenBy) {
               }
             });
     return givenBy;
-  }
-
-  /**
-   * Returns a deployment that was checked against another store's answers, bound so that it can
-   * meet these. A label that stands for another function here gets a new, empty set of answers.
-   *
-   * @param store has the deployment's jars
-   */
-  Deployment keptApart(Deployment other, Store store) {
-    if (givenBy.isEmpty()) {
-      return other;
-    }
-    JobBinding binding = other.bound();
-    for (var entry : functionsOf(store, other).entrySet()) {
-      FunctionSignature function = entry.getValue();
-      if (!function.mayFollow(givenBy.getOrDefault(entry.getKey(), function))) {
-        LoggerFactory.getLogger(AnswerHistory.class)
-            .warn(
-                "Deployment {} will not use the backup's '{}', which another function may have given.",
-                other.rollout().number(),
-                entry.getKey());
-        binding = moved(binding, entry.getKey(), function);
-      }
-    }
-    return binding.equals(other.bound()) ? other : other.rebound(binding);
-  }
-
-  /** Functions that have shared their answers get the same new set. */
-  private static JobBinding moved(JobBinding binding, String set, FunctionSignature function) {
-    String map = AnswerSets.mapOf(set);
-    String from = AnswerSets.versionOf(set);
-    String to = UnlabelledMaps.hash(set + " " + function.first());
-    Map<String, String> answers = new HashMap<>(binding.answers());
-    answers.put(UnlabelledMaps.adopterOf(map, from, answers).orElse(map + "-" + from), to);
-    Map<String, FunctionSignature> functions = new HashMap<>(binding.functions());
-    if (functions.remove(set) != null) {
-      functions.put(AnswerSets.of(map, to), function);
-    }
-    return new JobBinding(binding.revision(), answers, functions);
   }
 
   /**

@@ -8,7 +8,6 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.PoisonRecordException;
-import dev.deltaforge.lifecycle.check.Precedent;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
@@ -129,8 +128,7 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
     Version base = branch.base();
     if (request.takesPending()) {
       try {
-        long upTo = Precedent.inputAfter(base, store).orElseGet(store::accepted);
-        List<Batch> pending = store.batches(base.inputVersion(), upTo);
+        List<Batch> pending = store.batches(base.inputVersion(), store.accepted());
         // Only a run of the live job can keep the records of an input that it does not declare.
         if (Batch.byInput(PendingRollback.of(pending).later()).stream()
             .allMatch(it -> request.job().hasInput(it.input()))) {

@@ -1,7 +1,15 @@
 package dev.deltaforge.lifecycle.deploy;
 
+import static dev.deltaforge.protocol.json.Json.WIRE;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.deltaforge.protocol.RunReport;
+import dev.deltaforge.store.Draft;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.Version;
+import java.time.Instant;
+import java.util.List;
 
 /**
  * Orders a cutover and the end of its deployment, although the two are in different logs.
@@ -24,8 +32,26 @@ final class CutoverFence {
             claimed != null && claimed > head.number() ? repeat(store, head) : head);
   }
 
+  /** Publishes a version with the job, the input and the tables of {@code head}. */
   private static Version repeat(Store store, Version head) {
     String reason = "a deployment ended just before its cutover, whose place this takes";
-    return RepeatedVersion.publish(store, head, store.state(head.number()), reason);
+    long number = store.numberAfter(head.number());
+    ObjectNode report =
+        (ObjectNode) WIRE.tree(RunReport.none(number, head.inputVersion(), head.report()));
+    report.put("reason", reason);
+    SourcePoint.addTo(report, head, List.of());
+    var same =
+        new Version(
+            number,
+            head.inputVersion(),
+            Instant.now(),
+            List.of(),
+            head.job(),
+            head.tables(),
+            report);
+    try (Draft draft = store.draft(head)) {
+      draft.commit(same, store.state(head.number()));
+    }
+    return same;
   }
 }

@@ -26,12 +26,10 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import org.slf4j.LoggerFactory;
 
 /**
  * What {@code init} and {@code deploy} do with a job: they check it against the rules for new jobs,
@@ -181,21 +179,7 @@ public final class Deployer {
       var unused = preview(store);
     }
     // A job with the same label may have published its first answers since.
-    JobCode job = Jobs.deploy(store, candidate, follows, head -> checkAnswers(store, head));
-    warnOfWaitingOrders(Jobs.deployed(store));
-    return job;
-  }
-
-  private static void warnOfWaitingOrders(Deployment newest) {
-    Deployment live = Deployments.liveOrNewest(newest);
-    for (String input : live.inputs().keySet()) {
-      if (!Objects.equals(live.orderFields().get(input), newest.orderFields().get(input))) {
-        LoggerFactory.getLogger(Deployer.class)
-            .warn(
-                "Batches of the input '{}' keep the live job's order until the new job is live.",
-                input);
-      }
-    }
+    return Jobs.deploy(store, candidate, follows, head -> checkAnswers(store, head));
   }
 
   /** Returns the candidate as a job. If it is the live job, it keeps that job's revision. */

@@ -14,7 +14,6 @@ import dev.deltaforge.engine.job.Region;
 import dev.deltaforge.engine.schema.InputFormat;
 import dev.deltaforge.errors.UnfitJobException;
 import dev.deltaforge.formats.ingest.FormerInput;
-import dev.deltaforge.lifecycle.check.Precedent;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Failure;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
 import dev.deltaforge.protocol.LocalPaths;
@@ -175,11 +174,6 @@ record Deployment(
     return with(other, binding);
   }
 
-  /** Returns this with another binding, under which its job's identity is yet to be found. */
-  Deployment rebound(JobBinding other) {
-    return with(rollout.of(null), other);
-  }
-
   private Deployment with(Rollout other, JobBinding bound) {
     return new Deployment(
         origin,
@@ -280,11 +274,6 @@ record Deployment(
     // Several deployments may have the same jars, and yet have read other values in define().
     return rollout.earlier().stream()
         .filter(it -> it.hasCodeOnAnyPlatformOf(maker))
-        // A replay has brought batches that were never checked against the backup's job.
-        .filter(
-            it ->
-                it.rollout().phase() != Phase.RETIRED
-                    || Precedent.after(store.head(), store).isEmpty())
         .min(
             Comparator.comparing((Deployment it) -> !maker.equals(it.rollout().job()))
                 .thenComparing(it -> it.rollout().phase() != Phase.LIVE));
@@ -327,14 +316,10 @@ record Deployment(
 
   /**
    * Returns this as still to be built if it is recorded as live, but an earlier deployment made
-   * {@code head}. That one's first run may have been committing when this was deployed. But in a
-   * store that has yet to repeat a {@link Precedent}, the job went live in the original.
+   * {@code head}. That one's first run may have been committing when this was deployed.
    */
-  Deployment asOf(Version head, Store store) {
-    if (rollout.phase != Phase.LIVE
-        || !Rollout.waitsForBuild(head)
-        || isDeploymentOf(head.job())
-        || Precedent.after(head, store).isPresent()) {
+  Deployment asOf(Version head) {
+    if (rollout.phase != Phase.LIVE || !Rollout.waitsForBuild(head) || isDeploymentOf(head.job())) {
       return this;
     }
     return rollout.earlier.stream()

@@ -7,7 +7,6 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.PoisonRecordException;
-import dev.deltaforge.lifecycle.check.Precedent;
 import dev.deltaforge.lifecycle.deploy.Deployments.Build;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
@@ -242,7 +241,7 @@ public final class DeploymentRunner {
    * job has had its chance to quarantine that record, as it has on a server.
    */
   private RunReport cutOver(Cutover.Request request, Progress progress) {
-    repeatPrecedent();
+
     long published = store.head().inputVersion();
     try {
       return cutover.to(request, progress);
@@ -251,26 +250,6 @@ public final class DeploymentRunner {
         throw e;
       }
       return cutover.to(request, progress);
-    }
-  }
-
-  /**
-   * After a replay the tables are still the backup's. A new job is to be judged against those that
-   * the original had, so the live job publishes first, unless the new job is needed to mend it.
-   */
-  private void repeatPrecedent() {
-    if (Precedent.inputAfter(store.head(), store).isEmpty()
-        || deployments.isLiveJobAway()
-        || deployments.liveJob().isEmpty()) {
-      return;
-    }
-    try {
-      engine.run(publisher(), Mode.AUTO, Progress.IGNORED);
-    } catch (DeltaForgeException e) {
-      if (e.code() != ErrorCode.CHECK_FAILED && !endsTheDeployment(e)) {
-        throw e;
-      }
-      LOG.debug("The old job cannot publish all the replayed batches.", e);
     }
   }
 

@@ -78,7 +78,7 @@ record DeploymentWriter(Store store, CandidateJob job) {
   private Optional<Deployment> tryToReplace(Deployment recorded, Consumer<Version> check) {
     Version head = CutoverFence.decide(store, recorded);
     check.accept(head);
-    Deployment last = recorded.asOf(head, store);
+    Deployment last = recorded.asOf(head);
     Optional<byte[]> seen = store.schemas();
     boolean mayHaveRecords = mayHaveRecords(seen);
     Optional<byte[]> schemas =
@@ -112,8 +112,7 @@ record DeploymentWriter(Store store, CandidateJob job) {
     if (mayHaveRecords(seen)) {
       Version head = store.head();
       var unused =
-          schemaChange(last.asOf(head, store), head, new SchemaRetirement(store, true))
-              .applyTo(seen);
+          schemaChange(last.asOf(head), head, new SchemaRetirement(store, true)).applyTo(seen);
     }
   }
 
@@ -201,6 +200,17 @@ record DeploymentWriter(Store store, CandidateJob job) {
                       .filter(Optional::isPresent)
                       .findFirst()
                       .map(job -> job.get().input(Optional.of(input)).deleteMarker()));
+    }
+
+    /** An earlier release may have begun to build a job with another order than the live one's. */
+    @Override
+    public Optional<String> orderOf(Input<?> input) {
+      Deployment live = Deployments.liveOrNewest(newest);
+      Optional<String> last = Optional.ofNullable(newest.orderFields().get(input.name()));
+      boolean goesOn = newest.rollout().phase() != Phase.FAILED && last.equals(input.orderField());
+      return goesOn || !live.inputs().containsKey(input.name())
+          ? last
+          : Optional.ofNullable(live.orderFields().get(input.name()));
     }
 
     @Override

@@ -8,7 +8,6 @@ import dev.deltaforge.engine.job.LoadedJobs;
 import dev.deltaforge.engine.job.Region;
 import dev.deltaforge.engine.schema.SchemaRetirement;
 import dev.deltaforge.engine.schema.Schemas;
-import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.check.Holds;
@@ -23,7 +22,6 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -118,25 +116,9 @@ public record Deployments(Store store) {
         : Jobs.live(store).filter(live -> input.map(live::hasInput).orElse(true)).orElse(newest);
   }
 
-  /**
-   * Returns {@code newest} or, if that lacks the input, the latest remembered job that has it. The
-   * live job comes first if it has another order, since the kept values are of that.
-   */
+  /** Returns {@code newest} or, if that lacks the input, the latest remembered job that has it. */
   public JobCode declaring(String input, JobCode newest) {
-    Optional<JobCode> ordering =
-        Deployment.known(store)
-            .flatMap(
-                last ->
-                    live(last)
-                        .filter(
-                            it ->
-                                !Objects.equals(
-                                    it.orderFields().get(input), last.orderFields().get(input))))
-            .flatMap(this::jobOf)
-            .filter(job -> job.hasInput(input));
-    if (ordering.isPresent()) {
-      return ordering.get();
-    }
+
     return newest.hasInput(input)
         ? newest
         : Deployment.of(store).stream()
@@ -422,7 +404,7 @@ public record Deployments(Store store) {
             || newest.rollout().earlier().isEmpty()
             || newest.isDeploymentOf(peekJobOfHead())
         ? newest
-        : newest.asOf(store.head(), store);
+        : newest.asOf(store.head());
   }
 
   private String peekJobOfHead() {
@@ -511,14 +493,7 @@ public record Deployments(Store store) {
             ? schemasFor(after, seen)
             : seen;
     boolean isSame = after.equals(before) && Arrays.equals(seen.orElse(null), schemas.orElse(null));
-    if (!liveNumber(before).equals(liveNumber(after))) {
-      // A replay that finds a cutover on record must also find what that did to order values.
-      var unused =
-          store.atHead(
-              head ->
-                  Damage.foundBy(
-                      () -> store.history().keepNotesOf(head, store.state(head.number()))));
-    }
+
     if (!isSame && !before.replaceWith(store, seen, after, schemas)) {
       return false;
     }
@@ -542,8 +517,7 @@ public record Deployments(Store store) {
     Rollout rollout = newest.rollout();
     boolean cutOver = rollout.phase() != Phase.LIVE && head.job().equals(rollout.job());
     List<Deployment> all =
-        (cutOver ? newest.withLive(rollout.number(), head.job()) : newest.asOf(head, store))
-            .andEarlier();
+        (cutOver ? newest.withLive(rollout.number(), head.job()) : newest.asOf(head)).andEarlier();
     return IntStream.range(0, all.size())
         .mapToObj(
             i ->

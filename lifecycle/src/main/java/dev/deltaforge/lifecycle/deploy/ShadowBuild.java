@@ -13,7 +13,6 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.lifecycle.check.Checks;
 import dev.deltaforge.lifecycle.costly.SavedAnswers;
 import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
-import dev.deltaforge.lifecycle.quarantine.VoidQuarantines;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.TaskCounts;
@@ -26,7 +25,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.LongStream;
 
 /**
@@ -121,7 +119,7 @@ final class ShadowBuild implements AutoCloseable {
   /** Publishes the state after the version that it has reached, or throws {@code LOST_RACE}. */
   RunReport commit(Runner runner) {
     RunResult all = catchUps.isEmpty() ? outcome : outcome.after(costOfCatchingUp());
-    all = VoidQuarantines.notedIn(all, reached, store.state(reached.number()), batches, Set.of());
+
     return new NextVersion(branch.draft(reached), all.state())
         .commit(run(runner), batches, all, startNanos);
   }

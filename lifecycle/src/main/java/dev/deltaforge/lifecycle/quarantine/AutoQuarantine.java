@@ -236,8 +236,7 @@ public final class AutoQuarantine {
 
   private RunResult reflecting(List<Batch> all, RunResult outcome) {
     named.forEach(AutoQuarantine::log);
-    return VoidQuarantines.notedIn(outcome, head, start.state(), all, own)
-        .withLaterBatches(all.subList(start.batches().size(), all.size()));
+    return outcome.withLaterBatches(all.subList(start.batches().size(), all.size()));
   }
 
   private static void log(FailedRecord record) {

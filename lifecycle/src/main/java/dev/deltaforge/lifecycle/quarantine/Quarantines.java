@@ -1,7 +1,6 @@
 package dev.deltaforge.lifecycle.quarantine;
 
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.engine.input.LapsedOrder;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.schema.Schemas;
@@ -184,9 +183,8 @@ public record Quarantines(Store store, JobCode job) {
         withPending(
             (head, batches) -> {
               PendingRollback pending = PendingRollback.of(batches);
-              State base = LapsedOrder.baseOf(store, head, batches);
-              return new KeyLookup(
-                  store, input, base, PendingInput.of(pending.later()).after(base), keys);
+              State base = store.state(pending.toVersion().orElse(head.number()));
+              return new KeyLookup(store, input, base, PendingInput.of(pending.later()), keys);
             });
     List<Operation.Revision> records = new ArrayList<>();
     for (RecordKey key : keys) {
@@ -207,9 +205,8 @@ public record Quarantines(Store store, JobCode job) {
     return withPending(
             (head, batches) -> {
               PendingRollback pending = PendingRollback.of(batches);
-              State base = LapsedOrder.baseOf(store, head, batches);
-              return KeyLookup.withHash(
-                  store, input, base, PendingInput.of(pending.later()).after(base), hash);
+              State base = store.state(pending.toVersion().orElse(head.number()));
+              return KeyLookup.withHash(store, input, base, PendingInput.of(pending.later()), hash);
             })
         .orElseThrow(
             () ->

@@ -6,17 +6,13 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.BackupCheck;
 import dev.deltaforge.lifecycle.deploy.DeploymentCatchUp;
-import dev.deltaforge.lifecycle.deploy.Jobs;
-import dev.deltaforge.store.Limits;
-import dev.deltaforge.store.ReplayPin;
 import dev.deltaforge.store.RestoreFence;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.Succession;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
-import dev.deltaforge.store.metadata.Registry;
-import java.time.Duration;
+import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,64 +25,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Restores a backup to a place, and catches up with the store that it was made of. A restore that
- * was killed goes on when it is repeated, and one that has ended takes in what the old store has
- * accepted since. No other process may use the restored store meanwhile.
+ * Restores a backup to a place, and catches up with the store that it was made of by copying that
+ * store. A restore that was killed goes on when it is repeated, and one that has ended takes in
+ * what the old store has accepted since. No other process may use the restored store meanwhile.
  */
 public record Restore(Store backup, String location) {
-  static final int THREADS = Runtime.getRuntime().availableProcessors();
 
   private static final Logger LOG = LoggerFactory.getLogger(Restore.class);
   private static final int MOST_CHECKS = 100;
+  private static final int MOST_NAMED = 20;
   private static final String NO_CATCH_UP = Folders.LOGS + "/no-catch-up";
-
-  /**
-   * What the operator adds to a catch-up.
-   *
-   * @param filesOf returns by a batch's id where its producer's files are
-   * @param skipped the ids of the batches to leave out
-   * @param recordBudget the CPU time for one record, if a replay has to run the job
-   */
-  public record Options(
-      Function<String, Optional<String>> filesOf,
-      Set<String> skipped,
-      Optional<Duration> recordBudget) {
-    public Options(Function<String, Optional<String>> filesOf, Set<String> skipped) {
-      this(filesOf, skipped, Optional.empty());
-    }
-  }
-
-  /** How a store was caught up. */
-  public enum Method {
-    /** It has the old store's whole history: its versions, pins and saved answers too. */
-    COPY,
-    /** It has the backup's versions, and the old store's batches and deployments. */
-    REPLAY
-  }
 
   /** Returns whether the operator has chosen to do without all that followed a store's backup. */
   public static boolean forgoesCatchUp(Store restored) {
     return restored.storage().size(NO_CATCH_UP).isPresent();
-  }
-
-  /**
-   * Describes each batch, and each change of job or connector, that a restored store lacks, as it
-   * is found, so that one damaged log does not hide the other.
-   */
-  public static void findLacking(Store old, Store restored, Consumer<String> lacking) {
-    try {
-      Divergence.between(old, restored)
-          .missing()
-          .forEach(it -> lacking.accept("batch '" + it.id() + "'"));
-    } finally {
-      new DeploymentCatchUp(old, restored).missing().ifPresent(lacking);
-    }
-    Registry own = restored.consumers().registry();
-    // A store that was opened once, as for a rehearsal, catches up without following.
-    if (restored.succession().followed().isPresent() || own.hasCaughtUp(restored.identity())) {
-      own.changedSinceCatchUp(old.consumers().registry(), restored.identity())
-          .forEach(key -> lacking.accept("a change to the connector " + key));
-    }
   }
 
   /** Restores the backup alone, and records that this is meant. */
@@ -97,54 +49,123 @@ public record Restore(Store backup, String location) {
       LOG.warn("{} was restored before, and keeps all that it has got since.", location);
     }
     try (Store restored = Store.open(Storage.at(location))) {
-      restored.storage().putIfAbsent(NO_CATCH_UP, new byte[0]);
+      forgoCatchUp(restored);
       restored.succession().stopFollowing();
     }
   }
 
+  static void forgoCatchUp(Store restored) {
+    restored.storage().putIfAbsent(NO_CATCH_UP, new byte[0]);
+  }
+
+  /**
+   * Catches up if it can. Otherwise it restores the backup alone, which still takes no batch of its
+   * own, and returns what that lacks.
+   */
+  public Optional<Salvage.Report> catchUpOrSalvage(Store old, Path folder) {
+    Salvage.prepare(folder);
+    return catchUpOrRestoreBackup(old) ? Optional.empty() : Optional.of(salvage(old, folder));
+  }
+
   /** Restores the backup with all that {@code old} has accepted since, or says what is lacking. */
-  public Method catchUpFrom(Store damaged, Options options) {
-    Store old = damaged.withFilesFrom(backup, backedUp(Folders.JOBS, Folders.IDS), folder -> false);
-    List<String> markers = new ArrayList<>();
-    Method method =
-        copyOrReplay(
-            old, damaged, options, it -> markers.addAll(new RestoreFence(it).beginCatchUp()));
+  public void catchUpFrom(Store old) {
+    tryCatchUp(old).ifPresent(obstacle -> refuseCopy(withIdsAndJobs(old), obstacle));
+  }
+
+  /**
+   * As {@link #catchUpFrom}, but it restores the backup alone if the old store cannot be copied.
+   * Returns whether it has caught up.
+   */
+  boolean catchUpOrRestoreBackup(Store old) {
+    Optional<String> obstacle = tryCatchUp(old);
+    if (obstacle.isPresent()) {
+      LOG.warn("{}", obstacle.get());
+      restoreBackupFollowing(old, copy -> {});
+    }
+    return obstacle.isEmpty();
+  }
+
+  /** Lists and writes out what the restored store lacks. */
+  Salvage.Report salvage(Store old, Path folder) {
+    Set<String> needed = new HashSet<>(backedUp(Folders.JOBS, Folders.IDS));
+    Damage.unlessDamaged(() -> neededBy(old, Set.of())).ifPresent(needed::addAll);
+    Store readable = old.withFilesFrom(backup, needed, path -> false);
     try (Store restored = Store.open(Storage.at(location))) {
-      if (restored.succession().followed().isPresent()) {
-        restored.succession().follow(old);
+      var unused = Damage.foundBy(() -> takeAnswers(readable, restored));
+      return new Salvage(readable, restored, folder).run();
+    }
+  }
+
+  /** Returns whether the old store has the ids that show the backup to be of its own history. */
+  boolean isComparableTo(Store old) {
+    return Damage.foundBy(() -> withIdsAndJobs(old).history().notSharedWith(backup)).isEmpty();
+  }
+
+  /** Returns the old store with the ids and the jars that the backup has. */
+  Store withIdsAndJobs(Store old) {
+    return old.withFilesFrom(backup, backedUp(Folders.JOBS, Folders.IDS), path -> false);
+  }
+
+  /** Returns why the restored store cannot get all that the old one has, if it cannot. */
+  private Optional<String> tryCatchUp(Store damaged) {
+    Store old = withIdsAndJobs(damaged);
+    String oldLocation = old.storage().location();
+    if (!old.id().equals(backup.id())) {
+      throw refusal("%s is no backup of %s.".formatted(backup.storage().location(), oldLocation));
+    } else if (!isComparableTo(damaged)) {
+      return Optional.of(
+          "%s has lost ids of batches that the backup lacks.".formatted(oldLocation));
+    }
+    checkFollowsBackup(old);
+    List<String> markers = new ArrayList<>();
+    Consumer<Store> begin = it -> markers.addAll(new RestoreFence(it).beginCatchUp());
+    Optional<String> obstacle = copyWhole(old, damaged, begin);
+    if (obstacle.isPresent()) {
+      // With nothing to add, it does not matter what stands in the way of a copy.
+      if (!lacking(old).isEmpty()) {
+        return obstacle;
       }
-      restored.history().copyAnswersFrom(old);
+      restoreBackupFollowing(old, begin);
+    }
+    try (Store restored = Store.open(Storage.at(location))) {
+      begin.accept(restored);
+      takeAnswers(old, restored);
       restored.storage().delete(List.of(NO_CATCH_UP));
       if (new RestoreFence(restored).wasOpened()) {
         restored.succession().stopFollowing();
       }
       restored.storage().delete(markers);
     }
-    return method;
+    return Optional.empty();
   }
 
   /** Calls {@code begin} with the restored store before its logs change. */
-  private Method copyOrReplay(Store old, Store damaged, Options options, Consumer<Store> begin) {
-    checkFollowsBackup(old, options);
+  private Optional<String> copyWhole(Store old, Store damaged, Consumer<Store> begin) {
     // A copy would take the place of versions that readers may have seen, or write files again
-    // whose deletes are on their way. A replay accepts no file that clean-up has given up.
-    boolean mayCopy = ifRestored(it -> mayReplaceLogs(it, old)).orElse(true);
-    Optional<Store> whole =
-        mayCopy && options.skipped().isEmpty() && old.partitions() == backup.partitions()
-            ? repaired(damaged)
-            : Optional.empty();
+    // whose deletes are on their way.
+    Optional<String> used =
+        Optional.of(
+            "%s has been opened for batches, run or cleaned, so it cannot be copied over. Restore to another place."
+                .formatted(location));
+    if (!ifRestored(it -> mayReplaceLogs(it, old)).orElse(true)) {
+      return used;
+    } else if (old.partitions() != backup.partitions()) {
+      return Optional.of(
+          "The backup has other partitions, so nothing can be added to it. Pause the producers, and make it again.");
+    }
+    Store whole;
+    try {
+      whole = repaired(damaged);
+    } catch (DeltaForgeException e) {
+      Damage.require(e);
+      return Optional.of("The backup cannot make the old store whole. " + e.getMessage());
+    }
     // The check took long, so the restored store is looked at again.
-    if (whole.isPresent() && ifRestored(restored -> isUnused(restored, old)).orElse(true)) {
-      copy(whole.get(), begin.andThen(copy -> copy.succession().follow(old)));
-      try (Store restored = Store.open(Storage.at(location))) {
-        takeConnectors(restored.consumers().registry(), restored);
-      }
-      return Method.COPY;
+    if (!ifRestored(it -> isUnused(it, old)).orElse(true)) {
+      return used;
     }
-    try (ReplayPin unused = damaged.history().pinForReplay()) {
-      replay(old, options, begin);
-    }
-    return Method.REPLAY;
+    copy(whole, begin.andThen(copy -> copy.succession().follow(old)));
+    return Optional.empty();
   }
 
   private boolean mayReplaceLogs(Store restored, Store old) {
@@ -156,103 +177,56 @@ public record Restore(Store backup, String location) {
     return isUnused && new RestoreFence(restored).mayReplaceLogs();
   }
 
-  private void replay(Store old, Options options, Consumer<Store> begin) {
-    Jobs.checkJars(old);
-    // Read before the batches, so that the plan has all that this version reflects.
-    Published published = Published.by(old);
-    ReplayPlan plan = new ReplayPlan(backup, old, published, options);
-    Optional<List<ReplayPlan.Step>> resumed = ifRestored(plan::remainingFor);
-    List<ReplayPlan.Step> steps = resumed.orElseGet(() -> plan.remainingFor(backup));
-    if (resumed.isEmpty()) {
+  private void restoreBackupFollowing(Store old, Consumer<Store> begin) {
+    if (ifRestored(Store::id).isEmpty()) {
       copy(backup, begin.andThen(copy -> copy.succession().follow(old)));
     }
-    // These batches were acknowledged, so none may be turned away.
-    Limits limits = Limits.ofThisProcess().withBacklog(Long.MAX_VALUE);
-    try (Store restored = Store.open(Storage.at(location), limits)) {
-      begin.accept(restored);
-      Succession succession = restored.succession();
-      if (succession.succeedsFenced(old)) {
-        throw refusal("A cluster has begun to serve %s.".formatted(location));
-      }
-      succession.replayAfter(restored.accepted());
-      // It may have taken a batch since it was checked.
-      var unused = isUnused(restored, old);
-      // A store that was opened is closed only while it is given older batches.
-      if (!steps.isEmpty() || succession.followed().isPresent()) {
-        succession.follow(old);
-      }
-      if (!steps.isEmpty()) {
-        restored.sources().beginReplayOf(old);
-      }
-      new Replay(backup, old, published, restored, options).run(steps);
-      takePositions(old, restored);
-      takeConnectors(old.consumers().registry(), restored);
-      restored.history().copyRetentionFrom(old);
-    }
   }
 
-  private void takePositions(Store old, Store restored) {
-    long accepted = old.accepted();
-    if (Divergence.hasLostIds(old, backup)) {
-      // Any source that has moved may have had batches among those whose ids are lost.
-      restored.sources().beginReplayOf(old);
-      return;
+  private static void takeAnswers(Store old, Store restored) {
+    if (restored.succession().followed().isPresent()) {
+      restored.succession().follow(old);
     }
-    Divergence divergence = Divergence.between(old, restored);
-    long replayed =
-        divergence.missing().stream().mapToLong(it -> it.number() - 1).min().orElse(accepted);
-    List<String> skipped =
-        divergence.ofRestored().stream().filter(Divergence::isSkipped).map(it -> it.id()).toList();
-    restored.sources().endReplayOf(old, replayed, skipped);
+    restored.history().copyAnswersFrom(old);
   }
 
-  private void takeConnectors(Registry after, Store restored) {
-    Registry before = backup.consumers().registry();
-    if (restored.hasEarlierFormat() && before.specs().equals(after.specs())) {
-      return; // A write would shut out the earlier release.
-    }
-    restored
-        .consumers()
-        .update(own -> own.withConnectorsChanged(before, after, restored.identity()));
+  private List<String> lacking(Store old) {
+    Function<Store, List<String>> find =
+        copy -> {
+          List<String> found = new ArrayList<>();
+          Divergence.findLacking(old, copy, found::add);
+          return found;
+        };
+    return ifRestored(find).orElseGet(() -> find.apply(backup));
   }
 
-  private void checkFollowsBackup(Store old, Options options) {
-    String oldLocation = old.storage().location();
-    if (!old.id().equals(backup.id())) {
-      throw refusal("%s is no backup of %s.".formatted(backup.storage().location(), oldLocation));
+  private void refuseCopy(Store old, String obstacle) {
+    List<String> lacking = Damage.unlessDamaged(() -> lacking(old)).orElse(List.of());
+    Stream<String> named = lacking.stream().limit(MOST_NAMED);
+    if (lacking.size() > MOST_NAMED) {
+      named =
+          Stream.concat(named, Stream.of("and %,d more".formatted(lacking.size() - MOST_NAMED)));
     }
-    checkIds(old);
-    Divergence later = Divergence.between(old, backup);
-    if (!later.ofRestored().isEmpty()) {
+    throw new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        """
+        %s
+        So nothing was copied%s
+        To go on all the same, add --salvage DIR. That restores the backup, lists all that must be \
+        sent again, and writes what is readable of it to DIR."""
+            .formatted(
+                obstacle,
+                lacking.isEmpty()
+                    ? "."
+                    : ". These would be lacking: " + String.join(", ", named.toList()) + "."));
+  }
+
+  private void checkFollowsBackup(Store old) {
+    List<Receipt> own = Divergence.lacking(backup, old);
+    if (!own.isEmpty()) {
       throw refusal(
           "The backup has batch '%s', which is not in the history of %s. Name the store that the backup was made of, or use --no-catch-up."
-              .formatted(later.ofRestored().get(0).id(), oldLocation));
-    }
-    if (old.history().hasIdsOfAnotherHistory()) {
-      throw refusal(
-          "The backup has batches that another copy accepted, and %s did not. Name the store that the backup was made of, or use --no-catch-up."
-              .formatted(oldLocation));
-    }
-    for (String id : options.skipped()) {
-      if (later.ofOld().stream().noneMatch(receipt -> receipt.id().equals(id))) {
-        throw refusal("%s has accepted no batch '%s' since the backup.".formatted(oldLocation, id));
-      }
-    }
-  }
-
-  private void checkIds(Store old) {
-    try {
-      old.history().checkIdsSince(backup);
-    } catch (DamagedFileException e) {
-      if (!e.path().startsWith(Folders.IDS + "/") || backup.storage().size(e.path()).isPresent()) {
-        throw e;
-      }
-      throw refusal(
-          """
-          %s It had ids of batches that followed the backup, up to input version %d. Copy it to %s \
-          from a newer backup. Or add --skip-lost-ids, which leaves those batches out and replays the \
-          later ones. Producers must then send all since the backup again, in order and under new ids."""
-              .formatted(e.getMessage(), old.history().lastArchived(), old.storage().location()));
+              .formatted(own.get(0).id(), old.storage().location()));
     }
   }
 
@@ -263,10 +237,9 @@ public record Restore(Store backup, String location) {
           "%s holds the old store, or a copy that `restore` did not make. Restore to an empty place."
               .formatted(location));
     }
-    Divergence divergence = Divergence.between(old, restored);
     Optional<String> own =
-        divergence
-            .firstOwnBatch()
+        Divergence.lacking(restored, old).stream()
+            .findFirst()
             .map(it -> "batch '" + it.id() + "'")
             .or(new DeploymentCatchUp(old, restored)::own);
     if (own.isPresent()) {
@@ -274,26 +247,18 @@ public record Restore(Store backup, String location) {
           "%s has %s, which %s does not have at that place in its history. Restore to another place."
               .formatted(location, own.get(), old.storage().location()));
     }
-    return divergence.ofRestored().isEmpty() && restored.mayBeUnusedBackup();
+    return restored.mayBeUnusedBackup();
   }
 
-  /** Returns the old store with the backup's files laid over it, if that is whole. */
-  private Optional<Store> repaired(Store old) {
+  /** Returns the old store with the backup's files laid over it, or throws if that is not whole. */
+  private Store repaired(Store old) {
     try {
-      try {
-        return Optional.of(checked(old, Set.of()));
-      } catch (DeltaForgeException e) {
-        Damage.require(e);
-        Store withoutState = checked(old, Set.of(Folders.STATE));
-        LOG.warn("{} The restored store has no tables until `run --mode full`.", e.getMessage());
-        return Optional.of(withoutState);
-      }
+      return checked(old, Set.of());
     } catch (DeltaForgeException e) {
       Damage.require(e);
-      LOG.warn(
-          "The backup cannot make the old store whole, so its batches are replayed. {}",
-          e.getMessage());
-      return Optional.empty();
+      Store withoutState = checked(old, Set.of(Folders.STATE));
+      LOG.warn("{} The restored store has no tables until `run --mode full`.", e.getMessage());
+      return withoutState;
     }
   }
 

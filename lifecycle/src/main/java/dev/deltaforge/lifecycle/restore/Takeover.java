@@ -2,31 +2,28 @@ package dev.deltaforge.lifecycle.restore;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.store.ReplayPin;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
-import dev.deltaforge.store.metadata.Seal;
-import dev.deltaforge.store.model.StoreIdentity;
+import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Lets a restored store take the place of the old one, with every batch that the old one has ever
- * confirmed. Wherever it is cut short, at most one of the two accepts batches, and a repeat goes
- * on.
+ * confirmed, or with a list of those that it lacks. Wherever it is cut short, at most one of the
+ * two accepts batches, and a repeat goes on.
  */
-public record Takeover(Restore restore, Store old, Restore.Options options) {
+public record Takeover(Restore restore, Store old) {
   /** Returns whether the restored store is the old one's successor already, and then opens that. */
   public boolean finishIfHandedOver() {
-    Optional<StoreIdentity> successor = old.succession().seal().map(Seal::successor);
+
     try (Storage target = Storage.at(restore.location())) {
       if (!Store.exists(target)) {
         return false;
       }
     }
     try (Store restored = openRestored()) {
-      boolean isSuccessor =
-          successor.equals(Optional.of(restored.identity()))
-              || restored.succession().succeedsFenced(old);
+      boolean isSuccessor = restored.succession().succeeds(old);
       if (isSuccessor) {
         restored.succession().stopFollowing();
       }
@@ -34,34 +31,54 @@ public record Takeover(Restore restore, Store old, Restore.Options options) {
     }
   }
 
-  public Restore.Method run() {
-    // The second catch-up may have to replay what the old store publishes during the first.
-    try (ReplayPin pin = old.history().pinForReplay()) {
-      return run(pin);
-    }
+  public void run() {
+    // So a restore that cannot succeed leaves the old store at work.
+    restore.catchUpFrom(old);
+    var unused =
+        afterSeal(
+            () -> {
+              restore.catchUpFrom(old);
+              return Optional.empty();
+            });
   }
 
-  private Restore.Method run(ReplayPin pin) {
-    // So a restore that cannot succeed leaves the old store at work.
-    var unused = restore.catchUpFrom(old, options);
+  /** As {@link #run}, but if the old store cannot be copied, it returns what must be sent again. */
+  public Optional<Salvage.Report> runOrSalvage(Path folder) {
+    if (!restore.isComparableTo(old)) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          %s has lost ids, so nothing shows that the backup is of its history. Nothing was changed. \
+          Stop its servers, repeat the command without --take-over, and then with --no-catch-up alone."""
+              .formatted(old.storage().location()));
+    }
+    Salvage.prepare(folder);
+    var unused = restore.catchUpOrRestoreBackup(old);
+    return afterSeal(() -> restore.catchUpOrSalvage(old, folder));
+  }
+
+  private Optional<Salvage.Report> afterSeal(Supplier<Optional<Salvage.Report>> catchUp) {
     seal();
-    Restore.Method method;
+    Optional<Salvage.Report> salvaged;
     try {
-      method = restore.catchUpFrom(old, options);
+      salvaged = catchUp.get();
       try (Store restored = openRestored()) {
-        pin.endIn(restored);
-        Restore.findLacking(old, restored, this::refuseWithout);
+        if (salvaged.isPresent()) {
+          Restore.forgoCatchUp(restored);
+        } else {
+          Divergence.findLacking(restore.withIdsAndJobs(old), restored, this::refuseWithout);
+        }
       }
     } catch (DeltaForgeException e) {
       throw e.reworded(
-          "%s is sealed, so neither store accepts batches until this command succeeds. %s"
+          "%s is sealed, so neither store accepts batches until a takeover succeeds. %s"
               .formatted(old.storage().location(), e.getMessage()));
     }
     try (Store restored = openRestored()) {
       old.succession().handOverTo(restored);
       restored.succession().stopFollowing();
     }
-    return method;
+    return salvaged;
   }
 
   private void refuseWithout(String lacking) {

@@ -74,7 +74,7 @@ public record RollbackPhase(Store store, Runner runner, JobCode job, ProgressTra
     State to = QuarantineUpgrade.applyTo(store.state(version), runner, job, tracker, destination);
     List<InputDifference> differences = differences(from, state, to);
     Restored restored = write(differences, version, destination);
-    StateEdit edit = new StateEdit(OrderSweep.rolledBack(state, to, start.batches()));
+    StateEdit edit = new StateEdit(OrderSweep.rolledBack(state, to));
     List<Batch> batches = new ArrayList<>();
     List<Batch> damaged = new ArrayList<>();
     Map<String, Digest> expected = new HashMap<>();

@@ -2,6 +2,7 @@ package dev.deltaforge.lifecycle.deploy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.luben.zstd.Zstd;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
@@ -20,6 +21,7 @@ import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.log.SavedJson;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -53,6 +55,7 @@ final class ChangingStore implements AutoCloseable {
   private final ThreadRunner runner;
   private int deployments;
   private boolean cutsOverAtOnce;
+  private boolean changesOrders;
 
   ChangingStore(Path folder) {
     this(folder, Store.create(new LocalStorage(folder.resolve("store")), 4));
@@ -69,6 +72,20 @@ final class ChangingStore implements AutoCloseable {
   ChangingStore cuttingOverAtOnce(boolean atOnce) {
     cutsOverAtOnce = atOnce;
     return this;
+  }
+
+  /** Lets deployments change the order, to make the stores that releases before 0.4 could leave. */
+  void changingOrdersAsEarlierReleases() {
+    changesOrders = true;
+  }
+
+  private void recordOrderIn(String calls, byte[] deployment) {
+    ObjectNode record = SavedJson.read(deployment, ObjectNode.class);
+    ObjectNode orders = record.putObject("order_fields");
+    if (calls.contains("orderedBy")) {
+      orders.put("rows", calls.split("\"", -1)[1]);
+    }
+    store.deploy(SavedJson.write(record));
   }
 
   /** Deploys a job with these declarations, among which is a record {@code Row} keyed by id. */
@@ -95,6 +112,7 @@ final class ChangingStore implements AutoCloseable {
       String source =
           SOURCE.formatted(types.replace("BigDecimal", "java.math.BigDecimal"), calls, forbidden);
       Path jar = JobJars.build(folder, folder.resolve("mine.jar"), source);
+      store.deployment().filter(it -> changesOrders).ifPresent(it -> recordOrderIn(calls, it));
       JobCode job =
           Jobs.deploy(store, "Mine", List.of(jar), Map.of("deployment", "" + ++deployments));
       if (cutsOverAtOnce && new Deployments(store).seemsToBuild()) {

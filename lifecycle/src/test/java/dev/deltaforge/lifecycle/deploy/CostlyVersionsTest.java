@@ -13,11 +13,8 @@ import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
-import dev.deltaforge.lifecycle.BackupCheck;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.deploy.Deployment.JobOrigin;
-import dev.deltaforge.lifecycle.restore.Divergence;
-import dev.deltaforge.lifecycle.restore.Restore;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.store.Store;
@@ -33,9 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -303,94 +298,6 @@ class CostlyVersionsTest {
     words.run();
     assertThat(words.states()).startsWith("live");
     assertThat(takeCalls()).isEqualTo(2);
-  }
-
-  /** The old store gave the label to another function at a time when it had no answers for it. */
-  @ParameterizedTest
-  @ValueSource(strings = {"plain", "forgotten", "released", "both released", "cancelled", "return"})
-  void aRestoreKeepsAReusedLabelApartFromTheBackupsAnswers(String way) throws IOException {
-    build(labelled(SOURCE, "one"));
-    if (way.endsWith("released")) {
-      words.editDeployment(record -> record.remove("binding"));
-    }
-    backUp();
-    Deployer between = labelled(SOURCE, "two");
-    for (int i = 0; i < (way.equals("forgotten") ? 12 : 1); i++) {
-      between.deployTo(store);
-    }
-    words.run();
-    for (int i = 0; i < 3; i++) {
-      words.tick("hen" + i);
-      store.clean(1);
-    }
-    Deployer reused = labelled(edit(SOURCE, "body"), "one");
-    reused.deployTo(store);
-    words.run();
-    if (way.equals("both released")) {
-      words.editDeployment(record -> record.remove("binding"));
-    } else if (way.equals("cancelled")) {
-      between.deployTo(store);
-      assertThat(words.deployments.cancel()).isTrue();
-    } else if (way.equals("return")) {
-      between.deployTo(store);
-      words.run();
-    }
-
-    try (WordStore restored = replayed()) {
-      if (way.equals("return")) {
-        labelled(edit(SOURCE, "body"), "one").deployTo(restored.store);
-      }
-      restored.submit("notes", "owl");
-      restored.run();
-      assertThat(restored.words()).contains("fox", "owl", "edited").doesNotContain("stringbody");
-      restored.verifyHead();
-
-      takeCalls();
-      labelled(edit(edit(SOURCE, "body"), "downstream"), "one").deployTo(restored.store);
-      restored.run();
-      assertThat(restored.words()).doesNotContain("stringbody", "downstream");
-      assertThat(takeCalls()).isZero();
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void butItKeepsThoseThatTheOperatorVouchedFor(boolean released) throws IOException {
-    build(labelled(SOURCE, "one"));
-    if (released) {
-      words.editDeployment(record -> record.remove("binding"));
-    }
-    backUp();
-    labelled(edit(SOURCE, "body"), "one").keepingAnswersOf(List.of("ask")).deployTo(store);
-    words.submit("notes", "owl");
-    words.run();
-    takeCalls();
-
-    try (WordStore restored = replayed()) {
-      assertThat(restored.store.head().job()).isEqualTo(store.head().job());
-      assertThat(takeCalls()).isZero();
-    }
-  }
-
-  private void backUp() {
-    store.copyTo(new LocalStorage(folder.resolve("backup")), BackupCheck::run);
-  }
-
-  /** Skipping the batches that followed the backup makes the restore a replay. */
-  private WordStore replayed() {
-    Path restored = folder.resolve("restored");
-    try (Store backup = Store.open(new LocalStorage(folder.resolve("backup")))) {
-      Set<String> later =
-          Divergence.between(store, backup).ofOld().stream()
-              .map(it -> it.id())
-              .collect(Collectors.toSet());
-      assertThat(
-              new Restore(backup, restored.toString())
-                  .catchUpFrom(store, new Restore.Options(id -> Optional.empty(), later)))
-          .isEqualTo(Restore.Method.REPLAY);
-      new Restore(backup, restored.toString()).withoutCatchUp();
-    }
-    return new WordStore(Store.open(new LocalStorage(restored)));
   }
 
   @Test

@@ -78,7 +78,8 @@ class JobsTest {
               && Jobs.deployed(store).rollout().number() == 2) {
             Jobs.deploy(store, "Mine", List.of(laterJar));
             for (int entry = 0; entry < 100; entry++) {
-              store.history().savePrecedent("" + entry);
+              byte[] note = {(byte) entry};
+              store.updateHolds(before -> note);
             }
             throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "The answer is lost.");
           }

@@ -15,7 +15,6 @@ import dev.deltaforge.formats.stream.UploadWait;
 import dev.deltaforge.lifecycle.BackupCheck;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.RepartitionedCopy;
-import dev.deltaforge.lifecycle.restore.Restore;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.Submission;
@@ -40,7 +39,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -452,39 +450,6 @@ class MarkersTest {
   }
 
   @Test
-  void aReplayTakesAMarkersBodyFromTheOldStoreOrElseFromTheBackup() throws IOException {
-    site.store.copyTo(new LocalStorage(folder.resolve("backup")));
-    site.submit(line(1, "b"));
-    site.run();
-    Set<String> ofTheBasis = site.store.state(2).files();
-    Submission slow = Submission.fresh();
-    var staged = stage(slow, line(1, "b"), line(2, "a"));
-    site.submit(line(1, "c"), line(2, "c"));
-    site.run();
-    site.ingest.accept(slow, List.of(staged));
-    Set<String> lost = site.store.state(3).files();
-    lost.removeAll(ofTheBasis);
-    site.store.storage().delete(List.copyOf(lost));
-    assertThat(replayedTo("first")).containsExactly(line(1, "b"), line(2, "a"), line(3, "a"));
-
-    site.store.storage().delete(List.copyOf(ofTheBasis));
-    assertThatThrownBy(() -> replayedTo("second"))
-        .hasMessageContainingAll(slow.id(), "needs its files");
-  }
-
-  @Test
-  void aReplayNeedsNoneOfTheOldInputIfTheBackupHasTheRecords() throws IOException {
-    site.store.copyTo(new LocalStorage(folder.resolve("backup")));
-    site.submit(line(1, "b"));
-    site.run();
-    site.submit(line(2, "b"));
-    site.submit(line(2, "a"));
-    site.store.storage().delete(List.copyOf(site.store.state(2).files()));
-
-    assertThat(replayedTo("restored")).containsExactly(line(1, "b"), line(2, "a"), line(3, "a"));
-  }
-
-  @Test
   void aCopyWithOtherPartitionsAcceptsNoMarkerWhoseBasisItLacks() throws IOException {
     Submission slow = Submission.fresh();
     var staged = stage(slow, line(1, "a"));
@@ -568,19 +533,6 @@ class MarkersTest {
       byBatch.put(site.store.accepted(), Map.copyOf(model));
     }
     assertThat(site.verify(Jobs.current(site.store))).isTrue();
-  }
-
-  private List<String> replayedTo(String name) {
-    Path restored = folder.resolve(name);
-    try (Store backup = Store.open(new LocalStorage(folder.resolve("backup")))) {
-      var options = new Restore.Options(id -> Optional.empty(), Set.of());
-      assertThat(new Restore(backup, restored.toString()).catchUpFrom(site.store, options))
-          .isEqualTo(Restore.Method.REPLAY);
-    }
-    try (ChangingStore copy = new ChangingStore(folder, Store.open(new LocalStorage(restored)))) {
-      copy.run();
-      return copy.table();
-    }
   }
 
   private Ingest.StagedBatch stage(Submission batch, String... lines) {

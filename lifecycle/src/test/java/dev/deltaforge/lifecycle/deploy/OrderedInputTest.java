@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,6 +107,7 @@ class OrderedInputTest {
 
   @Test
   void aRepeatMustHaveTheSameValuesUnlessTheOrderHasChanged() {
+    site.changingOrdersAsEarlierReleases();
     Submission first = Submission.fresh();
     Submission second = Submission.fresh();
     site.deploy(ROW);
@@ -121,21 +123,20 @@ class OrderedInputTest {
     assertThat(site.submit(second, "{'id':1,'v':'a','at':1}").duplicate()).isTrue();
   }
 
-  @Test
-  void aDeploymentMayAddChangeAndRemoveTheOrder() {
-    site.deploy(ROW);
-    site.submit("{'id':1,'v':'a','at':9}", "{'id':1,'v':'b','at':8}");
-    assertThat(published()).containsExactly("{'id':1,'v':'b'}");
-    site.deployOrdered(ROW, "at");
-    site.submit("{'id':1,'v':'c','at':7}", "{'id':1,'v':'d','at':6}");
-    assertThat(published()).containsExactly("{'id':1,'v':'c'}");
-    site.deployOrdered(ROW, "seq");
-    site.submit("{'id':1,'v':'e','seq':2}", "{'id':1,'v':'f','seq':1,'at':99}");
-    assertThat(published()).containsExactly("{'id':1,'v':'e'}");
-    site.deploy(ROW);
-    site.submit("{'id':1,'v':'g','seq':0}");
-    assertThat(published()).containsExactly("{'id':1,'v':'g'}");
-    assertThat(site.keptInput()).containsExactly("{'id':1,'v':'g'}");
+  @ParameterizedTest
+  @CsvSource({"at, seq", "at, ''", "'', at"})
+  void theOrderIsFixedOnceTheInputHasABatch(String first, String second) {
+    Consumer<String> deploy =
+        field -> site.deployUnchecked(ROW, field.isEmpty() ? "" : ".orderedBy(\"" + field + "\")");
+    deploy.accept(second);
+    deploy.accept(first);
+    site.submit("{'id':1,'v':'a','at':9}");
+
+    assertThatThrownBy(() -> deploy.accept(second))
+        .hasMessageContainingAll("as fixed as its key", "migrate");
+
+    deploy.accept(first);
+    assertThat(published()).containsExactly("{'id':1,'v':'a'}");
   }
 
   @ParameterizedTest
@@ -145,6 +146,7 @@ class OrderedInputTest {
     "String, \"2025-01-0%dT00:00:00+02:00\", snapshot"
   })
   void recordsFromBeforeTheOrderHaveTheValuesThatTheyHold(String type, String value, String how) {
+    site.changingOrdersAsEarlierReleases();
     String row = "record Row(long id, String v, " + type + " at) {}";
     String line = "{'id':%d,'v':'%s','at':" + value.replace('"', '\'') + "}";
     String[] kept = {
@@ -168,6 +170,7 @@ class OrderedInputTest {
   @ParameterizedTest
   @ValueSource(strings = {"published", "quarantined", "pending", "snapshot"})
   void anOlderSnapshotNeedsConfirmationToUndoRecordsFromBeforeTheOrder(String how) {
+    site.changingOrdersAsEarlierReleases();
     String kept = "{'id':1,'v':'" + "a".repeat(20_000) + "','at':5}";
     String[] others = {"{'id':2,'v':'a','at':1}", "{'id':3,'v':'a','at':2}"};
     site.deploy(DECLARING);
@@ -195,6 +198,7 @@ class OrderedInputTest {
 
   @Test
   void aRecordHasItsValueAfterARollbackAndAfterEachChangeOfOrder() {
+    site.changingOrdersAsEarlierReleases();
     String row = "record Row(long id, long at, long seq) {}";
     site.deploy(row);
     site.submit("{'id':1,'at':5,'seq':5}");
@@ -220,6 +224,7 @@ class OrderedInputTest {
 
   @Test
   void aLineWithoutAValueTakesThatOfARecordFromBeforeTheOrder() {
+    site.changingOrdersAsEarlierReleases();
     site.deploy(DECLARING);
     site.submit("{'id':1,'v':'a','at':5}", "{'id':2,'v':'a','at':5}");
     site.run();
@@ -236,6 +241,7 @@ class OrderedInputTest {
 
   @Test
   void aRecordWhoseValueWouldNowBeRefusedDoesNotFreezeItsKey() {
+    site.changingOrdersAsEarlierReleases();
     String row = "record Row(long id, String at) {}";
     site.deploy(row);
     site.submit("{'id':1,'at':'9999-01-01T00:00:00Z'}", "{'id':2,'at':'soon'}");
@@ -250,6 +256,7 @@ class OrderedInputTest {
 
   @Test
   void quarantineAlsoKnowsTheValueOfAKeptRecord() {
+    site.changingOrdersAsEarlierReleases();
     site.deploy(DECLARING);
     String[] kept = {"{'id':1,'v':'a','at':5}", "{'id':2,'v':'a','at':5}"};
     site.submit(kept);
@@ -269,8 +276,6 @@ class OrderedInputTest {
   @Test
   void anUploadThatADeploymentOfAnOrderOvertakesIsSentAgain() {
     site.deployUnchecked(ROW, "");
-    site.submit("{'id':2,'v':'a'}");
-    site.run();
     Submission slow = Submission.fresh();
     String old = "{'id':1,'v':'old','at':1}";
     InputStream meanwhile =
@@ -300,8 +305,6 @@ class OrderedInputTest {
   @Test
   void filesThatWereStagedBeforeAChangeOfOrderAreSentAgainUnderTheirId() {
     site.deploy(ROW);
-    site.submit("{'id':2,'v':'a'}");
-    site.run();
     Submission batch = Submission.fresh();
     String[] lines = {"{'id':1,'v':'new','at':2}", "{'id':1,'v':'old','at':1}"};
     var early = site.ingest.stage("rows", "body", StreamCompression.UNSTATED, streamOf(lines));
@@ -333,9 +336,7 @@ class OrderedInputTest {
     assertThatThrownBy(() -> site.submit(time)).hasMessageContaining("has times");
     site.submit(millis);
     site.run();
-    site.deployOrdered(ROW, "seen");
-    site.submit(time.replace("'at'", "'seen'"));
-    assertThat(published()).containsExactly("{'id':1,'v':'new'}");
+    assertThat(published()).containsExactly("{'id':1,'v':'old'}");
   }
 
   @Test
@@ -500,6 +501,7 @@ class OrderedInputTest {
   @ParameterizedTest
   @ValueSource(strings = {ROW, DECLARING})
   void aValueDoesNotOutliveItsField(String row) {
+    site.changingOrdersAsEarlierReleases();
     site.deployOrdered(row, "at");
     site.submit("{'id':1,'v':'a','at':9000}", "{'id':2,'deleted':true,'at':9000}");
     site.run();
@@ -515,176 +517,10 @@ class OrderedInputTest {
     assertThat(published()).hasSize(2).allMatch(it -> it.contains("new"));
   }
 
-  @Test
-  void valuesAreDroppedOnceIfTheirOrderReturnsWithoutABatchInBetween() {
-    site.deployOrdered(ROW, "at");
-    site.submit("{'id':1,'v':'a','at':9000}", "{'id':2,'deleted':true,'at':9000}");
-    site.run();
-    site.deploy(ROW);
-    site.deployOrdered(ROW, "at");
-
-    site.submit("{'id':1,'v':'new','at':2}");
-    assertThat(published()).containsExactly("{'id':1,'v':'new'}");
-
-    site.deployOrdered(ROW, "at");
-    site.submit("{'id':1,'v':'late','at':1}", "{'id':2,'v':'new','at':2}");
-    assertThat(published()).containsExactly("{'id':1,'v':'new'}", "{'id':2,'v':'new'}");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void anOrderThatReturnsMayBeginWithALowerSnapshotOrAnotherKind(boolean isSnapshot) {
-    site.deployOrdered(ROW, "at");
-    site.submit(AT_A_NUMBER);
-    site.run();
-    site.deploy(ROW);
-    site.deployOrdered(ROW, "at");
-
-    if (isSnapshot) {
-      site.submit(snapshot(), "{'id':1,'v':'new','at':1}");
-    } else {
-      site.submit(AT_A_TIME);
-    }
-    assertThat(published()).containsExactly("{'id':1,'v':'new'}");
-  }
-
-  @Test
-  void aBatchFromBeforeTwoChangesOfOrderIsJudgedByTheOldValues() {
-    changeTheOrderTwiceWithAnOlderLinePending();
-
-    assertThat(published()).containsExactly("{'id':1,'v':'a'}");
-  }
-
-  @Test
-  void theBatchThatFollowsItIsNot() {
-    changeTheOrderTwiceWithAnOlderLinePending();
-    site.submit("{'id':1,'v':'new','at':2}");
-
-    assertThat(published()).containsExactly("{'id':1,'v':'new'}");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void valuesAreDroppedOnceBetweenThoseTwoBatches(boolean runsInBetween) {
-    site.deployOrdered(ROW, "at");
-    site.submit("{'id':1,'v':'a','at':9000}", "{'id':2,'v':'b','at':9000}");
-    site.run();
-    site.submit("{'id':2,'v':'old','at':8000}", "{'id':3,'v':'c','at':9500}");
-    site.deploy(ROW);
-    site.deployOrdered(ROW, "at");
-    if (runsInBetween) {
-      site.run();
-    }
-    site.submit("{'id':1,'v':'new','at':2}");
-    site.run();
-    site.submit("{'id':1,'v':'late','at':1}", "{'id':3,'v':'new','at':2}");
-
-    assertThat(published())
-        .containsExactly("{'id':1,'v':'new'}", "{'id':2,'v':'b'}", "{'id':3,'v':'new'}");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void theGuardsDropValuesThatAreOnlyPendingToo(boolean isSnapshot) {
-    site.deploy(ROW);
-    site.submit("{'id':1,'v':'first'}");
-    site.run();
-    site.deployOrdered(ROW, "at");
-    site.submit(AT_A_NUMBER);
-    site.deploy(ROW);
-    site.deployOrdered(ROW, "at");
-
-    if (isSnapshot) {
-      site.submit(snapshot(), "{'id':1,'v':'new','at':1}");
-    } else {
-      site.submit(AT_A_TIME);
-    }
-    assertThat(published()).containsExactly("{'id':1,'v':'new'}");
-  }
-
-  @Test
-  void aPendingRecordThatDeclaresTheFieldGivesItsKeyThatValueAgain() {
-    String row = "record Row(long id, String v, long at) {}";
-    site.deployOrdered(row, "at");
-    site.submit("{'id':2,'deleted':true,'at':9000}");
-    site.run();
-    site.submit("{'id':1,'v':'a','at':9000}");
-    site.deploy(row);
-    site.deployOrdered(row, "at");
-    site.submit("{'id':1,'v':'old','at':2}", "{'id':2,'v':'new','at':2}");
-
-    assertThat(published())
-        .containsExactly("{'id':1,'v':'a','at':9000}", "{'id':2,'v':'new','at':2}");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aRollbackToBeforeTwoChangesOfOrderRestoresTheValues(boolean runsInBetween) {
-    changeTheOrderTwiceWithAnOlderLinePending();
-    site.store.rollBack("undo", 1, true);
-    if (runsInBetween) {
-      site.run();
-    }
-
-    assertThatThrownBy(() -> site.submit(AT_A_TIME)).hasMessageContaining("has times");
-    site.submit("{'id':1,'v':'late','at':2}");
-    assertThat(published()).containsExactly("{'id':1,'v':'a'}");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"2, true", "2, false", "3, true", "3, false"})
-  void aRollbackToAfterAChangeOfOrderDoesNot(long version, boolean runsInBetween) {
-    changeTheOrderTwiceWithAnOlderLinePending();
-    site.submit("{'id':2,'v':'undone','at':2}");
-    site.run();
-    site.store.rollBack("undo", version, true);
-    if (runsInBetween) {
-      site.run();
-    }
-
-    site.submit(snapshot(), "{'id':1,'v':'lower','at':2}");
-    site.submit("{'id':1,'v':'new','at':3}");
-    assertThat(published()).containsExactly("{'id':1,'v':'new'}");
-  }
-
-  @Test
-  void changesOfOrderDropTheValuesOfARollbackThatIsPendingThroughThem() {
-    changeTheOrderTwiceWithAnOlderLinePending();
-    site.store.rollBack("undo", 1, true);
-    site.deploy(ROW);
-    site.deployOrdered(ROW, "at");
-
-    site.submit("{'id':1,'v':'new','at':2}");
-    assertThat(published()).containsExactly("{'id':1,'v':'new'}");
-  }
-
-  @Test
-  void aBuildDoesNotDropValuesAgainThatTheOldJobDropsMeanwhile() {
-    changeTheOrderTwiceWithAnOlderLinePending();
-    JobCode old = Jobs.current(site.store);
-    site.cuttingOverAtOnce(false).deployOrdered(ROW, "at");
-    site.build(
-        () -> {
-          site.submit("{'id':1,'v':'new','at':9000}");
-          site.run(old, Mode.AUTO);
-        });
-
-    site.submit("{'id':1,'v':'late','at':2}");
-    assertThat(published()).containsExactly("{'id':1,'v':'new'}");
-  }
-
-  private void changeTheOrderTwiceWithAnOlderLinePending() {
-    site.deployOrdered(ROW, "at");
-    site.submit("{'id':1,'v':'a','at':9000}");
-    site.run();
-    site.submit("{'id':1,'v':'old','at':8000}");
-    site.deploy(ROW);
-    site.deployOrdered(ROW, "at");
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"java.time.Instant", "String"})
   void recordsFromBeforeTheOrderSetItsKind(String type) {
+    site.changingOrdersAsEarlierReleases();
     String row = "record Row(long id, String v, " + type + " at) {}";
     site.deploy(row);
     site.submit(AT_A_TIME);

@@ -58,10 +58,7 @@ final class RandomSchemas {
   Shape.Struct change(Shape.Struct struct, String path) {
     List<Shape.Field> gone = dropped.computeIfAbsent(path, unused -> new ArrayList<>());
     List<Shape.Field> fields = new ArrayList<>();
-    if (!gone.isEmpty() && random.nextBoolean()) {
-      Shape.Field back = gone.remove(0);
-      fields.add(new Shape.Field(back.name(), optional(ascending(back.shape()))));
-    }
+
     for (Shape.Field field : struct.fields()) {
       if (random.nextInt(6) == 0) {
         gone.add(field);
@@ -208,8 +205,7 @@ final class RandomSchemas {
       return shape;
     } else if (shape instanceof Shape.SetOf) {
       return new Shape.SetOf(Shape.Scalar.LONG);
-    } else if (shape == Shape.Scalar.FLOAT) {
-      return Shape.Scalar.DOUBLE;
+
     } else if (shape instanceof Shape.Choice choice) {
       List<String> constants = new ArrayList<>(choice.names());
       constants.add(random.nextInt(constants.size() + 1), "C" + names++);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.job.JobCode;
@@ -103,61 +104,40 @@ class SchemaChangesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"CHANGES", "CONFIRMED_SNAPSHOT"})
-  void aDoubleIsKeptWhileTheOldJobStillReadsAFloat(Submission.Kind kind) {
-    String narrow = "public record Row(String id, List<Float> sizes) {}";
-    String wide = narrow.replace("Float", "Double");
-    String line = "{'id':'a','sizes':[0.1,1234567.89]}";
-    JobCode old = start(narrow, "{'id':'a','sizes':[]}");
-    StagedBatch early = stage(Submission.fresh(), line);
-    site.deploy(wide);
-    Submission batch = Submission.fresh().withKind(kind);
-    site.submit(batch, line);
+  @ValueSource(strings = {"Float", "List<Float>", "Optional<Float>"})
+  void aFloatNeverBecomesADouble(String type) {
+    String narrow = "public record Row(String id, %s size) {}".formatted(type);
+    start(narrow, type.startsWith("List") ? "{'id':'a','size':[0.1]}" : "{'id':'a','size':0.1}");
 
-    assertThatThrownBy(() -> site.submit("{'id':'b','sizes':[1e39]}"))
-        .hasMessageContainingAll("too large for a float", "must also suit the job before");
-    assertThatThrownBy(() -> site.submit("{'id':'forbidden','sizes':[]}"))
-        .hasMessageContaining("forbidden");
-    assertThatThrownBy(() -> site.ingest.accept(Submission.fresh(), List.of(early)))
-        .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED)
-        .hasMessageContaining("Send its files again");
-    site.run(old, Mode.INCREMENTAL);
-    assertThat(site.table()).containsExactly("{'id':'a','sizes':[0.1,1234567.9]}");
-    site.run();
-    assertThat(site.table()).containsExactly(line);
-
-    site.deploy(narrow);
-    site.run();
-    site.submit("{'id':'b','sizes':[0.5]}");
-    site.run();
-    assertThat(site.verify(Jobs.current(site.store))).isTrue();
-    assertThat(site.submit(batch, line).duplicate()).isTrue();
-
-    site.deploy(wide);
-    site.run();
-    site.submit("{'id':'b','sizes':[1e39]}");
-    site.run();
-    assertThat(site.table()).containsExactly(line, "{'id':'b','sizes':[1.0E39]}");
-    assertThatThrownBy(() -> site.deploy(narrow)).hasMessageContaining("may have it as double");
+    assertThatThrownBy(() -> site.deploy(narrow.replace("Float", "Double")))
+        .hasMessageContainingAll("'size' is a double", "migrate");
   }
 
   @Test
-  void aDoubleIsKeptThoughAnEarlierReleaseDeployedItsJob() {
-    start("public record Row(String id, float size) {}", "{'id':'a','size':1}");
-    site.deploy("public record Row(String id, double size) {}");
+  void aStoreThatAnEarlierReleaseHasWidenedTakesItsJobAndLaterOnes() {
+    String wide = "public record Row(String id, double size) {}";
+    start(wide.replace("double", "float"), "{'id':'a','size':1}");
+    site.deploy("public record Row(String id, float size, Optional<String> note) {}");
     site.store.updateSchemas(
         saved -> {
           ObjectNode all = WIRE.read(saved.orElseThrow(), ObjectNode.class);
           ObjectNode input = (ObjectNode) all.get("changed").elements().next();
-          ((ArrayNode) input.get("versions")).remove(1);
-          input.remove("limits");
+          JsonNode narrow = ((ArrayNode) input.get("versions")).remove(0);
+          ((ArrayNode) input.get("versions")).removeAll().add(narrow);
+          byte[] widened = narrow.toString().replace("FLOAT", "DOUBLE").getBytes(UTF_8);
+          input.set("deployed", WIRE.read(widened, JsonNode.class));
           return Optional.of(WIRE.write(all));
         });
 
-    site.submit("{'id':'a','size':1234567.891}");
+    site.deploy(wide);
+    site.submit("{'id':'b','size':1234567.891}");
+    site.run();
+    site.deploy(wide.replace("size", "size, Optional<Long> more"));
     site.run();
 
-    assertThat(site.table()).containsExactly("{'id':'a','size':1234567.891}");
+    assertThat(site.table())
+        .containsExactly(
+            "{'id':'a','size':1.0,'more':null}", "{'id':'b','size':1234567.891,'more':null}");
   }
 
   @Test
@@ -190,9 +170,8 @@ class SchemaChangesTest {
     assertThatThrownBy(() -> site.deploy(PLAIN)).hasMessageContaining("'size' is required");
     assertThatThrownBy(() -> site.deploy("public record Row(String id, Optional<String> size) {}"))
         .hasMessageContaining("may have it as int");
-    site.deploy("public record Row(String id, Optional<Long> size) {}");
-    site.run();
-    assertThat(site.table()).containsExactly("{'id':'a','size':1}", "{'id':'b','size':null}");
+    assertThatThrownBy(() -> site.deploy("public record Row(String id, Optional<Long> size) {}"))
+        .hasMessageContainingAll("'size' was dropped", "another name");
   }
 
   @Test

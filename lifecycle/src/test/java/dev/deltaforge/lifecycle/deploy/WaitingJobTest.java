@@ -92,17 +92,6 @@ class WaitingJobTest {
   }
 
   @Test
-  void theLiveJobsOrderHoldsUntilTheCutover() {
-    site.deployOrdered(ZIP, "seen");
-    site.submit("{'id':'a','zipCode':30,'seen':30}");
-    site.run();
-    site.deployOrdered(ZIP, "sequence");
-    site.submit("{'id':'a','zipCode':20,'seen':20}");
-
-    assertThat(liveTable()).containsExactly("{'id':'a','zipCode':30}");
-  }
-
-  @Test
   void aDecimalKeepsItsScaleForTheJobThatWidensItsField() {
     start("record Row(String id, int n) {}", "{'id':'a','n':1}");
     site.deploy("record Row(String id, BigDecimal n) {}");
@@ -149,26 +138,6 @@ class WaitingJobTest {
     site.build(() -> {});
 
     assertThat(liveTable()).containsExactly("{'id':'a','n':100.0}");
-  }
-
-  @Test
-  void anExportHasTheLiveJobsOrderValues() {
-    site.deployOrdered(ZIP, "seen");
-    site.submit("{'id':'a','seen':30}");
-    site.run();
-    List<String> alone = site.keptInput();
-    site.deployOrdered(ZIP, "sequence");
-
-    assertThat(site.keptInput()).isEqualTo(alone);
-  }
-
-  @Test
-  void aFloatIsNotRoundedTwiceForAJobThatWidensIt() {
-    start("record Row(String id, float n) {}", "{'id':'a','n':1}");
-    site.deploy("record Row(String id, double n) {}");
-
-    assertThatThrownBy(() -> site.submit("{'id':'a','n':1.0000000596046448}"))
-        .hasMessageContaining("halfway");
   }
 
   private void start(String types, String... lines) {

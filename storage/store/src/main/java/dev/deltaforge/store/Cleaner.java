@@ -19,14 +19,12 @@ import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.RetentionState.Progress;
 import dev.deltaforge.store.metadata.SourceMarks;
 import dev.deltaforge.store.metadata.StoreLogs;
-import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,7 +91,7 @@ final class Cleaner {
   private CleanUp expire(RetentionOptions options, long upTo) {
     RetentionState before = logs.retentionState().get();
     if (logs.batches().gate().awaitsSuccessor(logs.batches().peek())) {
-      // The takeover may have to replay any batch that is still here.
+      // The takeover may have to write out any batch that is still here.
       return new CleanUp(before.oldestKept(), 0, 0);
     }
     Retention retention = options.over(before);
@@ -111,9 +109,7 @@ final class Cleaner {
     LeaseReleaser releaser = new LeaseReleaser(storage);
     List<String> released = before.pins().isEmpty() ? List.of() : releaser.pending();
     List<String> overtaken = Branch.overtaken(before, logs.versions(), head, now);
-    // Its publisher may have died before it kept the notes. If it is gone, a rival has later ones.
-    Optional<State> ofHead =
-        Damage.unlessDamaged(() -> logs.versions().state(head.number()).orElse(null));
+
     Set<String> branchesBefore = new HashSet<>();
     RetentionState fenced =
         logs.retentionState()
@@ -129,9 +125,7 @@ final class Cleaner {
                   // By an earlier time, a lease that was taken since would seem a fast clock's.
                   Instant own = clock.instant();
                   Instant latest = own.isAfter(written) ? own : written;
-                  return ofHead
-                      .map(it -> retentionState.withNotesOf(head, it))
-                      .orElse(retentionState)
+                  return retentionState
                       .lapsing(released)
                       .lapsing(overtaken)
                       .expiringBefore(

@@ -194,11 +194,6 @@ public final class KeptVersions {
                     Pin.Scope.LATER_BATCHES)));
   }
 
-  /** Returns a pin that is yet to be renewed. It reads no version, as those may be damaged. */
-  Pin oldestWithBatches() {
-    return new Pin(logs.retentionState(), releaser, clock, oldest(), Pin.Scope.LATER_BATCHES);
-  }
-
   Pin pin(long version, Duration lease, Pin.Scope scope) {
     requirePublished(version);
     Pin pin = new Pin(logs.retentionState(), releaser, clock, version, scope);

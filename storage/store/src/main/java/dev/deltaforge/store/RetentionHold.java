@@ -10,9 +10,9 @@ import dev.deltaforge.store.metadata.VersionLog;
  * Keeps a clean-up that is given no rule from expiring anything, in two stores whose own rule would
  * mislead it. The first server to start on such a store ends that.
  *
- * <p>In a backup, ages count from the original's times, so the runs of a replay would expire the
- * version to which it rolls back. And an earlier release did not record its rule, so the default
- * would expire the further versions that it was told to keep.
+ * <p>In a backup, ages count from the original's times, so its first run would expire the version
+ * that it was restored for. And an earlier release did not record its rule, so the default would
+ * expire the further versions that it was told to keep.
  */
 record RetentionHold(Storage storage, StoreLogs logs) {
   private static final String ENDED = Folders.LOGS + "/retention-known";

@@ -64,9 +64,6 @@ public final class Store implements AutoCloseable {
   private final PackWriter packs;
   private volatile boolean isPastRestores;
 
-  /** Null except in a view {@link #doingWithoutLostIds}. */
-  private Store backupOfIds;
-
   private final DamagedBodies damagedBodies = new DamagedBodies(this);
 
   Store(Storage storage, StoreLogs logs, Clock clock) {
@@ -376,9 +373,9 @@ public final class Store implements AutoCloseable {
         : new BatchHistory(this, logs).ids(version.inputVersionBefore(), version.inputVersion());
   }
 
-  /** Returns the way to compare this store's batches with another's, and to copy them. */
+  /** Returns the way to compare this store's batches with another's. */
   public History history() {
-    return new History(this, logs, Optional.ofNullable(backupOfIds));
+    return new History(this, logs);
   }
 
   /** A clock that is behind must not put every upload behind the fence. */
@@ -521,7 +518,7 @@ public final class Store implements AutoCloseable {
 
   /** Returns where the sources stand. */
   public SourcePositions sources() {
-    return new SourcePositions(this, logs.batches());
+    return new SourcePositions(logs.batches());
   }
 
   public DamagedBodies damagedBodies() {
@@ -713,19 +710,7 @@ public final class Store implements AutoCloseable {
   /** Returns this store as an {@link OverlayStorage} shows it. Close this store, not the view. */
   public Store withFilesFrom(Store backup, Collection<String> needed, Predicate<String> hidden) {
     Storage overlay = new OverlayStorage(storage, backup.storage, needed, hidden);
-    Store view = new Store(overlay, StoreLogs.open(overlay), clock);
-    view.backupOfIds = backupOfIds;
-    return view;
-  }
-
-  /**
-   * Returns a view whose {@link #history} has only the backup's ids where its own archive is
-   * damaged. Close this store, not the view.
-   */
-  public Store doingWithoutLostIds(Store backup) {
-    Store view = new Store(storage, logs, clock);
-    view.backupOfIds = backup;
-    return view;
+    return new Store(overlay, StoreLogs.open(overlay), clock);
   }
 
   Backup backupTo(Storage target) {

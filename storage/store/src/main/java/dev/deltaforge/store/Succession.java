@@ -20,17 +20,15 @@ public final class Succession {
     this.restores = restores;
   }
 
-  /** Keeps this store from taking batches, except through this object, which replays the old. */
+  /**
+   * Keeps this store from taking batches until it has taken over. This object may still add
+   * refusals.
+   */
   public void follow(Store old) {
     batches.gate().follow(new BatchGate.Followed(old.identity(), old.storage().location()));
     if (succeedsFenced(old)) {
       stopFollowing();
     }
-  }
-
-  /** See {@link BatchGate#replayAfter}. */
-  public void replayAfter(long accepted) {
-    batches.gate().replayAfter(accepted);
   }
 
   /**
@@ -47,8 +45,14 @@ public final class Succession {
   }
 
   /** Returns whether {@link #succeedFenced} has given this store the place of the old one. */
-  public boolean succeedsFenced(Store old) {
+  private boolean succeedsFenced(Store old) {
     return batches.gate().succeeds(old.identity());
+  }
+
+  /** Returns whether this store has taken the old one's place, by a seal or by a fence. */
+  public boolean succeeds(Store old) {
+    return succeedsFenced(old)
+        || old.succession().seal().filter(it -> identity.equals(it.successor())).isPresent();
   }
 
   public Optional<BatchGate.Followed> followed() {

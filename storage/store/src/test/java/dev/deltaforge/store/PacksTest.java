@@ -120,19 +120,13 @@ class PacksTest {
   }
 
   @Test
-  void aBackupHasItsPendingMembersAndCanReplayTheOthers() {
+  void aBackupHasItsPendingMembers() {
     accept("b");
     Disk other = new Disk(2);
     store.copyTo(other.connect());
     Store restored = Store.open(other.connect());
     List.of("a", "c", "d").forEach(this::accept);
     assertThat(runAndClean(restored)).containsExactly("b");
-
-    store
-        .batches(1, 4)
-        .forEach(batch -> restored.history().copyFrom(store, batch, (part, file) -> part));
-
-    assertThat(runAndClean(restored)).containsExactly("b", "a", "c", "d");
     assertThat(members(restored)).isEmpty();
   }
 

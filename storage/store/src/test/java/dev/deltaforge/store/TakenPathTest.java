@@ -7,11 +7,13 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.model.Batch;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -35,7 +37,7 @@ class TakenPathTest {
     try (Store store = Store.create(disk, 2)) {
       store.restoreTo(new LocalStorage(folder.resolve("copy")), store, copy -> {});
       for (int i = 0; i < entries; i++) {
-        store.history().acceptPlaceholder("early" + i, "pages", "");
+        acceptEmpty(store, "early" + i);
       }
     }
     FolderStorage sleeping =
@@ -57,8 +59,8 @@ class TakenPathTest {
     try (Store sleeper = Store.open(sleeping)) {
       assertThatThrownBy(
               () -> {
-                sleeper.history().acceptPlaceholder("slow", "pages", "");
-                sleeper.history().acceptPlaceholder("next", "pages", "");
+                acceptEmpty(sleeper, "slow");
+                acceptEmpty(sleeper, "next");
               })
           .isInstanceOf(DeltaForgeException.class);
     }
@@ -82,6 +84,12 @@ class TakenPathTest {
   @ExpectedToFail(value = "a bucket deletes by path", withExceptions = AssertionError.class)
   void norDoesOneThatCannotHoldAFolder(@TempDir Path folder) {
     cleanUpAndSleep("state/", folder, /* holdsFolders= */ false);
+  }
+
+  private static void acceptEmpty(Store store, String id) {
+    try (Upload upload = store.upload()) {
+      upload.accept(new Batch(id, "pages", "", false, Instant.now(), List.of()));
+    }
   }
 
   private static void cleanUpAndSleep(String where, Path folder, boolean holdsFolders) {

@@ -1,29 +1,20 @@
 package dev.deltaforge.cli.command.operate;
 
-import static java.util.Comparator.comparing;
-
-import dev.deltaforge.cli.command.RecordBudgetOption;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.cli.command.Subcommand;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.formats.source.Source.SourceFormat;
 import dev.deltaforge.lifecycle.restore.Restore;
+import dev.deltaforge.lifecycle.restore.Salvage;
 import dev.deltaforge.lifecycle.restore.Takeover;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
-import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.Version;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -58,33 +49,25 @@ public final class RestoreCommand extends Subcommand {
   boolean noCatchUp;
 
   @Option(
-      names = "--batches",
+      names = "--salvage",
       paramLabel = "DIR",
       description =
-          "Has the batches that OLD has lost, each as a file or folder that is named after its id, such as ID.jsonl.")
-  String batches;
+          "If OLD cannot be copied, restore the backup, list what to send again, and write what is readable of that to this empty folder.")
+  Path salvage;
 
-  @Option(
-      names = "--skip",
-      paramLabel = "ID",
-      description = "Leave out this batch. May be repeated.")
-  List<String> skipped = new ArrayList<>();
-
-  @Option(
-      names = "--skip-lost-ids",
-      description = "Leave out the published batches of which OLD has lost even the ids.")
-  boolean skipsLostIds;
-
-  @Mixin RecordBudgetOption recordBudget;
-
-  /** The result, where {@code catchUp} is {@code copy}, {@code replay} or {@code none}. */
+  /**
+   * The result.
+   *
+   * @param catchUp {@code copy}, {@code salvage} or {@code none}
+   */
   record Restored(
       String store,
       String catchUp,
       long version,
       long inputVersion,
       long accepted,
-      long laterBatches) {}
+      long laterBatches,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Salvage.Report resend) {}
 
   @Override
   public Integer call() {
@@ -92,30 +75,35 @@ public final class RestoreCommand extends Subcommand {
         noCatchUp == (oldLocation == null),
         "Name the old store with --catch-up-from. If nothing of it is left or wanted, use --no-catch-up instead.");
     require(
-        !noCatchUp || (batches == null && skipped.isEmpty() && !takesOver && !skipsLostIds),
-        "--batches, --skip, --skip-lost-ids and --take-over need --catch-up-from.");
+        !noCatchUp || (salvage == null && !takesOver),
+        "--salvage and --take-over need --catch-up-from.");
     try (Store backup = Store.open(Storage.at(backupLocation))) {
       Restore restore = new Restore(backup, location);
-      String method = "none";
       if (noCatchUp) {
         restore.withoutCatchUp();
-      } else {
-        try (Store opened = openOld()) {
-          Store old = skipsLostIds ? opened.doingWithoutLostIds(backup) : opened;
-          var options =
-              new Restore.Options(filesById(), Set.copyOf(skipped), recordBudget.budget());
-          var takeover = new Takeover(restore, old, options);
-          if (!takeover.finishIfHandedOver()) {
-            Restore.Method used = takesOver ? takeover.run() : restore.catchUpFrom(old, options);
-            method = used.name().toLowerCase(Locale.ROOT);
-          }
-        }
+        return report(backup, "none", null);
       }
-      return report(backup, method);
+      try (Store old = openOld()) {
+        var takeover = new Takeover(restore, old);
+        if (takeover.finishIfHandedOver()) {
+          return report(backup, "none", null);
+        }
+        Optional<Salvage.Report> resend = Optional.empty();
+        if (salvage != null) {
+          Path folder = salvage.toAbsolutePath();
+          resend =
+              takesOver ? takeover.runOrSalvage(folder) : restore.catchUpOrSalvage(old, folder);
+        } else if (takesOver) {
+          takeover.run();
+        } else {
+          restore.catchUpFrom(old);
+        }
+        return report(backup, resend.isPresent() ? "salvage" : "copy", resend.orElse(null));
+      }
     }
   }
 
-  private int report(Store backup, String method) {
+  private int report(Store backup, String method, Salvage.Report resend) {
     try (Store store = Store.open(Storage.at(location))) {
       if (store.succession().followed().isPresent()) {
         warn(
@@ -133,25 +121,39 @@ public final class RestoreCommand extends Subcommand {
               head.number(),
               head.inputVersion(),
               accepted,
-              later),
+              later,
+              resend),
           () ->
-              "Restored %s at version %d. Batches since the backup: %,d%s. Pending: %,d."
+              "Restored %s at version %d. Batches since the backup: %,d. Pending: %,d.%s"
                   .formatted(
                       location,
                       head.number(),
                       later,
-                      positionsAmong(store, backup),
-                      accepted - head.inputVersion()));
+                      accepted - head.inputVersion(),
+                      resend == null ? "" : describe(resend)));
     }
   }
 
-  private static String positionsAmong(Store store, Store backup) {
-    long moves =
-        store
-            .receiptsAfter(backup.accepted())
-            .filter(it -> it.content().equals(SourceMove.ALONE))
-            .count();
-    return moves == 0 ? "" : " (%,d with only a source's position)".formatted(moves);
+  private String describe(Salvage.Report resend) {
+    List<String> lines = new ArrayList<>();
+    lines.add("\nIt lacks the following. Repeat each on it, in this order:");
+    resend.changes().forEach(it -> lines.add("  " + it));
+    if (resend.unnamed() > 0) {
+      lines.add("  %,d batches whose ids are lost".formatted(resend.unnamed()));
+    }
+    for (Salvage.Lacking batch : resend.batches()) {
+      String files =
+          batch.files().isEmpty() ? "not written out" : String.join(", ", batch.files().values());
+      lines.add("  '%s' (%s): %s".formatted(batch.id(), batch.kind(), files));
+    }
+    resend
+        .records()
+        .forEach(
+            it ->
+                lines.add(
+                    "The readable records of '%s' are in %s.".formatted(it.input(), it.file())));
+    lines.add("This list is in %s.".formatted(salvage.resolve(Salvage.REPORT)));
+    return String.join("\n", lines);
   }
 
   private Store openOld() {
@@ -170,30 +172,5 @@ public final class RestoreCommand extends Subcommand {
               .formatted(oldLocation, reason),
           e);
     }
-  }
-
-  /** A name belongs to the id that it equals, with or without the extensions of a batch's file. */
-  private Function<String, Optional<String>> filesById() {
-    Map<String, String> files = new HashMap<>();
-    if (batches != null) {
-      try (Storage folder = Storage.at(batches)) {
-        List<String> names = folder.list("");
-        require(!names.isEmpty(), "There are no batches in " + batches + ".");
-        // A text file beside a batch's own is more likely a note.
-        for (String name :
-            names.stream()
-                .sorted(comparing((String it) -> it.endsWith(".txt")).thenComparing(String::length))
-                .toList()) {
-          Stream.iterate(
-                  SourceFormat.stemOf(name),
-                  Optional::isPresent,
-                  it -> it.flatMap(SourceFormat::stemOf))
-              .forEach(id -> files.putIfAbsent(id.orElseThrow(), name));
-        }
-        names.forEach(name -> files.put(name, name));
-      }
-    }
-    return id ->
-        Optional.ofNullable(files.get(id.replace("/", "%2F"))).map(name -> batches + "/" + name);
   }
 }

@@ -1,20 +1,16 @@
 package dev.deltaforge.store.clean;
 
-import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.ArchivedIds;
 import dev.deltaforge.store.metadata.BatchEntry;
-import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.StoreLogs;
-import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.zset.Segment;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
 
 /**
  * Shortens the batch log, but first copies the receipts and refusals of its old entries into {@link
@@ -55,7 +51,7 @@ public final class IdSweep {
 
     ArchivedIds after;
     try {
-      after = before.plus(entries.subMap(before.slot(), end).values(), this::keysOf, end, storage);
+      after = before.plus(entries.subMap(before.slot(), end).values(), end, storage);
     } catch (DiskFullException e) {
       // The ids can wait in the log until there is room.
       return before;
@@ -67,10 +63,5 @@ public final class IdSweep {
       return before;
     }
     return logs.retentionState().update(state -> state.replacing(before, after)).ids();
-  }
-
-  /** Only a replay needs them, so a damaged entry must not stop clean-up. */
-  private Optional<Operation> keysOf(Receipt receipt) {
-    return Damage.unlessDamaged(() -> logs.batches().keysOf(receipt)).flatMap(keys -> keys);
   }
 }

@@ -10,7 +10,6 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
-import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.MergingCursor;
 import dev.deltaforge.zset.Partitions;
@@ -39,8 +38,8 @@ import java.util.stream.Stream;
  * @param segments those of the receipts
  * @param refusals those of the refusals
  * @param numbered those of a third Z-set, of each batch's number and id. It lacks the batches that
- *     were archived before format 6. From format 7 on, the row of a quarantine or a release ends
- *     with its {@link Operation}, which a restore must repeat
+ *     were archived before format 6. In format 7, the row of a quarantine or a release ends with
+ *     its keys
  */
 public record ArchivedIds(
     long slot, List<Segment> segments, List<Segment> refusals, List<Segment> numbered) {
@@ -54,16 +53,9 @@ public record ArchivedIds(
     numbered = Objects.requireNonNullElse(numbered, List.of());
   }
 
-  /**
-   * Writes the archive that also has {@code entries}, which are those before {@code nextSlot}.
-   *
-   * @param operations returns the operation of a receipt's batch, if it is to be kept
-   */
-  public ArchivedIds plus(
-      Collection<BatchEntry> entries,
-      Function<Receipt, Optional<Operation>> operations,
-      long nextSlot,
-      Storage files) {
+  /** Writes the archive that also has {@code entries}, which are those before {@code nextSlot}. */
+  public ArchivedIds plus(Collection<BatchEntry> entries, long nextSlot, Storage files) {
+
     List<byte[]> accepted =
         entries.stream()
             .flatMap(entry -> entry.receipts().stream())
@@ -77,7 +69,7 @@ public record ArchivedIds(
     List<byte[]> byNumber =
         entries.stream()
             .flatMap(entry -> entry.receipts().stream())
-            .map(receipt -> numberedRowOf(receipt, operations.apply(receipt)))
+            .map(ArchivedIds::numberedRowOf)
             .toList();
     // These two are compacted in step, so they can share their files.
     List<List<Segment>> both =
@@ -208,22 +200,6 @@ public record ArchivedIds(
     return ids;
   }
 
-  /** Returns the operation that was kept with the batch of this number, if any. */
-  public Optional<Operation> operationOf(long number, FileIO files) {
-    RowWriter key = keyOf(number);
-    try (SegmentReader reader = new SegmentReader(files)) {
-      Cursor rows = reader.set(numbered).select(key.bytes(), key.length());
-      if (!rows.next()) {
-        return Optional.empty();
-      }
-      RowReader in = new RowReader().reset(rows.row(), key.length());
-      in.readString();
-      return in.position() < rows.length()
-          ? Optional.of(SavedJson.read(in.readString().getBytes(UTF_8), Operation.class))
-          : Optional.empty();
-    }
-  }
-
   /** Returns the refusals of all ids. */
   public List<Refusal> allRefusals(FileIO files) {
     List<Refusal> found = new ArrayList<>();
@@ -274,10 +250,10 @@ public record ArchivedIds(
     return key;
   }
 
-  private static byte[] numberedRowOf(Receipt receipt, Optional<Operation> operation) {
+  private static byte[] numberedRowOf(Receipt receipt) {
     RowWriter row = keyOf(receipt.number());
     row.writeString(receipt.id());
-    operation.ifPresent(it -> row.writeString(new String(SavedJson.write(it), UTF_8)));
+
     return row.toArray();
   }
 

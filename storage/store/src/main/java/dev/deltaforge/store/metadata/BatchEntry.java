@@ -10,10 +10,8 @@ import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.SourcePoint;
 import dev.deltaforge.store.model.SourcePosition;
-import dev.deltaforge.store.model.StoreIdentity;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -40,11 +38,10 @@ import java.util.TreeSet;
  * @param positions where each source stands after this entry
  * @param sourceFences by source, a count that its next batch must name
  * @param seal null unless this store, or the one that it is a copy of, has been sealed
- * @param acceptors the identity of each store that has accepted batches of this history, by the
- *     number of its first. Formats before 7 recorded none
  */
 // Format 5 kept its last refusals, which shut out only tries that had begun by then.
-@JsonIgnoreProperties("refusals")
+// Format 7 kept who had accepted its batches, for the replay of a restore.
+@JsonIgnoreProperties({"refusals", "acceptors"})
 public record BatchEntry(
     long accepted,
     List<Receipt> receipts,
@@ -59,33 +56,17 @@ public record BatchEntry(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long furtherParts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, SourcePosition> positions,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> sourceFences,
-    @JsonInclude(JsonInclude.Include.NON_NULL) Seal seal,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Long, String> acceptors) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) Seal seal) {
   static final BatchEntry FIRST =
       new BatchEntry(
           0, List.of(), 0, 0, Map.of(), Set.of(), List.of(), 0, 0, Map.of(), 0, Map.of(), Map.of(),
-          null, Map.of());
+          null);
 
   public BatchEntry {
     refused = Objects.requireNonNullElse(refused, List.of());
     packs = Objects.requireNonNullElse(packs, Map.of());
     positions = Objects.requireNonNullElse(positions, Map.of());
     sourceFences = Objects.requireNonNullElse(sourceFences, Map.of());
-    acceptors = Objects.requireNonNullElse(acceptors, Map.of());
-  }
-
-  /** Returns the acceptors once a store has added so many batches after this entry. */
-  Map<Long, String> acceptorsAfter(int batches, StoreIdentity store) {
-    NavigableMap<Long, String> all = new TreeMap<>(acceptors);
-    if (batches > 0 && (all.isEmpty() || !all.lastEntry().getValue().equals(store.text()))) {
-      all.put(accepted + 1, store.text());
-    }
-    return all;
-  }
-
-  /** Returns whether another log's batches were accepted by the same stores as this one's first. */
-  public boolean beginsAs(BatchEntry other) {
-    return new TreeMap<>(acceptors).headMap(other.accepted, true).equals(other.acceptors);
   }
 
   /** Returns an entry to follow this one, which adds no batch. */
@@ -101,7 +82,7 @@ public record BatchEntry(
       long uploads, long offers, long bases, Map<String, Long> sources, Seal newSeal) {
     return new BatchEntry(
         accepted, List.of(), uploads, offers, snapshots, Set.of(), List.of(), bases, 0, Map.of(), 0,
-        positions, sources, newSeal, acceptors);
+        positions, sources, newSeal);
   }
 
   /** As {@link #next}, but it sets the seal. */

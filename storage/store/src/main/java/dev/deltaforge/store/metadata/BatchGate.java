@@ -10,7 +10,6 @@ import dev.deltaforge.store.model.StoreIdentity;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -37,9 +36,6 @@ public final class BatchGate {
   private final StoreIdentity identity;
   private volatile boolean isOpen;
 
-  /** During a replay, how many batches the log has unless another process has added any. */
-  private volatile OptionalLong replayed = OptionalLong.empty();
-
   /** The store that this one has caught up with. */
   public record Followed(StoreIdentity identity, String location) {}
 
@@ -48,40 +44,13 @@ public final class BatchGate {
     this.identity = identity;
   }
 
-  StoreIdentity identity() {
-    return identity;
-  }
-
-  /** Closes the store to all who open it from now on. This object may repeat the old batches. */
+  /** Closes the store to all who open it from now on. This object may repeat the old refusals. */
   public void follow(Followed old) {
     if (!followed().equals(Optional.of(old))) {
       forgetFollowed();
       storage.putIfAbsent(FOLLOWS, EntryFile.encode(0, 0, SavedJson.write(old), new byte[0]));
     }
     isOpen = true;
-  }
-
-  /** Has this object add batches only right after so many, and after its own. */
-  public void replayAfter(long accepted) {
-    replayed = OptionalLong.of(accepted);
-  }
-
-  /** A process that had passed the gate may take a batch, which an older one must not follow. */
-  void requireReplayUndisturbed(BatchEntry last) {
-    if (last.accepted() != replayed.orElse(last.accepted())) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          """
-          %s took a batch from another process during the replay, which stopped so as not to undo \
-          that batch. Stop all that uses this store, and repeat the command."""
-              .formatted(storage.location()));
-    }
-  }
-
-  void appended(BatchEntry entry) {
-    if (replayed.isPresent()) {
-      replayAfter(entry.accepted());
-    }
   }
 
   public void stopFollowing() {

@@ -12,7 +12,6 @@ import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.GroupCommitter.BatchProposal;
 import dev.deltaforge.store.metadata.GroupCommitter.Place;
 import dev.deltaforge.store.model.Batch;
-import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.SourceMove;
 import dev.deltaforge.store.model.StoreIdentity;
@@ -241,15 +240,6 @@ public final class BatchLog implements AutoCloseable {
     }
     // A burst of uploads makes dozens of entries, and its run waits for them all.
     return storage.each(reads, Supplier::get).stream().flatMap(List::stream).toList();
-  }
-
-  /** Returns what a quarantine or a release names, unless its entry has been cleaned up. */
-  public Optional<Operation> keysOf(Receipt receipt) {
-    return Batch.Kind.ofContent(receipt.content()).namesRecords()
-        ? stillLogged(receipt.number() - 1, receipt.number()).stream()
-            .findAny()
-            .map(Batch::operation)
-        : Optional.empty();
   }
 
   /** Returns once no upload with a number below {@code fence} can be accepted any more. */

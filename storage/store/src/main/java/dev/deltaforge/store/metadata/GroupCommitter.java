@@ -237,13 +237,12 @@ final class GroupCommitter {
             batches.stream().mapToLong(it -> it.weight() - 1).sum(),
             before.positionsAfter(batches),
             before.sourceFences(),
-            null,
-            before.acceptorsAfter(added.size(), gate.identity()));
+            null);
     if (added.isEmpty() && refused.isEmpty()) {
       return Optional.of(receipts);
     }
     gate.requireUnsealed(before);
-    gate.requireReplayUndisturbed(before);
+
     // Each store's runs make their own quarantines.
     if (!refused.isEmpty()
         || !batches.stream().allMatch(it -> it.content().startsWith(Batch.AUTOMATIC_QUARANTINE))) {
@@ -253,7 +252,7 @@ final class GroupCommitter {
       entriesInARow = 0;
       return Optional.empty();
     }
-    gate.appended(entry);
+
     entriesInARow = lastWon < 0 || lastWon == last.getKey() ? entriesInARow + 1 : 0;
     lastWon = last.getKey() + 1;
     return Optional.of(receipts);

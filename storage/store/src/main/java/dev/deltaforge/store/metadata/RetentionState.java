@@ -1,10 +1,9 @@
 package dev.deltaforge.store.metadata;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.store.model.State;
-import dev.deltaforge.store.model.Version;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -26,8 +25,9 @@ import java.util.function.LongUnaryOperator;
  * @param checkpoints the full versions, or null while every version is one
  * @param policy what servers were last told to keep, or null if they never were
  * @param registry the consumers and connectors, or null if there are none
- * @param notes what a replay needs of the versions, or null if that is nothing
  */
+// Format 7 kept these for the replay of a restore.
+@JsonIgnoreProperties("notes")
 public record RetentionState(
     long oldestKept,
     Map<String, Lease> pins,
@@ -36,8 +36,7 @@ public record RetentionState(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, RollbackLease> holds,
     @JsonInclude(JsonInclude.Include.NON_NULL) FullVersions checkpoints,
     @JsonInclude(JsonInclude.Include.NON_NULL) Policy policy,
-    @JsonInclude(JsonInclude.Include.NON_NULL) Registry registry,
-    @JsonInclude(JsonInclude.Include.NON_NULL) ReplayNotes notes) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) Registry registry) {
   /** How long a branch's lease lasts from its last renewal. */
   public static final Duration BRANCH_LEASE = Duration.ofMinutes(10);
 
@@ -45,15 +44,7 @@ public record RetentionState(
 
   static final RetentionState NEW =
       new RetentionState(
-          0,
-          Map.of(),
-          new Progress(0, 0, 0, null),
-          ArchivedIds.NONE,
-          Map.of(),
-          null,
-          null,
-          null,
-          null);
+          0, Map.of(), new Progress(0, 0, 0, null), ArchivedIds.NONE, Map.of(), null, null, null);
 
   public RetentionState {
     holds = holds == null ? Map.of() : holds;
@@ -154,26 +145,11 @@ public record RetentionState(
 
   public RetentionState withRegistry(Registry next) {
     Registry saved = next.equals(Registry.EMPTY) ? null : next;
-    return new RetentionState(
-        oldestKept, pins, done, ids, holds, checkpoints, policy, saved, notes);
-  }
-
-  public ReplayNotes notesOrNone() {
-    return notes == null ? ReplayNotes.NONE : notes;
-  }
-
-  /** Adds the {@link ReplayNotes} of a published version. */
-  public RetentionState withNotesOf(Version version, State state) {
-    ReplayNotes next = notesOrNone().with(version, state, oldestKept);
-    return next.equals(notesOrNone())
-        ? this
-        : new RetentionState(
-            oldestKept, pins, done, ids, holds, checkpoints, policy, registry, next);
+    return new RetentionState(oldestKept, pins, done, ids, holds, checkpoints, policy, saved);
   }
 
   public RetentionState withPolicy(Policy next) {
-    return new RetentionState(
-        oldestKept, pins, done, ids, holds, checkpoints, next, registry, notes);
+    return new RetentionState(oldestKept, pins, done, ids, holds, checkpoints, next, registry);
   }
 
   /** Gives up the full versions before {@code head} that no pin and no bound on reads needs. */
@@ -186,7 +162,7 @@ public record RetentionState(
     FullVersions fewer = fullVersionsOrAll().advancedTo(head, oldestKept, pinned, hasDelta, after);
     return fewer.equals(fullVersionsOrAll())
         ? this
-        : new RetentionState(oldestKept, pins, done, ids, holds, fewer, policy, registry, notes);
+        : new RetentionState(oldestKept, pins, done, ids, holds, fewer, policy, registry);
   }
 
   /** Throws {@code EXPIRED} if the version is behind the fence. */
@@ -215,7 +191,7 @@ public record RetentionState(
         needed.values().stream().mapToLong(RollbackLease::version).reduce(wanted, Math::min);
     long fence = Math.max(oldestKept, fenceAllowedByLeases(allowed, now));
     live.values().removeIf(lease -> hasEnded(lease, now, fence));
-    return new RetentionState(fence, live, done, ids, needed, checkpoints, policy, registry, notes);
+    return new RetentionState(fence, live, done, ids, needed, checkpoints, policy, registry);
   }
 
   /** A lease that holds the fence back may keep that of an earlier branch from ending. */
@@ -258,29 +234,26 @@ public record RetentionState(
     }
     Map<String, Lease> more = new HashMap<>(pins);
     more.put(name, lease);
-    return new RetentionState(
-        oldestKept, more, done, ids, holds, checkpoints, policy, registry, notes);
+    return new RetentionState(oldestKept, more, done, ids, holds, checkpoints, policy, registry);
   }
 
   /** Makes the time of these leases run out. The next clean-up that may end them does so. */
   public RetentionState lapsing(List<String> names) {
     Map<String, Lease> after = new HashMap<>(pins);
     names.forEach(name -> after.computeIfPresent(name, (same, lease) -> lease.lapsed()));
-    return new RetentionState(
-        oldestKept, after, done, ids, holds, checkpoints, policy, registry, notes);
+    return new RetentionState(oldestKept, after, done, ids, holds, checkpoints, policy, registry);
   }
 
   /** Ends every lease, and expires all versions before this one. */
   public RetentionState keepingOnly(long version) {
     return new RetentionState(
-        version, Map.of(), done, ids, Map.of(), checkpoints, policy, registry, notes);
+        version, Map.of(), done, ids, Map.of(), checkpoints, policy, registry);
   }
 
   public RetentionState withoutPin(String name) {
     Map<String, Lease> fewer = new HashMap<>(pins);
     fewer.remove(name);
-    return new RetentionState(
-        oldestKept, fewer, done, ids, holds, checkpoints, policy, registry, notes);
+    return new RetentionState(oldestKept, fewer, done, ids, holds, checkpoints, policy, registry);
   }
 
   /** Adds or replaces a rollback lease, unless its version has expired. */
@@ -290,15 +263,13 @@ public record RetentionState(
     }
     Map<String, RollbackLease> more = new HashMap<>(holds);
     more.put(name, lease);
-    return new RetentionState(
-        oldestKept, pins, done, ids, more, checkpoints, policy, registry, notes);
+    return new RetentionState(oldestKept, pins, done, ids, more, checkpoints, policy, registry);
   }
 
   public RetentionState withoutRollbackLease(String name) {
     Map<String, RollbackLease> fewer = new HashMap<>(holds);
     fewer.remove(name);
-    return new RetentionState(
-        oldestKept, pins, done, ids, fewer, checkpoints, policy, registry, notes);
+    return new RetentionState(oldestKept, pins, done, ids, fewer, checkpoints, policy, registry);
   }
 
   /** Ends a rollback lease at {@code lastPlace}, unless it has ended or ends sooner. */
@@ -324,15 +295,13 @@ public record RetentionState(
             made.fullVersionsOrAll().revision() > done.fullVersionsOrAll().revision()
                 ? made.checkpoints
                 : done.checkpoints);
-    return new RetentionState(
-        oldestKept, pins, both, ids, holds, checkpoints, policy, registry, notes);
+    return new RetentionState(oldestKept, pins, both, ids, holds, checkpoints, policy, registry);
   }
 
   /** Replaces the archived ids, unless another cleaner has since replaced {@code before}. */
   public RetentionState replacing(ArchivedIds before, ArchivedIds after) {
     return ids.equals(before)
-        ? new RetentionState(
-            oldestKept, pins, done, after, holds, checkpoints, policy, registry, notes)
+        ? new RetentionState(oldestKept, pins, done, after, holds, checkpoints, policy, registry)
         : this;
   }
 }

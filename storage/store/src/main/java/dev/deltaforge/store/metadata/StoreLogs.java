@@ -1,5 +1,6 @@
 package dev.deltaforge.store.metadata;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -52,28 +53,24 @@ public record StoreLogs(
    * @param job its description, or null before the first
    * @param schemas those of its inputs, or null if none have been saved
    * @param holds the results that failed its checks, or null if none ever has
-   * @param precedent what the original of a replayed store had published, or null
    */
+  // Format 7 kept this for the replay of a restore.
+  @JsonIgnoreProperties("precedent")
   public record Deployment(
       String job,
       @JsonInclude(JsonInclude.Include.NON_NULL) String schemas,
-      @JsonInclude(JsonInclude.Include.NON_NULL) String holds,
-      @JsonInclude(JsonInclude.Include.NON_NULL) String precedent) {
-    public Deployment withPrecedent(String next) {
-      return new Deployment(job, schemas, holds, next);
-    }
+      @JsonInclude(JsonInclude.Include.NON_NULL) String holds) {
 
     public Deployment withJob(byte[] next) {
-      return new Deployment(Base64.getEncoder().encodeToString(next), schemas, holds, precedent);
+      return new Deployment(Base64.getEncoder().encodeToString(next), schemas, holds);
     }
 
     public Deployment withSchemas(Optional<byte[]> next) {
-      return new Deployment(
-          job, next.map(Base64.getEncoder()::encodeToString).orElse(null), holds, precedent);
+      return new Deployment(job, next.map(Base64.getEncoder()::encodeToString).orElse(null), holds);
     }
 
     public Deployment withHolds(byte[] next) {
-      return new Deployment(job, schemas, Base64.getEncoder().encodeToString(next), precedent);
+      return new Deployment(job, schemas, Base64.getEncoder().encodeToString(next));
     }
 
     public Optional<byte[]> holdBytes() {
@@ -133,7 +130,7 @@ public record StoreLogs(
     BatchLog.create(logs.log(home + BATCHES, 0));
     VersionLog.create(logs.log(home + VERSIONS, 0), now);
     Register.create(logs.log(home + RETENTION, 0), RetentionState.NEW);
-    Register.create(logs.log(home + DEPLOYMENT, 0), new Deployment(null, null, null, null));
+    Register.create(logs.log(home + DEPLOYMENT, 0), new Deployment(null, null, null));
     if (!logs.install(home)) {
       storage.delete(List.of(home));
       throw alreadyThere(storage);

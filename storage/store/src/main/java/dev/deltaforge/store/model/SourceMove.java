@@ -25,9 +25,6 @@ public record SourceMove(
   /** The content of a batch that has no lines, and only moves a source. */
   public static final String ALONE = "source-position";
 
-  /** Begins the id of such a batch if a restore has made it. */
-  public static final String RESTORED = "restored-position.";
-
   public SourceMove {
     replaces = Objects.requireNonNullElse(replaces, List.of());
   }
@@ -47,11 +44,6 @@ public record SourceMove(
   /** Returns how the ids of a source's batches begin. */
   public static String idPrefixOf(String name) {
     return "source." + name + ".";
-  }
-
-  /** Returns how the ids begin by which a restore gives a replayed version its points. */
-  public static String idPrefixOfPoints(long inputVersion) {
-    return RESTORED + "at-" + inputVersion + ".";
   }
 
   /** Returns a batch that makes this move, and changes no input. */
