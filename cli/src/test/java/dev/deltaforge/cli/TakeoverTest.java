@@ -61,6 +61,17 @@ class TakeoverTest {
   }
 
   @Test
+  void aSealedStoreGivesOnlyTheVersionsThatAreAskedForByNumber() {
+    shop.catchUp("--take-over").succeeded();
+
+    run("status", shop.old).failed(2, "sealed", shop.restored.toString());
+    run("get", shop.old, "large").failed(2, "sealed");
+    run("get", shop.old, "--input=items", "a").failed(2, "sealed");
+    run("export", shop.old, "--out", folder.resolve("out")).failed(2, "sealed");
+    assertThat(run("get", shop.old, "large", "--version=1").succeeded().lines()).hasSize(3);
+  }
+
+  @Test
   void aRehearsalLeavesTheOldStoreAtWork() {
     shop.catchUp().succeeded();
     json("restore", shop.backup, shop.restored, "--no-catch-up");

@@ -329,6 +329,7 @@ class ReadsTest extends ServerCase {
 
     assertThat(raw(server, "GET /v1/tables/words/rows").status()).isEqualTo(410);
     assertThat(raw(server, "GET /v1/status").status()).isEqualTo(410);
+    assertThat(raw(server, "GET /v1/tables/words/schema").status()).isEqualTo(410);
     assertThat(raw(server, "GET /v1/tables/words/rows?version=1").status()).isEqualTo(200);
   }
 

@@ -163,12 +163,13 @@ class RandomDeploymentsTest {
   private Map<String, String> draw(List<String> types, String banned, String itsFate) {
     fate = itsFate;
     String type = types.get(random.nextInt(types.size()));
+    String order = live == null ? any("none", "seen", "sequence") : live.get("order");
     Map<String, String> job =
         Map.of(
             "type",
-            type,
+            type.equals("Marked") && order.equals("seen") ? "Plain" : type,
             "order",
-            any("none", type.equals("Marked") ? "SEEN" : "seen", "sequence"),
+            order,
             "banned",
             any("none", banned),
             "fate",

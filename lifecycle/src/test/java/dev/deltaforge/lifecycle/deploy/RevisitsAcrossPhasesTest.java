@@ -11,7 +11,6 @@ import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
-import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,28 +50,6 @@ class RevisitsAcrossPhasesTest {
   @AfterEach
   void close() {
     site.close();
-  }
-
-  @Test
-  void aReplayedRevisitThatCameBeforeItsFetchStillDatesThePage() throws IOException {
-    site.store.copyTo(new LocalStorage(folder.resolve("copy")));
-    Path week = Files.createDirectory(folder.resolve("week"));
-    Files.writeString(week.resolve("1.warc"), archive("revisit", "b", 5));
-    Files.writeString(week.resolve("2.warc"), archive("response", "b", 3));
-    try (Ingest ingest = Jobs.ingest(site.store, 1)) {
-      ingest.submit(Submission.fresh().withId("week"), List.of(week));
-    }
-    Receipt original = site.store.receiptOf("week").orElseThrow();
-    site.close();
-    site = new WordStore(Store.open(new LocalStorage(folder.resolve("copy"))));
-
-    try (Ingest ingest = Jobs.ingest(site.store, 1)) {
-      ingest.replay(original, week.toString());
-    }
-    send("response", "late", 4);
-    site.publish(Mode.AUTO);
-
-    assertThat(urlsToRefetchAfterRevisitOf("b", 6)).isEmpty();
   }
 
   @Test

@@ -117,7 +117,9 @@ public final class VersionRoutes {
 
   private void schema(Context request) throws IOException {
     long version =
-        new RequestParameters(request).number("version").orElseGet(() -> store.head().number());
+        new RequestParameters(request)
+            .number("version")
+            .orElseGet(() -> service.status().version());
     Responses.json(request, service.schema(request.pathParam("table"), version));
   }
 }

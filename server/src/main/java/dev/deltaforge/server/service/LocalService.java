@@ -240,6 +240,7 @@ public class LocalService implements Service {
 
   @Override
   public Status status() {
+    store.succession().requireCurrent();
     // In this order, the head can never be ahead of what was accepted.
     Version head = store.head();
     long accepted = store.accepted();
@@ -278,6 +279,9 @@ public class LocalService implements Service {
 
   @Override
   public Page rows(Query query) {
+    if (query.version() == null) {
+      store.succession().requireCurrent();
+    }
     OptionalLong version =
         query.version() == null ? OptionalLong.empty() : OptionalLong.of(query.version());
     Optional<String> after = Optional.ofNullable(query.after());
@@ -307,7 +311,11 @@ public class LocalService implements Service {
           return new Page(version.number(), version.id(), version.inputVersion(), rows, null);
         };
     return query.version() == null
-        ? store.atHead(read)
+        ? store.atHead(
+            head -> {
+              store.succession().requireCurrent();
+              return read.apply(head);
+            })
         : read.apply(store.version(query.version()));
   }
 
@@ -604,12 +612,6 @@ public class LocalService implements Service {
               ErrorCode.EXPIRED, "The upstream store no longer has version %d.".formatted(version));
         }
         return null;
-      }
-
-      @Override
-      public Status status() {
-        upstream.succession().requireCurrent();
-        return super.status();
       }
 
       @Override
