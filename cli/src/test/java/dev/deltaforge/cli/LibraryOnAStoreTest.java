@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -81,5 +82,13 @@ class LibraryOnAStoreTest extends LibraryContract {
         "grants=" + files.get("grants").asText());
     json("run", target);
     assertThat(column("index", "text")).contains("pending");
+  }
+
+  /** Moves the file of INPUT=PATH into a folder named for the input, and returns INPUT=FOLDER. */
+  private static String movedTo(Path parent, String argument) throws IOException {
+    String[] halves = argument.split("=", 2);
+    Path own = Files.createDirectories(parent.resolve(halves[0]));
+    Files.move(Path.of(halves[1]), own.resolve("lines.jsonl"));
+    return halves[0] + "=" + own;
   }
 }

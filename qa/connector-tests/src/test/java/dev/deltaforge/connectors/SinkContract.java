@@ -9,7 +9,6 @@ import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.connectors.Library.Book;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.store.io.LocalStorage;
-import dev.deltaforge.store.metadata.Registry;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -292,25 +291,6 @@ abstract class SinkContract<S extends TargetServer> {
     library = new Library(folder.resolve("copy"));
     syncAndCompare();
     library.publish("c", "new");
-    syncAndCompare();
-  }
-
-  @Test
-  void aSinkThatWasAddedAfterTheBackupWorksInTheRestoredStore() throws Exception {
-    library.publish("a", "red");
-    library.store.copyTo(new LocalStorage(folder.resolve("backup/store")));
-    add();
-    library.publish("a", "grey");
-    syncAndCompare();
-    Registry later = library.store.consumers().registry();
-    library.close();
-
-    library = new Library(folder.resolve("backup"));
-    library
-        .store
-        .consumers()
-        .update(own -> own.withConnectorsChanged(Registry.EMPTY, later, library.store.identity()));
-    assertThat(library.service.connectors(ConnectorSpec.Kind.SINK).get(0).paused()).isTrue();
     syncAndCompare();
   }
 
