@@ -24,7 +24,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  *
  * @param root empty, or ends with a slash
  */
-record Bucket(S3Client client, String name, String root) {
+record Bucket(S3Client client, String name, String root, FilePrefix files) {
   /** For requests that are made side by side. */
   static final Executor THREADS = Executors.newCachedThreadPool(Bucket::newThread);
 
@@ -43,7 +43,10 @@ record Bucket(S3Client client, String name, String root) {
     }
     try {
       return new Bucket(
-          new SdkFailures(client.get()), url.group(1), (url.group(2) + "/").substring(1));
+          new SdkFailures(client.get()),
+          url.group(1),
+          (url.group(2) + "/").substring(1),
+          new FilePrefix());
     } catch (SdkException e) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE, "Cannot set up the client for S3: " + e.rawMessage());
@@ -59,7 +62,7 @@ record Bucket(S3Client client, String name, String root) {
   }
 
   String key(String path) {
-    return root + Folders.checkInside(path);
+    return root + files.keyOf(Folders.checkInside(path), this);
   }
 
   /** Returns how the keys under a path start. */

@@ -51,6 +51,11 @@ final class S3Storage implements Storage {
   }
 
   @Override
+  public void drawFilePrefix() {
+    bucket.files().draw(bucket);
+  }
+
+  @Override
   public NewFile create(String path) {
     return new S3Writer(bucket, Folders.checkInside(path));
   }

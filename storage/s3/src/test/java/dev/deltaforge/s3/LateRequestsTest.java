@@ -70,6 +70,47 @@ class LateRequestsTest {
   }
 
   @Test
+  void aCleanUpThatSleptAfterItsCheckDeletesNothingInTheStoreThatTookItsPrefix() {
+    submit(store, "pending");
+    store.copyTo(target);
+    List<String> garbage = target.list("uploads").stream().map(it -> "uploads/" + it).toList();
+    Storage successor = reconnect();
+
+    target.delete(
+        garbage,
+        () -> {
+          reconnect().delete(successor.list(""));
+          store.restoreTo(successor, store, copy -> {});
+        });
+
+    Storage reader = reconnect();
+    assertThat(garbage).isNotEmpty().allMatch(it -> reader.status(it).isPresent());
+  }
+
+  @Test
+  void aWriterThatSleptWhileItsStoreWasDeletedConfirmsNothing() {
+    Store sleeper = Store.create(target, 1);
+    sleeper.deploy(new byte[] {1});
+    AtomicBoolean hasSlept = new AtomicBoolean();
+    relay.rule(
+        request -> {
+          if (request.method().equals("PUT")
+              && request.target().contains("/batches/")
+              && !hasSlept.getAndSet(true)) {
+            reconnect().delete(target.list(""));
+          }
+          return Fate.PASS;
+        });
+
+    assertThatThrownBy(() -> submit(sleeper, "late")).hasMessageContaining("is gone");
+  }
+
+  private Storage reconnect() {
+    return new S3Storage(
+        Bucket.at(bucket.location(), () -> S3Contract.clientOf(server, S3Server.SECRET)));
+  }
+
+  @Test
   void aLateDeleteTakesNoFileThatALaterRestoreNeeds() throws IOException {
     Store backup = backup();
     submit(store, "since");

@@ -83,6 +83,7 @@ record Backup(
     Optional<String> installed = LogStore.of(target).home();
     if (installed.isEmpty()) {
       target.delete(List.of(Folders.LOGS));
+      target.drawFilePrefix();
     }
     // These are the homes of unfinished copies of the logs.
     target.delete(
@@ -124,6 +125,10 @@ record Backup(
     if (target.list("").contains(Folders.LOGS)) {
       target.delete(List.of(UNFINISHED));
       throw notEmpty();
+    }
+    // The backup before an upgrade is the way back, so the earlier release must find its files.
+    if (!logs.hasEarlierFormat()) {
+      target.drawFilePrefix();
     }
     return makeFolders(Optional.empty(), /* ownsTarget= */ true);
   }

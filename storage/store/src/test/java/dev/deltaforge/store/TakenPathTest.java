@@ -7,24 +7,18 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.LocalStorage;
-import dev.deltaforge.store.model.Batch;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TakenPathTest {
   /** After 31 entries, the next one begins an epoch. */
@@ -74,25 +68,8 @@ class TakenPathTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"state/", "logs/versions/"})
-  @EnabledOnOs(OS.LINUX)
   void aCleanUpThatSleptDeletesNothingInTheStoreThatTookItsPath(
       String where, @TempDir Path folder) {
-    cleanUpAndSleep(where, folder, /* holdsFolders= */ true);
-  }
-
-  @Test
-  @ExpectedToFail(value = "a bucket deletes by path", withExceptions = AssertionError.class)
-  void norDoesOneThatCannotHoldAFolder(@TempDir Path folder) {
-    cleanUpAndSleep("state/", folder, /* holdsFolders= */ false);
-  }
-
-  private static void acceptEmpty(Store store, String id) {
-    try (Upload upload = store.upload()) {
-      upload.accept(new Batch(id, "pages", "", false, Instant.now(), List.of()));
-    }
-  }
-
-  private static void cleanUpAndSleep(String where, Path folder, boolean holdsFolders) {
     var parent = new LocalStorage(folder);
     var disk = new LocalStorage(folder.resolve("store"));
     List<Path> victims = new ArrayList<>();
@@ -123,9 +100,6 @@ class TakenPathTest {
                 } else {
                   sleep.run();
                 }
-                if (!holdsFolders && method.isDefault()) {
-                  return InvocationHandler.invokeDefault(proxy, method, arguments);
-                }
               }
               try {
                 return method.invoke(disk, arguments);
@@ -150,6 +124,25 @@ class TakenPathTest {
     }
 
     assertThat(victims).isNotEmpty().allMatch(Files::exists);
+  }
+
+  @Test
+  void aCleanUpThatWakesBesideAnUnfinishedCopyDeletesNothingInIt(@TempDir Path folder) {
+    var parent = new LocalStorage(folder);
+    var disk = new LocalStorage(folder.resolve("store"));
+    try (Store sleeper = Store.create(disk, 2)) {
+      Fixtures.submit(sleeper, "first");
+      Fixtures.runWithTable(sleeper);
+      sleeper.copyTo(new LocalStorage(folder.resolve("copy")));
+      parent.move("store", "old");
+      parent.move("copy/logs", "copy/.new-logs");
+      parent.move("copy", "store");
+
+      assertThatThrownBy(() -> disk.delete(List.of("state"), sleeper.identityGuard()::check))
+          .hasMessageContaining("is gone");
+    }
+
+    assertThat(disk.list("state")).isNotEmpty();
   }
 
   @Test

@@ -386,7 +386,7 @@ public final class LocalStorage implements FolderStorage {
 
   @Override
   public void delete(Collection<String> paths) {
-    delete(paths, () -> {});
+    delete(paths, Trash.UNCHECKED);
   }
 
   @Override

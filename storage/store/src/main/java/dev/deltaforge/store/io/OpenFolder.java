@@ -36,6 +36,10 @@ record OpenFolder(Path path, DirectoryStream<Path> stream) implements Closeable 
         : at(path.resolve(name));
   }
 
+  boolean isHeld() {
+    return stream instanceof SecureDirectoryStream;
+  }
+
   /** May be called once. */
   List<Path> names() throws IOException {
     List<Path> names = new ArrayList<>();

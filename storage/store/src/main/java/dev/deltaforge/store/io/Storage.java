@@ -90,6 +90,12 @@ public interface Storage extends ObjectStore {
     delete(paths);
   }
 
+  /**
+   * Comes before a new store's first file. Where {@link #delete(Collection, Runnable)} can hold no
+   * folder, the files then lie under a random prefix, which no earlier store's clean-up can name.
+   */
+  default void drawFilePrefix() {}
+
   /** Returns the way to take a producer's files over. Without one, a batch copies them. */
   default Optional<Inbox> inbox() {
     return Optional.empty();

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +25,8 @@ import java.util.regex.Pattern;
  * export may go to any directory.
  */
 record Trash(Path folder) {
+  static final Runnable UNCHECKED = () -> {};
+
   private static final Pattern OURS = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
   private static final String ASIDE = ".trash-";
@@ -43,12 +46,50 @@ record Trash(Path folder) {
     boolean hadFolders = false;
     for (Map.Entry<Path, List<Path>> entry : byParent.entrySet()) {
       try (OpenFolder parent = reach(entry.getKey())) {
+        if (parent != null && !parent.isHeld() && check != UNCHECKED) {
+          deleteUnheld(parent, entry.getValue(), check);
+          continue;
+        }
         check.run();
         hadFolders |= parent != null && delete(parent, entry.getValue());
       }
     }
     if (hadFolders) {
       empty();
+    }
+  }
+
+  /**
+   * Moves the entries into a folder with a random name that was made before the check. A directory
+   * that takes the parent's path later lacks that folder, so nothing goes from it.
+   */
+  static void deleteUnheld(OpenFolder parent, List<Path> names, Runnable check) throws IOException {
+    // Another cleaner may take the folder for a killed one's.
+    for (boolean hasLasted = false; !hasLasted; ) {
+      Path aside = parent.path().resolve(ASIDE + UUID.randomUUID());
+      try {
+        Files.createDirectory(aside);
+      } catch (NoSuchFileException parentIsGone) {
+        check.run();
+        return;
+      }
+      try {
+        check.run();
+        for (Path name : names) {
+          try {
+            Files.move(
+                parent.path().resolve(name), aside.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+          } catch (NoSuchFileException gone) {
+            // Another cleaner was first, or the folder is gone.
+          }
+        }
+        hasLasted = Files.isDirectory(aside);
+        if (hasLasted) {
+          LocalFiles.syncFolder(parent.path());
+        }
+      } finally {
+        tryToDeleteAll(parent, aside.getFileName());
+      }
     }
   }
 

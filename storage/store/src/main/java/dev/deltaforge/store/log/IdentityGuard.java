@@ -19,7 +19,8 @@ public final class IdentityGuard {
 
   /**
    * @param isUntouched says by a cheap look that the charter is the file that was opened
-   * @param isReplaced says that the store at this place has another identity
+   * @param isReplaced says that the store at this place has another identity, and throws if there
+   *     is none
    */
   public IdentityGuard(String location, BooleanSupplier isUntouched, BooleanSupplier isReplaced) {
     this.location = location;

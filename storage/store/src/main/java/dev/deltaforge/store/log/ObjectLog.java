@@ -1,6 +1,7 @@
 package dev.deltaforge.store.log;
 
 import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import java.util.List;
 import java.util.Optional;
@@ -67,9 +68,18 @@ final class ObjectLog extends SlotLog {
     }
   }
 
+  /** Every slot of a deleted store is free again, even the one that its seal took. */
   @Override
   boolean fill(long slot, byte[] entry) {
-    return objects.putIfAbsent(epochs.path(slot), entry) && !isDropped(slot);
+    if (!objects.putIfAbsent(epochs.path(slot), entry)) {
+      return false;
+    }
+    String charter = Folders.parentOf(epochs.log()) + LogStore.CHARTER;
+    List<Boolean> found = objects.each(List.of(markerOf(slot), charter), this::exists);
+    if (!found.get(1)) {
+      guard.check();
+    }
+    return !found.get(0);
   }
 
   /** A listing only says where to start. */

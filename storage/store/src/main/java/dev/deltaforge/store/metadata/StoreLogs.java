@@ -122,6 +122,7 @@ public record StoreLogs(
     refuseIfUsed(storage);
     storage.folders().ifPresent(FolderStorage::requireOwnFolders);
     Privacy.protect(storage);
+    storage.drawFilePrefix();
     Folders.DATA.forEach(storage::prepare);
     String home = logs.newHome();
     storage.prepare(home);
@@ -161,10 +162,10 @@ public record StoreLogs(
             storage.location(),
             () -> stamp.get().equals(opened),
             () ->
-                logs.home()
-                    .map(charterIn)
-                    .filter(now -> !now.identity().equals(charter.identity()))
-                    .isPresent());
+                !charterIn
+                    .apply(logs.home().orElseThrow(() -> gone(storage)))
+                    .identity()
+                    .equals(charter.identity()));
     return open(storage, home, charter, guard);
   }
 
@@ -247,6 +248,14 @@ public record StoreLogs(
                 .formatted(storage.location(), name));
       }
     }
+  }
+
+  /** Whatever lies there now may be a copy that is still being made. */
+  private static DeltaForgeException gone(Storage storage) {
+    return new DeltaForgeException(
+        ErrorCode.UNAVAILABLE,
+        "The store that was opened at %s is gone from there. Put it back, or start the process again."
+            .formatted(storage.location()));
   }
 
   private static DeltaForgeException alreadyThere(Storage storage) {
