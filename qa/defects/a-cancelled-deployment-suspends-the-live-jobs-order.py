@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """While a job with another `orderedBy` is being built, lines are read without the live job's order, even if that job
-never goes live. Late lines replace newer records, during the build and after its cancellation."""
-from common import broken, build, df, verdict
+never goes live. Late lines replace newer records, during the build and after its cancellation.
+A refused deployment passes, if the same lines then give the right rows."""
+from common import attempt, broken, build, df, verdict
 from sending_data_lib import lines, ok, start
 
 build(
@@ -28,12 +29,14 @@ def outcome(store, port, order):
         ok(port, "POST", "/v1/runs")
 
     send("first", ("a", 30), ("b", 10))
-    df("deploy", store, "--jar", "job.jar", "--param", f"order={order}", "--param", "millis=150000")
+    deployed = attempt("deploy", store, "--jar", "job.jar", "--param", f"order={order}", "--param", "millis=150000")
+    is_refused = order != "seen" and "as fixed as its key" in deployed.stderr
     send("during", ("a", 20), ("b", 30))
-    ok(port, "POST", "/v1/deployments/cancellations", headers={"DeltaForge-Up-To": "1000000"})
+    if not is_refused:
+        ok(port, "POST", "/v1/deployments/cancellations", headers={"DeltaForge-Up-To": "1000000"})
     send("after", ("b", 20))
     states = sorted(it["state"] for it in ok(port, "GET", "/v1/deployments")["deployments"])
-    if states != ["failed", "live"]:
+    if states != (["live"] if is_refused else ["failed", "live"]):
         broken(states)
     found = {row["item"]: row["cents"] for row in ok(port, "GET", "/v1/tables/prices/rows")["rows"]}
     server.kill()

@@ -307,6 +307,23 @@ class RestoreTest {
   }
 
   @Test
+  void aBackupChecksTheTablesOfOlderVersions() throws IOException {
+    List<Path> ofFirstVersion = Folders.files(shop.old.resolve("state"));
+    shop.submit(shop.old, "second", "a");
+    json("run", shop.old, "--mode", "full");
+    for (Path file : Folders.files(shop.old.resolve("state"))) {
+      if (ofFirstVersion.contains(file)) {
+        Folders.damage(file);
+      }
+    }
+
+    run("backup", shop.old, shop.backup).failed(1, "an older version's table");
+
+    json("run", shop.old, "--mode", "full");
+    json("backup", shop.old, folder.resolve("another"));
+  }
+
+  @Test
   void noStoreWithAHistoryOfItsOwnIsOverwritten() throws IOException {
     shop.backUp();
     Path second = folder.resolve("second-backup");

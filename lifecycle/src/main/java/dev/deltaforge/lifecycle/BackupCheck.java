@@ -69,6 +69,9 @@ public final class BackupCheck {
     fatal.addAll(check.inNewestVersion(hasDerived ? all -> all : StateEdit::inputOf));
     List<DamagedFileException> partial = check.inSources();
     partial.addAll(check.inOlderVersions());
+    if (hasDerived) {
+      partial.addAll(check.inOlderTables());
+    }
     return new Findings(fatal, partial);
   }
 

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -127,15 +128,44 @@ public final class InventoryCheck {
     return damage;
   }
 
+  /** Reads the segments of the older versions' tables that the newest version does not have. */
+  public List<DamagedFileException> inOlderTables() {
+    Set<Segment> segments = new HashSet<>();
+    List<DamagedFileException> damage = new ArrayList<>();
+    forEachKept(
+        inventory.olderVersions(),
+        damage,
+        version ->
+            store
+                .version(version)
+                .tables()
+                .forEach(it -> segments.addAll(store.kept().table(version, it.name()).all())));
+    store.state(inventory.head()).sets().values().forEach(ofSet -> ofSet.forEach(segments::remove));
+    String advice = "It holds an older version's table, which `run --mode full` repairs.";
+    damage.addAll(read(segments.stream().map(it -> itemOf(it, advice)).toList()));
+    return damage;
+  }
+
   /** Reads of each version only what the one before it in this list lacks. */
   private List<DamagedFileException> inInputOf(Collection<Long> versions) {
     List<DamagedFileException> damage = new ArrayList<>();
-    State checked = store.state(inventory.head());
+    State[] checked = {store.state(inventory.head())};
+    forEachKept(
+        versions,
+        damage,
+        version -> {
+          State input = StateEdit.inputOf(store.state(version));
+          damage.addAll(read(beyond(checked[0], input)));
+          checked[0] = input;
+        });
+    return damage;
+  }
+
+  private static void forEachKept(
+      Collection<Long> versions, List<DamagedFileException> damage, LongConsumer check) {
     for (long version : versions) {
       try {
-        State input = StateEdit.inputOf(store.state(version));
-        damage.addAll(read(beyond(checked, input)));
-        checked = input;
+        check.accept(version);
       } catch (DamagedFileException lostManifest) {
         damage.add(lostManifest);
       } catch (DeltaForgeException e) {
@@ -145,7 +175,6 @@ public final class InventoryCheck {
         }
       }
     }
-    return damage;
   }
 
   private List<Item> beyond(State checked, State state) {

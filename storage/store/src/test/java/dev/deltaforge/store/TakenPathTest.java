@@ -7,10 +7,12 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.faults.Intercepted;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.model.Batch;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -124,6 +126,12 @@ class TakenPathTest {
     }
 
     assertThat(victims).isNotEmpty().allMatch(Files::exists);
+  }
+
+  private static void acceptEmpty(Store store, String id) {
+    try (Upload upload = store.upload()) {
+      upload.accept(new Batch(id, "pages", "", false, Instant.now(), List.of()));
+    }
   }
 
   @Test
