@@ -83,6 +83,7 @@ class RestoreTest {
 
     JsonNode resend = shop.salvage("--take-over");
 
+    assertThat(Files.getPosixFilePermissions(shop.salvaged)).hasSize(3);
     assertThat(resend.get("changes").toString()).contains("deployment 2");
     assertThat(resend.findValuesAsText("id"))
         .containsExactly(

@@ -6,9 +6,11 @@ import static dev.deltaforge.engine.batch.PartLayout.HEADER;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.InputLayout;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.schema.BodyFormat.BodyEncoder;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.SegmentCursor;
@@ -52,6 +54,16 @@ public final class BodyReader implements AutoCloseable {
     // Bodies are left unpacked only on a local disk, where many small reads beat a few large ones.
     boolean local = part.bodies().bytes() >= part.rawBytes();
     rows = local ? reader.probe(part.bodies()) : reader.cursor(part.bodies());
+  }
+
+  /** Returns a reader of markers too, by the store's confirmed schemas. */
+  public static BodyReader withBases(
+      SegmentReader reader,
+      Part part,
+      Input<?> input,
+      Store store,
+      BiConsumer<Cursor, RowWriter> marked) {
+    return new BodyReader(reader, part, InputLayout.of(input), Schemas.in(store), marked);
   }
 
   /** Appends an upsert's key, fingerprint and other fields. Lines must come in ascending order. */

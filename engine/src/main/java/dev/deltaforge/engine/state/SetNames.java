@@ -127,10 +127,6 @@ public final class SetNames {
       return ANSWERS + map + "-" + version;
     }
 
-    public static String mapOf(String answers) {
-      return answers.substring(ANSWERS.length(), answers.lastIndexOf('-'));
-    }
-
     public static String versionOf(String answers) {
       return answers.substring(answers.lastIndexOf('-') + 1);
     }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.batch.PartLayout;
@@ -12,7 +11,6 @@ import dev.deltaforge.engine.batch.Stamp;
 import dev.deltaforge.engine.input.Bases;
 import dev.deltaforge.engine.input.InputScan;
 import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.store.Store;
@@ -58,8 +56,7 @@ public final class ReadableLines implements AutoCloseable {
     try (SegmentReader files = new SegmentReader(store.storage())) {
       Bases.Reader bases = Bases.of(store, input.name(), parts).open(files);
       for (Part part : parts) {
-        try (var bodies =
-            new BodyReader(files, part, InputLayout.of(input), Schemas.in(store), bases::append)) {
+        try (var bodies = BodyReader.withBases(files, part, input, store, bases::append)) {
           writePart(files.cursor(part.index()), bodies, scan.shape(), scan.open(files));
         }
       }

@@ -129,12 +129,7 @@ final class SnapshotGuard implements Precondition {
     Optional<Loss> loss =
         isConfirmed ? Optional.empty() : Optional.of(guard.measure(before, snapshot));
     if (loss.filter(Loss::isOverHalf).isEmpty() && newer.isPresent()) {
-      newer
-          .get()
-          .check(
-              before.state(),
-              PendingInput.of(PendingRollback.of(pending).later())
-                  );
+      newer.get().check(before.state(), PendingInput.of(PendingRollback.of(pending).later()));
     }
     return loss;
   }

@@ -124,14 +124,6 @@ public interface Source {
       return BY_EXTENSION.getOrDefault(extensionOf(name), JSON_LINES);
     }
 
-    /** Returns the name without its last extension, if that tells a format or a compression. */
-    public static Optional<String> stemOf(String fileName) {
-      String extension = extensionOf(fileName).toLowerCase(Locale.ROOT);
-      return BY_EXTENSION.containsKey(extension) || COMPRESSED.matcher(extension).matches()
-          ? Optional.of(fileName.substring(0, fileName.lastIndexOf('.')))
-          : Optional.empty();
-    }
-
     private static String extensionOf(String name) {
       return name.substring(Math.max(0, name.lastIndexOf('.')));
     }

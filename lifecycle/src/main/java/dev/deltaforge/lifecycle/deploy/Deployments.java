@@ -553,10 +553,6 @@ public record Deployments(Store store) {
     return newest.andEarlier().stream().filter(it -> phaseOf(it) == Phase.LIVE).findFirst();
   }
 
-  private static Optional<Long> liveNumber(Deployment newest) {
-    return live(newest).map(it -> it.rollout().number());
-  }
-
   private static Phase phaseOf(Deployment deployment) {
     return deployment.rollout().phase();
   }

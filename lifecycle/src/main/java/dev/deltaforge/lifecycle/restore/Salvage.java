@@ -13,6 +13,7 @@ import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.protocol.json.Json;
 import dev.deltaforge.store.History;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Privacy;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
@@ -80,6 +81,9 @@ public record Salvage(Store old, Store restored, Path folder) {
   }
 
   Report run() {
+    try (Storage storage = Storage.at(folder.toString())) {
+      Privacy.protect(storage);
+    }
     List<String> changes = new ArrayList<>();
     Divergence.findLackingChanges(old, restored, changes::add);
     Map<String, Batch> logged = new HashMap<>();

@@ -81,7 +81,7 @@ final class ChangingStore implements AutoCloseable {
 
   private void recordOrderIn(String calls, byte[] deployment) {
     ObjectNode record = SavedJson.read(deployment, ObjectNode.class);
-    ObjectNode orders = record.putObject("order_fields");
+    ObjectNode orders = record.putObject("orderFields");
     if (calls.contains("orderedBy")) {
       orders.put("rows", calls.split("\"", -1)[1]);
     }

@@ -431,6 +431,7 @@ class MarkersTest {
     site.submit(line(1, "b"));
     site.submit(kept);
     assertThat(lastPart().markers()).isNotNull();
+    site.changingOrdersAsEarlierReleases();
     site.cuttingOverAtOnce(true).deployOrdered(row, "at");
     site.submit("{'id':1,'v':'old','at':4}");
 

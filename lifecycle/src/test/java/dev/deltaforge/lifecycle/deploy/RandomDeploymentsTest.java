@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.errors.BatchRefusedException;
+import dev.deltaforge.errors.UnfitJobException;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
 import java.io.IOException;
@@ -145,18 +146,24 @@ class RandomDeploymentsTest {
 
   private void step() throws IOException {
     switch (random.nextInt(20)) {
-      case 0, 1, 2 ->
-          Jobs.deploy(
-              trial.process.store,
-              "Mine",
-              List.of(jar),
-              draw(TYPES, UNWANTED, any("fails", "holds")));
+      case 0, 1, 2 -> deploy();
       case 3 -> build();
       case 4 -> cancel();
       case 5, 6, 7 -> publish();
       case 8 -> rollBack();
       case 9 -> submitCsv();
       default -> submitLines();
+    }
+  }
+
+  private void deploy() {
+    String before = fate;
+    try {
+      Jobs.deploy(
+          trial.process.store, "Mine", List.of(jar), draw(TYPES, UNWANTED, any("fails", "holds")));
+    } catch (UnfitJobException e) {
+      assertThat(e).hasMessageContaining("was dropped");
+      fate = before;
     }
   }
 

@@ -134,7 +134,8 @@ class RandomRetirementsTest {
     } catch (DeltaForgeException e) {
       assertThat(binding)
           .as(e.getMessage())
-          .anyMatch(old -> TYPES.get(type).stream().anyMatch(it -> clash(old, it)));
+          .anyMatch(
+              old -> TYPES.get(type).stream().anyMatch(it -> clash(old, it) || isDropped(old, it)));
     }
   }
 
@@ -230,6 +231,12 @@ class RandomRetirementsTest {
 
   private int next() {
     return random.nextInt(4);
+  }
+
+  private boolean isDropped(String old, String field) {
+    return old.equals(field)
+        && !TYPES.get(live).contains(field)
+        && (building == null || !TYPES.get(building).contains(field));
   }
 
   private static boolean clash(String one, String other) {

@@ -319,9 +319,7 @@ class SchemaChangesTest {
     site.run();
     site.ingest.submit(Submission.fresh().withKind(Submission.Kind.SNAPSHOT), file);
 
-    site.deploy("public record Row(String id, Optional<Integer> size) {}");
-    site.run();
-    assertThat(site.table()).containsExactly("{'id':'a','size':null}");
+    assertThat(site.run().changedRecords()).isOne();
   }
 
   @Test

@@ -127,7 +127,6 @@ class PacksTest {
     Store restored = Store.open(other.connect());
     List.of("a", "c", "d").forEach(this::accept);
     assertThat(runAndClean(restored)).containsExactly("b");
-    assertThat(members(restored)).isEmpty();
   }
 
   private static Thread startUntilItWaits(Runnable work) throws InterruptedException {

@@ -77,6 +77,8 @@ public final class RestoreCommand extends Subcommand {
     require(
         !noCatchUp || (salvage == null && !takesOver),
         "--salvage and --take-over need --catch-up-from.");
+    require(
+        salvage == null || !salvage.toString().contains(":/"), "--salvage needs a local folder.");
     try (Store backup = Store.open(Storage.at(backupLocation))) {
       Restore restore = new Restore(backup, location);
       if (noCatchUp) {

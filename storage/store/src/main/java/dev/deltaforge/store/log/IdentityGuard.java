@@ -41,6 +41,15 @@ public final class IdentityGuard {
     }
   }
 
+  /** As {@link #check}, for a caller that knows the charter to be gone, and so cannot try again. */
+  void stopUnlessInPlace() {
+    try {
+      check();
+    } catch (DeltaForgeException e) {
+      throw isStopped() ? e : stop("The store that was opened is gone from there.");
+    }
+  }
+
   /** Throws if an earlier look has stopped the store. Costs nothing. */
   public void checkNotStopped() {
     if (isStopped()) {

@@ -77,7 +77,7 @@ final class ObjectLog extends SlotLog {
     String charter = Folders.parentOf(epochs.log()) + LogStore.CHARTER;
     List<Boolean> found = objects.each(List.of(markerOf(slot), charter), this::exists);
     if (!found.get(1)) {
-      guard.check();
+      guard.stopUnlessInPlace();
     }
     return !found.get(0);
   }

@@ -123,6 +123,7 @@ abstract class SlotLog implements CommitLog {
           return Outcome.WON;
         }
       } catch (DeltaForgeException e) {
+        guard.checkNotStopped();
         failure = e;
       }
       if (head() >= number) {
