@@ -123,8 +123,7 @@ public record BatchEntry(
             0,
             positionsAfter(List.of(alone)),
             sourceFences,
-            seal,
-            acceptors));
+            seal));
   }
 
   /** Returns the fence that a source's next batch must name. */
