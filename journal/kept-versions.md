@@ -75,3 +75,8 @@ a server's first read of an old version in a very large store, for which it deco
   their segments were so small that no read failed after a row. `ResumingCursorTest` now fails each read in turn.
 - It upgraded a store of 0.1, and had two leaders publish 400 versions with rollbacks and full runs, while they were killed and paused and cleaned up continually. Pages, streams,
   exports, `verify` and backups of old versions all agreed with what was first read.
+
+## Versions that only their age keeps
+
+Release 0.3.1 kept every version for an hour. Each 65th held a copy of the state, to bound what a read subtracts, so a server that published on arrival had 11 times the store of `--keep 48` after 600 versions.
+Now that bound holds only for the versions that `--keep` or a consumer keeps. An older one subtracts all later deltas, which is slower, but such reads are rare. A wider spacing was rejected, since the copies would still grow with the rate of versions.

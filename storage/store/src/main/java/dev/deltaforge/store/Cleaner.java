@@ -101,7 +101,8 @@ final class Cleaner {
     Version head = logs.versions().head();
     long counted =
         upTo >= head.number() ? head.number() : logs.versions().isSkipped(upTo) ? 0 : upTo;
-    long due = oldestWanted(retention, before.oldestKept(), counted);
+    long byCount = logs.versions().step(counted, 1L - retention.versions());
+    long due = oldestWanted(retention, before.oldestKept(), byCount, counted);
     long wanted =
         due <= before.oldestKept() || isHeld(options, before)
             ? Math.min(due, before.oldestKept())
@@ -135,7 +136,10 @@ final class Cleaner {
                           own.minus(ahead),
                           latest,
                           head.inputVersion())
-                      .sparingFullVersions(head.number(), this::hasDelta, logs.versions()::after);
+                      .sparingFullVersions(
+                          head.number(),
+                          Math.min(byCount, oldestConsumed(retentionState, head.number())),
+                          this::hasDelta, logs.versions()::after);
                 });
     releaser.forget(released);
     if (!fenced.haltsCleanUp()) {
@@ -196,8 +200,7 @@ final class Cleaner {
   }
 
   /** A version's age counts from when the next one replaced it. */
-  private long oldestWanted(Retention retention, long oldestKept, long head) {
-    long byCount = logs.versions().step(head, 1L - retention.versions());
+  private long oldestWanted(Retention retention, long oldestKept, long byCount, long head) {
     if (retention.age().isZero()) {
       return byCount;
     }

@@ -27,7 +27,7 @@ public record FullVersions(long revision, long allFrom, List<Long> lasting, List
   /** Every version has all its files, as in a new store or one of version 0.1. */
   public static final FullVersions ALL = new FullVersions(0, 0, List.of(), List.of());
 
-  /** The most deltas that a read subtracts. Only a store that keeps more versions pays for it. */
+  /** The most deltas that a read subtracts, if the number of kept versions covers its version. */
   public static final int MOST_DELTAS = 64;
 
   /** Returns the first full version at or after a kept version. */
@@ -38,6 +38,9 @@ public record FullVersions(long revision, long allFrom, List<Long> lasting, List
   /**
    * Gives up every full version before {@code head} that can be spared.
    *
+   * @param boundedFrom reads of this and later versions subtract at most {@link #MOST_DELTAS}.
+   *     Only their age keeps earlier ones, which are rarely read and must not cost a copy of the
+   *     state
    * @param pins the pinned versions, none of which changes its base
    * @param hasDelta whether a version's tables are those of the one before plus a recorded delta
    * @param after gives the number of the next version
@@ -45,18 +48,27 @@ public record FullVersions(long revision, long allFrom, List<Long> lasting, List
   FullVersions advancedTo(
       long head,
       long oldestKept,
+      long boundedFrom,
       Collection<Long> pins,
       LongPredicate hasDelta,
       LongUnaryOperator after) {
     // Waiting for a delta spares a store that makes only full runs from reading old entries.
     long from = head > Math.max(allFrom, oldestKept) && hasDelta.test(head) ? head : allFrom;
-    List<Long> kept = new ArrayList<>(lasting);
-    kept.removeIf(version -> version < oldestKept);
+    List<Long> kept = new ArrayList<>();
+    long previous = 0;
+    for (long version : lasting) {
+      // One that follows another closely cannot be there to bound reads, so its entry is not read.
+      boolean mayBeSpared = version < boundedFrom && version - previous >= MOST_DELTAS;
+      if (version >= oldestKept && !(mayBeSpared && hasDelta.test(after.applyAsLong(version)))) {
+        kept.add(version);
+      }
+      previous = version;
+    }
     long firstDependant = kept.isEmpty() ? oldestKept : kept.get(kept.size() - 1) + 1;
     for (long version = Math.max(allFrom, oldestKept);
         version < from;
         version = after.applyAsLong(version)) {
-      if (version - firstDependant >= MOST_DELTAS || !hasDelta.test(after.applyAsLong(version))) {
+      if (version - Math.max(firstDependant, boundedFrom) >= MOST_DELTAS || !hasDelta.test(after.applyAsLong(version))) {
         kept.add(version);
         firstDependant = after.applyAsLong(version);
       }

@@ -154,12 +154,12 @@ public record RetentionState(
 
   /** Gives up the full versions before {@code head} that no pin and no bound on reads needs. */
   public RetentionState sparingFullVersions(
-      long head, LongPredicate hasDelta, LongUnaryOperator after) {
+      long head, long boundedFrom, LongPredicate hasDelta, LongUnaryOperator after) {
     if (pins.values().stream().anyMatch(Lease::freezes)) {
       return this;
     }
     List<Long> pinned = pins.values().stream().map(Lease::version).toList();
-    FullVersions fewer = fullVersionsOrAll().advancedTo(head, oldestKept, pinned, hasDelta, after);
+    FullVersions fewer = fullVersionsOrAll().advancedTo(head, oldestKept, boundedFrom, pinned, hasDelta, after);
     return fewer.equals(fullVersionsOrAll())
         ? this
         : new RetentionState(oldestKept, pins, done, ids, holds, fewer, policy, registry);

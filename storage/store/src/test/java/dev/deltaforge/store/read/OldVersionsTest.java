@@ -1,5 +1,7 @@
 package dev.deltaforge.store.read;
 
+import dev.deltaforge.store.Retention;
+import java.time.Duration;
 import static dev.deltaforge.store.read.Publisher.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -134,6 +136,22 @@ class OldVersionsTest {
       assertThat(rowsIn(whole(version))).containsExactlyInAnyOrderElementsOf(rowsOf.get(version));
     }
     assertThat(publisher.store.kept().baseOf(1)).isEqualTo(65);
+  }
+
+  @Test
+  void aVersionThatOnlyItsAgeKeepsHasNoCopyOfTheState() throws IOException {
+    int versions = 3 * FullVersions.MOST_DELTAS;
+    publish(versions - 3, 3);
+    publisher.store.clean(1000);
+    publish(3, 3);
+    assertThat(publisher.store.kept().baseOf(1)).isEqualTo(65);
+
+    publisher.store.clean(new Retention(48, Duration.ofDays(1)));
+
+    for (int version = 1; version <= versions; version += 8) {
+      assertThat(publisher.store.kept().baseOf(version)).isEqualTo(versions);
+      assertThat(rowsIn(whole(version))).containsExactlyInAnyOrderElementsOf(rowsOf.get(version));
+    }
   }
 
   @Test
