@@ -17,15 +17,13 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Seen: once a batch is accepted for a job that is then cancelled, its field types can refuse batches until the live job is deployed again.
 - Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.
 - Read: a target that is restored to before a takeover pauses its sink.
-- Read: `rowsAtLeast` ignores the versions in the answers of `activity`, `deployments` and connectors. A captured `HttpClient`'s TLS settings and timeout are not hashed.
+- Read: a captured `HttpClient`'s TLS settings and timeout are not hashed.
 - Seen: an Iceberg tag from before a widening under 0.3.0 gives no rows when it is filtered on that column.
 - Read: Iceberg's `grace` trusts one clock, and under a slow clock `FutureTimes` may backdate its log of snapshots.
 - Read: if a process's first commit refills a lost entry of an older epoch, perhaps only `verify` notices.
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap, and the probes of a scratch disk have no deadline.
 - Read: a cleaner that comes before the guard's first walk of a scratch folder is missed. The record budget does not stop a constructor that loops only when it is read back.
 - Read: a half-read Debezium snapshot may stop its source at an upgrade. A revoked restore can leave a stale `.next-logs`.
-- Read: huge batches that follow a rollback to a damaged body share one slice with the damaged lines.
-- Seen: `verify` of very wide records fails however small its slices, since `MapShare` keeps 64 records of a partition together.
 - Seen: after a loss of power, clean-up kept old versions for six minutes. A dead process's lease would explain it.
 
 ## Limits of the newer parts

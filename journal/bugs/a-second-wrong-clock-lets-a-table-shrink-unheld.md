@@ -8,6 +8,6 @@
 
 **Fix.** None: it is open. Keeping every dating was worked through, but not built. The days 0, -30, -2, 0 are also what a store sees after one clock that was 30 days fast, and then three true runs over a month. There the old size must not count, as `RecentSizesTest.theSizesOfAFastClockDoNotCountAgainWhenTheirHourComes` requires. So a fix needs a second clock, such as the storage's.
 
-**Test.** `qa/defects/a-second-wrong-clock-lets-a-table-shrink-unheld.py`, expected to fail.
+**Since then** [a rule](../hangs-and-clocks.md) has replaced this.
 
 **Cost.** None.

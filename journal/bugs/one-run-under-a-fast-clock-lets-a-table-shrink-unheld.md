@@ -8,6 +8,6 @@
 
 **Fix.** `RecentSizes` keeps up to 168 sizes whatever their age, and counts those of the last day. A run whose own clock is ahead still judges by that clock.
 
-**Test.** `RecentSizesTest.aClockThatWasAheadMakesNoSizeBeForgotten`.
+**Since then** [a rule](../hangs-and-clocks.md) has replaced this.
 
 **Cost.** None.

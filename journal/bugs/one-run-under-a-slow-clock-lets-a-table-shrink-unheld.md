@@ -8,6 +8,6 @@
 
 **Fix.** Nothing tells which clock was right, so `RecentSizes` keeps both datings until the clock has run for a day. Leaving the dates alone would lose a size that only the slow clock saw, or keep a fast clock's sizes for as long as it was ahead.
 
-**Test.** `RecentSizesTest.aClockThatWasBehindMakesNoSizeBeForgotten` and `norOneThatOnlyThatClockHasSeen`.
+**Since then** [a rule](../hangs-and-clocks.md) has replaced this.
 
 **Cost.** The second dating has negative keys in the same map. A first try added a field, but a note's binary record cannot gain one. After a fast clock, a size may count for a day after its wrong date, which can only hold a run.

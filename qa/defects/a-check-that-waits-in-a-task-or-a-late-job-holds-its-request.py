@@ -28,7 +28,7 @@ def status_of(store):
         if store == "task":
             with open(f"{store}/inbox/a.jsonl", "wb") as out:
                 out.write(LINE)
-            connection.request("POST", "/v1/inputs/in/batches/b/takeover?from=" + urllib.parse.quote(os.path.abspath(f"{store}/inbox/a.jsonl")))
+            connection.request("POST", "/v1/inputs/in/batches/b/takeover?call=1&from=" + urllib.parse.quote(os.path.abspath(f"{store}/inbox/a.jsonl")))
         else:
             def body():
                 yield LINE

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-"""A takeover without `call`, as curl and 0.3.0's clients send it, comes before its file. Once the file is there, the
-same request is refused for good, though C31 lets a request whose files were missing reuse its id.
-In the control the file comes first."""
+"""A takeover comes before its file. Without `call` it must be told to add one, and spend nothing. With a new `call` it
+must be accepted once the file is there, while a late copy of the first call stays refused."""
 import os
 
 from common import broken, verdict, write
@@ -9,18 +8,14 @@ from fix12_lib import http, init, serve
 
 init("store")
 url = serve("store")
-
-
-def answer(name, is_early):
-    path = os.path.abspath(f"store/inbox/{name}.jsonl")
-    request = f"{url}/v1/inputs/items/batches/{name}/takeover?from={path}"
-    if is_early and http("POST", request)[0] != 404:
-        broken("a missing file was not reported")
-    write(path, [{"id": 1, "text": name}])
-    return http("POST", request)
-
-
-if (control := answer("control", False))[0] != 200:
-    broken(control)
-status, text = answer("early", True)
-verdict(status != 200, f"with its file in place, the takeover gets {status} {text}")
+path = os.path.abspath("store/inbox/early.jsonl")
+request = f"{url}/v1/inputs/items/batches/early/takeover?from={path}"
+bare = http("POST", request)
+if http("POST", request + "&call=1")[0] != 404:
+    broken("a missing file was not reported")
+write(path, [{"id": 1, "text": "early"}])
+late, again = http("POST", request + "&call=1"), http("POST", request + "&call=2")
+verdict(
+    bare[0] != 400 or "call=" not in str(bare[1]) or late[0] == 200 or again[0] != 200,
+    f"without a call: {bare}; a late copy: {late}; a new call: {again}",
+)

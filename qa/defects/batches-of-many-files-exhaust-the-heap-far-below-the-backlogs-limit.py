@@ -20,7 +20,7 @@ def outcome(store, port, files):
                 f"{folder}/part-{file:05}.jsonl",
                 ({"url": f"http://example.com/{page}", "html": f"<p>{batch}"} for page in range(file, 250, files)),
             )
-        return ask(port, "POST", f"/v1/inputs/crawl/batches/{batch}/takeover?from={folder}", b"")[0]
+        return ask(port, "POST", f"/v1/inputs/crawl/batches/{batch}/takeover?call=1&from={folder}", b"")[0]
 
     pool = concurrent.futures.ThreadPoolExecutor(6)
     answers = list(pool.map(send, range(800)))

@@ -72,7 +72,7 @@ def put(name_node, path, records):
 
 
 def take_over(id, name):
-    path = f"/v1/inputs/prices/batches/{id}/takeover?from={STORE}/inbox/{name}"
+    path = f"/v1/inputs/prices/batches/{id}/takeover?call=1&from={STORE}/inbox/{name}"
     for _ in range(20):
         status, text = call(SERVERS[0], "POST", path)
         if status and status < 429:

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""The known issue that `verify` is not sliced, on one server. Eight runs build a table with a scratch disk of 64 MB.
-`verify` then runs out of that disk, so the version cannot be checked. The control verifies the first version. About
-25 s."""
-from common import broken, build, df, verdict
+"""Eight runs on one server build a table with a scratch disk of 64 MB. `verify` then runs out of that disk. It must
+name the way out, which must work beside the server. The control verifies the first version. About 25 s."""
+from common import attempt, broken, build, df, verdict
 from journal_leads_lib import http, serve, small_disk
 
 jar = build(
@@ -41,4 +40,8 @@ for number in range(1, 9):
 if (control := verify(1))[0] != 200:
     broken(control)
 status, answer = verify(8)
-verdict("No space left" in str(answer), f"verify answers {status}: {str(answer)[:300]}")
+larger = attempt("verify", "store", "--scratch", small_disk("large", "1g"))
+verdict(
+    larger.returncode or (status != 200 and "--scratch" not in str(answer)),
+    f"verify answers {status}: {str(answer)[:300]}; with --scratch: {larger.stderr[-300:]}",
+)

@@ -17,7 +17,8 @@ public final class Expectation {
 
   /**
    * Holds a version in which the table has lost more than a share of its rows. The share is of the
-   * table's largest size in the last day, or since a smaller size was approved.
+   * table's largest size in the last 24 hours that had a version, or since a smaller size was
+   * approved.
    *
    * @param share at least 0 and below 1, such as 0.1 for a tenth
    */

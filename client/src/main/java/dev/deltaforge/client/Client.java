@@ -243,7 +243,10 @@ public final class Client implements Service {
 
   /** Describes the work {@linkplain #activeWork under way}, the schedule and the servers. */
   public JsonNode activity() {
-    return servers.askFor("servers", new Request("GET", "/v1/activity"));
+    // The version of a run or a build is still to come.
+    return seen(
+        servers.askFor("servers", new Request("GET", "/v1/activity")),
+        it -> highestOf(it.path("verifying").findValues("version"), JsonNode::asLong));
   }
 
   /** Waits, for as long as it takes, until there is a version newer than {@code version}. */
@@ -555,15 +558,23 @@ public final class Client implements Service {
                 "options",
                 spec.options()));
     var request = atRevision(new Request("PUT", "/v1/%ss/%s", spec.kind(), spec.name()));
-    return servers.ask(
-        limited(request, limit).sending(BodyPublishers.ofByteArray(definition)),
-        ConnectorStatus.class);
+    return seen(
+        servers.ask(
+            limited(request, limit).sending(BodyPublishers.ofByteArray(definition)),
+            ConnectorStatus.class),
+        Client::versionIn);
   }
 
   @Override
   public List<ConnectorStatus> connectors(ConnectorSpec.Kind kind) {
     JsonNode answer = servers.askFor(kind + "s", new Request("GET", "/v1/%ss", kind));
-    return List.of(WIRE.read(answer.get(kind + "s"), ConnectorStatus[].class));
+    return seen(
+        List.of(WIRE.read(answer.get(kind + "s"), ConnectorStatus[].class)),
+        all -> highestOf(all, Client::versionIn));
+  }
+
+  private static long versionIn(ConnectorStatus status) {
+    return status.position() == null ? 0 : status.position().version();
   }
 
   @Override
@@ -578,9 +589,9 @@ public final class Client implements Service {
         new Request("POST", "/v1/%ss/%s/syncs", kind, name)
             .withEach("confirm", sync.confirmed().stream().map(SyncRequest.Consent::word).toList())
             .withEach("corrected", sync.corrected());
-    return choice == Resume.NONE
+    return seen(choice == Resume.NONE
         ? askAtRevisionIfNeeded(request, ConnectorStatus.class)
-        : servers.ask(atRevision(request.with(choice.flag(), true)), ConnectorStatus.class);
+        : servers.ask(atRevision(request.with(choice.flag(), true)), ConnectorStatus.class), Client::versionIn);
   }
 
   @Override

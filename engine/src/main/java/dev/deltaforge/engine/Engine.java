@@ -12,8 +12,8 @@ import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.run.StateOutage;
 import dev.deltaforge.engine.run.Verifier;
 import dev.deltaforge.engine.run.VersionRepairer;
-import dev.deltaforge.engine.slice.Rerun;
 import dev.deltaforge.engine.slice.RunSize;
+import dev.deltaforge.engine.slice.SliceSizes;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -270,8 +270,16 @@ public final class Engine {
   public Verification verify(JobCode job, long number, Progress progress) {
     try (ProgressTracker tracker = new ProgressTracker(number, progress)) {
       Run run = Run.on(store, runner.uncached(), job, tracker);
-      return new Verifier(store, run, phases, state -> new Rerun(run, state).compute())
-          .verify(number);
+      return new Verifier(store, run, phases).verify(number);
+    } catch (DeltaForgeException e) {
+      if (!SliceSizes.lacksScratch(e)) {
+        throw e;
+      }
+      throw e.reworded(
+          e.getMessage()
+              + " A check takes no slices, so it needs room for a whole run:"
+              + " `verify STORE --scratch DIR` uses a larger disk.",
+          e);
     }
   }
 

@@ -178,6 +178,9 @@ public final class NextVersion implements AutoCloseable {
       if (e.code() == ErrorCode.UNAVAILABLE && !(e instanceof DiskFullException)) {
         draft.checkNotOvertaken();
       }
+      if (SlicedRun.needsFullRun(start, e)) {
+        return attempt(start.with(ModeChoice.full("a change outgrows the scratch disk")), phases);
+      }
       throw e;
     }
   }

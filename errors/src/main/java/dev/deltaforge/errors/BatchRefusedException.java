@@ -11,6 +11,9 @@ import java.util.Optional;
 public final class BatchRefusedException extends DeltaForgeException {
   private static final long serialVersionUID = 1;
 
+  /** Marks the one verdict that rests on a clock, wherever its message travels. */
+  public static final String AHEAD = "which is over a day ahead";
+
   private final BadLine badLine;
 
   /**
@@ -40,6 +43,11 @@ public final class BatchRefusedException extends DeltaForgeException {
     if (code.blame() != ErrorCode.Blame.CALLER) {
       throw new IllegalArgumentException(code + " is no verdict on a request: " + message, cause);
     }
+  }
+
+  /** A clock may be wrong, so the store does not keep such a refusal. */
+  public static boolean restsOnAClock(String message) {
+    return message.contains(AHEAD);
   }
 
   public Optional<BadLine> badLine() {

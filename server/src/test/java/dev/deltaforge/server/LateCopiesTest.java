@@ -222,9 +222,10 @@ class LateCopiesTest extends ServerCase {
     Files.write(dump.resolve("0.jsonl"), Rig.document("1", "dump"));
     Path bad = Files.writeString(dump.resolve("1.jsonl"), "{\"id\": []}\n");
     assertRefused(ErrorCode.BAD_INPUT, () -> client.takeOver(Rig.BATCH, List.of(dump.toString())));
-    assertThat(post("/v1/batches/bad/takeover?from=documents=" + dump)).isEqualTo(400);
+    assertThat(post("/v1/batches/bad/takeover?call=1&from=documents=" + dump)).isEqualTo(400);
     Path later = dump.resolveSibling("later.jsonl");
-    assertThat(post("/v1/batches/early/takeover?from=documents=" + later)).isEqualTo(404);
+    assertThat(post("/v1/batches/early/takeover?from=documents=" + later)).isEqualTo(400);
+    assertThat(post("/v1/batches/early/takeover?call=1&from=documents=" + later)).isEqualTo(404);
     publish("new");
     Files.delete(bad);
     Files.write(later, Rig.document("1", "unasked"));

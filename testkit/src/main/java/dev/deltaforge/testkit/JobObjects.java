@@ -15,6 +15,11 @@ final class JobObjects {
 
   private JobObjects() {}
 
+  static boolean isDeployable(Class<?> type) {
+    return Modifier.isPublic(type.getModifiers())
+        && Stream.of(type.getConstructors()).anyMatch(it -> it.getParameterCount() == 0);
+  }
+
   /**
    * Returns whether a new object of the job's class can take its place. In doubt it cannot, since a
    * test would then call the real service instead of its fake.
@@ -23,10 +28,7 @@ final class JobObjects {
    */
   static boolean isAsDeployed(Object job, BooleanSupplier mayConstruct) {
     Class<?> type = job.getClass();
-    if (!Modifier.isPublic(type.getModifiers())
-        || Stream.of(type.getConstructors()).noneMatch(it -> it.getParameterCount() == 0)) {
-      return false;
-    } else if (type.getDeclaredConstructors().length == 1) {
+    if (type.getDeclaredConstructors().length == 1) {
       int own = Modifier.STATIC | Modifier.FINAL | Modifier.PRIVATE;
       return fieldsOf(type).allMatch(field -> (field.getModifiers() & own) != 0)
           && hasNoSetter(type);

@@ -33,7 +33,8 @@ public final class JobSetup {
     ABSENT,
     NATIVE,
     ZONE,
-    LOCALE
+    LOCALE,
+    UNGUARDED
   }
 
   private record Option(Kind kind, String name, String value) {}
@@ -85,6 +86,15 @@ public final class JobSetup {
   /** Sets the job's default locale, which is otherwise the test's. */
   public JobSetup locale(Locale locale) {
     return with(Kind.LOCALE, "", locale.toLanguageTag());
+  }
+
+  /** Runs the test's own object, with the fakes that it holds, and so without the guard. */
+  public JobSetup unguarded() {
+    return with(Kind.UNGUARDED, "", "");
+  }
+
+  boolean isUnguarded() {
+    return only(Kind.UNGUARDED).isPresent();
   }
 
   static JobSetup of(Map<String, String> parameters) {

@@ -14,6 +14,8 @@ import dev.deltaforge.engine.job.JobLoader;
 import dev.deltaforge.engine.job.LocalCopy;
 import dev.deltaforge.engine.job.PlanFingerprint;
 import dev.deltaforge.engine.watch.JobClasses;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.guard.Guard;
 import dev.deltaforge.guard.Scratch;
 import java.util.List;
@@ -41,10 +43,20 @@ final class JobUnderTest {
     this.loading = loading;
   }
 
-  /** Loads the job again, unless the object may hold something that the test has given it. */
+  /** Loads the job again, unless the test says otherwise or no server could load it. */
   static JobUnderTest of(Job job, JobSetup setup) {
-    boolean reloads = JobObjects.isAsDeployed(job, () -> constructsUnderGuard(job, setup));
-    return new JobUnderTest(job, setup, reloads ? Loading.GUARDED : Loading.UNGUARDED);
+    if (setup.isUnguarded() || !JobObjects.isDeployable(job.getClass())) {
+      return new JobUnderTest(job, setup, Loading.UNGUARDED);
+    } else if (!JobObjects.isAsDeployed(job, () -> constructsUnderGuard(job, setup))) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          This object of %s may hold something that the test has given it, which a test under the \
+          guard would lose. To test this very object, pass JobSetup.NONE.unguarded(). To test what \
+          a server would run, pass a job class whose only constructor has no arguments."""
+              .formatted(job.getClass().getName()));
+    }
+    return new JobUnderTest(job, setup, Loading.GUARDED);
   }
 
   /** Leaves the job in the test's classes, which the guard cannot tell from the engine's. */

@@ -22,7 +22,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The test kit guards a job as a server does. */
 public class GuardedJobTest {
@@ -236,22 +235,21 @@ public class GuardedJobTest {
   }
 
   @Test
-  void aConstructorForFakesTurnsOffTheGuardOnlyIfItIsUsed() {
+  void fakesReachAJobThatIsUnguardedOnRequest() {
     assertThatThrownBy(() -> labelOf(new Injectable(), JobSetup.NONE))
         .hasMessageContaining("--file NAME=");
-    assertThat(labelOf(new Injectable(file -> "fake"), JobSetup.NONE)).isEqualTo("fake");
+    assertThat(labelOf(new Injectable(file -> "fake"), JobSetup.NONE.unguarded()))
+        .isEqualTo("fake");
     AtomicInteger calls = new AtomicInteger();
-    assertThat(labelOf(new Counting(calls), JobSetup.NONE)).isEqualTo("true");
+    assertThat(labelOf(new Counting(calls), JobSetup.NONE.unguarded())).isEqualTo("true");
     assertThat(calls).hasPositiveValue();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the kit cannot tell the job's own mutable object from a test's",
-      withExceptions = AssertionError.class)
-  void soItIsForAJobThatHoldsAMutableObject() {
-    assertThatThrownBy(() -> labelOf(new Counting(), JobSetup.NONE))
-        .hasMessageContaining("--file NAME=");
+  void aJobThatMayHoldAFakeNeverLosesTheGuardSilently() {
+    for (Job job : List.of(new Counting(), new Injectable(file -> "fake"))) {
+      assertThatThrownBy(() -> labelOf(job, JobSetup.NONE)).hasMessageContaining("unguarded()");
+    }
   }
 
   private static String labelOf(Job job, JobSetup setup) {

@@ -27,6 +27,7 @@ import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.BlockCache;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -170,6 +171,15 @@ public final class CommandService extends LocalService {
       LOG.debug("The deployments cannot be read.", e);
       return false;
     }
+  }
+
+  /** Has tasks spill to this folder. Returns false if they run on a cluster. */
+  public boolean useScratch(Path folder) {
+    if (!hasCluster && runner() instanceof ThreadRunner threads) {
+      threads.useScratch(folder);
+      return true;
+    }
+    return false;
   }
 
   private static Runner runner(

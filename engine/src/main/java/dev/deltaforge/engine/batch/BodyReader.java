@@ -72,10 +72,7 @@ public final class BodyReader implements AutoCloseable {
     if (rows.seek(header.bytes(), HEADER) < HEADER) {
       throw lacks(part, line);
     }
-    if (rows.weight() == PartLayout.DAMAGED) {
-      RowReader damage = new RowReader().reset(rows.row(), HEADER);
-      throw DamagedFileException.of(damage.readString(), damage.readString());
-    } else if (rows.length() == HEADER) {
+    if (rows.length() == HEADER) {
       readMarker(line, out);
       return;
     } else if (original == null) {

@@ -27,11 +27,7 @@ import java.util.zip.CRC32C;
  *
  * <p>A <em>marker</em> is an upsert whose body is in the part's {@linkplain Part.Markers basis}.
  * Its row of the bodies is a bare header. Its row of the index is as any upsert's, but has as its
- * weight minus the position at which its key ends.
- *
- * <p>A <em>damaged line</em> is an upsert whose body a rollback could not read. Both its rows have
- * the weight {@link #DAMAGED}, and that of the bodies is the header, the damaged file's path and
- * the error. Such a part ends with its run. All other rows have weight 1.
+ * weight minus the position at which its key ends. All other rows have weight 1.
  */
 public final class PartLayout {
   /** How many bytes a fingerprint has. */
@@ -51,9 +47,6 @@ public final class PartLayout {
 
   /** As {@link #KEEPS_SCALES}, and names were also matched in other letter cases. */
   public static final int MATCHES_ANY_CASE = 2;
-
-  /** The weight of a damaged line's rows. */
-  public static final long DAMAGED = 2;
 
   private static final Kind[] KINDS = Kind.values();
 

@@ -9,7 +9,6 @@ import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.state.TaskFiles;
 import dev.deltaforge.engine.task.TaskContext;
-import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.blob.BlobFile.BlobUsage;
 import dev.deltaforge.store.blob.BlobPointer;
@@ -68,12 +67,6 @@ public final class InputDifference implements Serializable {
   public interface Lines {
     /** Takes the record that a key is to have, which is empty if it is to have none. */
     void add(RowWriter routedKey, RowWriter record);
-
-    /**
-     * Takes a record whose body cannot be read: what starts with its key and fingerprint, and its
-     * size.
-     */
-    void addDamaged(RowWriter routedKey, RowWriter head, int bytes, DamagedFileException damage);
   }
 
   /** A difference as new files, which need none of the version that it leads to. */
@@ -165,14 +158,22 @@ public final class InputDifference implements Serializable {
    * another file is no difference. Returns what all this adds to the set's content digest.
    */
   public Digest read(SegmentReader reader, TaskContext context, Lines lines) {
+    return read(reader, bodies(reader, context), input.keyShape(), context::checkWanted, lines);
+  }
+
+  /** Throws if a body that the difference would bring back is damaged. */
+  public void checkBodies(SegmentReader reader, Shape key) {
+    var unused = read(reader, new BlobReader(reader, blobs), key, () -> {}, (routed, record) -> {});
+  }
+
+  private Digest read(
+      SegmentReader reader, BlobReader bodies, Shape key, Runnable checkWanted, Lines lines) {
     Difference difference = new Difference(reader, from, to);
-    BlobReader bodies = bodies(reader, context);
-    Shape key = input.keyShape();
     RowWriter stored = new RowWriter();
     RowWriter record = new RowWriter();
     Digest all = Digest.EMPTY;
     for (int partition = first; partition <= last; partition++) {
-      for (GroupCursor rows = new GroupCursor(select(difference, partition, context), key);
+      for (GroupCursor rows = new GroupCursor(select(difference, partition, checkWanted), key);
           rows.nextKey(); ) {
         Digest change = Digest.EMPTY;
         stored.truncate(0);
@@ -184,14 +185,8 @@ public final class InputDifference implements Serializable {
         }
         if (!change.equals(Digest.EMPTY)) {
           all = all.plus(change);
-          try {
-            if (stored.length() > 0) {
-              bodies.read(stored.bytes(), stored.length(), record);
-            }
-          } catch (DamagedFileException e) {
-            int bytes = BlobPointer.recordLength(stored.bytes(), stored.length());
-            lines.addDamaged(rows.key(), stored, bytes, e);
-            continue;
+          if (stored.length() > 0) {
+            bodies.read(stored.bytes(), stored.length(), record);
           }
           lines.add(rows.key(), stored.length() == 0 ? stored : record);
         }
@@ -208,7 +203,7 @@ public final class InputDifference implements Serializable {
       // These rows have no bodies.
       SetWriter out = files.writer(set);
       for (int partition = first; partition <= last; partition++) {
-        for (Cursor rows = select(difference, partition, context); rows.next(); ) {
+        for (Cursor rows = select(difference, partition, context::checkWanted); rows.next(); ) {
           out.add(rows.row(), rows.length(), rows.weight());
         }
       }
@@ -222,7 +217,7 @@ public final class InputDifference implements Serializable {
     RecordWriter additions = new RecordWriter(set, added, files, copy.blobs);
     RecordWriter retractions = new RecordWriter(set, retracted, files, copy.blobs);
     for (int partition = first; partition <= last; partition++) {
-      for (Cursor rows = select(difference, partition, context); rows.next(); ) {
+      for (Cursor rows = select(difference, partition, context::checkWanted); rows.next(); ) {
         if (rows.weight() > 0) {
           additions.copy(rows, bodies);
         } else {
@@ -240,8 +235,8 @@ public final class InputDifference implements Serializable {
     return new BlobReader(reader, blobs, RecordDecoder.namer(set, context.graph()));
   }
 
-  private static Cursor select(Difference rows, int partition, TaskContext context) {
-    context.checkWanted();
+  private static Cursor select(Difference rows, int partition, Runnable checkWanted) {
+    checkWanted.run();
     byte[] prefix = new byte[Partitions.PREFIX];
     Partitions.set(prefix, partition);
     return rows.select(prefix, prefix.length);

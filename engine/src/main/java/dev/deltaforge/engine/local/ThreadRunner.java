@@ -38,7 +38,7 @@ public final class ThreadRunner implements Runner {
   private final int threads;
   private final TaskThreads pool;
   private final TaskThreads backgroundPool;
-  private final Resources resources;
+  private Resources resources;
   private volatile Resources originals;
   private volatile Duration recordBudget = TaskSupervisor.DEFAULT_RECORD_BUDGET;
   private final Map<CrashLog.Place, CrashLog> crashLogs = new ConcurrentHashMap<>();
@@ -48,6 +48,10 @@ public final class ThreadRunner implements Runner {
       FileIO files, BlockCache lookupCache, long taskMemory, AtomicLong blockMemory, Path scratch) {
     Resources reading(FileIO other) {
       return new Resources(other, lookupCache, taskMemory, blockMemory, scratch);
+    }
+
+    Resources spillingTo(Path folder) {
+      return new Resources(files, lookupCache, taskMemory, blockMemory, folder);
     }
 
     Resources withHalfTheTaskMemory() {
@@ -94,6 +98,12 @@ public final class ThreadRunner implements Runner {
     this.originals = resources;
     this.pool = new TaskThreads(threads);
     this.backgroundPool = new TaskThreads(threads);
+  }
+
+  /** Sets the folder for what tasks cannot hold in memory. It must precede the first workflow. */
+  public void useScratch(Path folder) {
+    resources = resources.spillingTo(folder);
+    originals = originals.spillingTo(folder);
   }
 
   /** Sets how much CPU time the maps may spend on one input record, and returns this runner. */

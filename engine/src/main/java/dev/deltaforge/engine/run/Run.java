@@ -30,6 +30,7 @@ import java.util.Optional;
  * @param irreplaceable collects durable segments that cannot be computed again, such as the answers
  *     of costly maps, so that a failed run need not waste them
  * @param afterMaps is called once the pending records are mapped, and may end the run by throwing
+ * @param goesPastPoison whether poison records will be quarantined, so that slices need not stop
  */
 public record Run(
     Store store,
@@ -37,13 +38,14 @@ public record Run(
     JobCode job,
     ProgressTracker tracker,
     List<Addition> irreplaceable,
-    Runnable afterMaps) {
+    Runnable afterMaps,
+    boolean goesPastPoison) {
   public static Run on(Store store, Runner runner, JobCode job, ProgressTracker tracker) {
-    return new Run(store, runner, job, tracker, new ArrayList<>(), () -> {});
+    return new Run(store, runner, job, tracker, new ArrayList<>(), () -> {}, false);
   }
 
   public Run with(JobCode other) {
-    return new Run(store, runner, other, tracker, irreplaceable, afterMaps);
+    return new Run(store, runner, other, tracker, irreplaceable, afterMaps, goesPastPoison);
   }
 
   public Run with(Runner other) {
@@ -51,7 +53,11 @@ public record Run(
   }
 
   public Run afterMaps(Runnable action) {
-    return new Run(store, runner, job, tracker, irreplaceable, action);
+    return new Run(store, runner, job, tracker, irreplaceable, action, goesPastPoison);
+  }
+
+  public Run pastPoison() {
+    return new Run(store, runner, job, tracker, irreplaceable, afterMaps, true);
   }
 
   public int partitions() {

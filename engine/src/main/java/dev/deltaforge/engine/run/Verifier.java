@@ -1,8 +1,10 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.job.Dependencies;
 import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.scan.VersionScan;
+import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.errors.DamagedFileException;
@@ -19,16 +21,14 @@ import dev.deltaforge.zset.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
  * Checks a version against a from-scratch run over its kept input, and its files against their
- * digests. It also reads all else that the store needs to go on: see {@link InventoryCheck}.
- *
- * @param rerun computes a state again from its kept input
+ * digests. It also reads all else that the store needs to go on: see {@link InventoryCheck}. It
+ * writes nothing to the store.
  */
-public record Verifier(Store store, Run run, Phases phases, UnaryOperator<State> rerun) {
+public record Verifier(Store store, Run run, Phases phases) {
   public Verification verify(long number) {
     Version version = store.version(number);
     if (number > 0 && !version.job().equals(run.job().identity())) {
@@ -94,7 +94,10 @@ public record Verifier(Store store, Run run, Phases phases, UnaryOperator<State>
   }
 
   private Verification verify(Version version, State state) {
-    State expected = rerun.apply(state);
+    State expected =
+        run.compute(
+                state, PendingInput.of(List.of()), ModeChoice.full("verify"), Destination.NOWHERE)
+            .state();
     List<Verification.Comparison> tables =
         version.tables().stream().map(table -> compare(table, state, expected)).toList();
     List<String> damage = allDamage(version, state);

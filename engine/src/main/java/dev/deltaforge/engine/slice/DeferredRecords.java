@@ -1,5 +1,9 @@
 package dev.deltaforge.engine.slice;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
 import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
@@ -7,6 +11,7 @@ import dev.deltaforge.store.model.Operation.Revision;
 import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -18,6 +23,9 @@ import java.util.function.Function;
  * <p>Each slice ends by quarantining them, and the next begins by releasing them. So every pending
  * line meets the records that it would meet in a single run, and the job is tried on them again
  * only if the last slice leaves them in place.
+ *
+ * <p>The shares of a full run deal out the kept records by their places, which must not shift. So
+ * they only leave the records out, and the last share quarantines them.
  */
 record DeferredRecords(List<Entry> entries) {
   static final DeferredRecords NONE = new DeferredRecords(List.of());
@@ -48,6 +56,11 @@ record DeferredRecords(List<Entry> entries) {
       }
     }
     return new DeferredRecords(List.copyOf(left));
+  }
+
+  Map<String, Set<String>> keysByInput() {
+    return entries.stream()
+        .collect(groupingBy(Entry::input, mapping(it -> it.revision.key(), toSet())));
   }
 
   List<Batch> quarantines() {

@@ -22,7 +22,7 @@ public final class RunSize {
   }
 
   /** Returns how many bytes the scratch disks alone allow. */
-  long bytesForScratch() {
+  private long bytesForScratch() {
     long least = limits.runBytes(runner.cores()) / MOST_SHRINKING + 1;
     return Math.max(runner.scratchBytes() / SCRATCH_PER_BYTE, least);
   }

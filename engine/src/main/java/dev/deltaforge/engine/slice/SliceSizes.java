@@ -18,10 +18,9 @@ import org.slf4j.LoggerFactory;
  *
  * @param wholeBytes the size of the work's records
  * @param firstBytes the size to try first, which is no less than that if it needs no slices
- * @param runBytes the most that a run takes at once. Tries with more do not count toward the limit
  * @param isFull whether the work in one piece retracts nothing
  */
-public record SliceSizes(long wholeBytes, long firstBytes, long runBytes, boolean isFull) {
+public record SliceSizes(long wholeBytes, long firstBytes, boolean isFull) {
   private static final Logger LOG = LoggerFactory.getLogger(SliceSizes.class);
   private static final int SHRINKING = 4;
 
@@ -32,7 +31,6 @@ public record SliceSizes(long wholeBytes, long firstBytes, long runBytes, boolea
   public <T> T search(Supplier<T> inOnePiece, LongFunction<T> inSlicesOf) {
     boolean beginsWhole = firstBytes >= wholeBytes;
     long bytes = Math.min(firstBytes, wholeBytes);
-    int oversized = 0;
     for (int shrinks = 0; ; shrinks++, bytes /= SHRINKING) {
       try {
         return beginsWhole && shrinks == 0 ? inOnePiece.get() : inSlicesOf.apply(bytes);
@@ -40,8 +38,7 @@ public record SliceSizes(long wholeBytes, long firstBytes, long runBytes, boolea
         boolean cannotRetract =
             isFull
                 && (e.code() == ErrorCode.NON_DETERMINISTIC || e.code() == ErrorCode.AUDIT_FAILED);
-        oversized += bytes > runBytes ? 1 : 0;
-        if (lacksScratch(e) && shrinks - oversized < MOST_SHRINKS && bytes >= SHRINKING) {
+        if (lacksScratch(e) && shrinks < MOST_SHRINKS && bytes >= SHRINKING) {
           LOG.warn("The run takes slices of {} bytes. {}", bytes / SHRINKING, e.getMessage());
         } else if (!beginsWhole && (lacksScratch(e) || cannotRetract)) {
           LOG.warn("The run starts again without slices. {}", e.getMessage());
@@ -54,7 +51,7 @@ public record SliceSizes(long wholeBytes, long firstBytes, long runBytes, boolea
   }
 
   /** The other full disk is the store's, of which smaller slices need no less. */
-  private static boolean lacksScratch(DeltaForgeException failure) {
+  public static boolean lacksScratch(DeltaForgeException failure) {
     return failure.code() == ErrorCode.UNAVAILABLE
         && !(failure instanceof DiskFullException)
         && NoRoom.explains(failure);

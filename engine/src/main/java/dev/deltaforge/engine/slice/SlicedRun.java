@@ -12,6 +12,7 @@ import dev.deltaforge.engine.run.RunResult.Prelude;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.store.Checkpoints;
@@ -21,6 +22,7 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +41,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class SlicedRun {
   private static final Logger LOG = LoggerFactory.getLogger(SlicedRun.class);
-  static final ModeChoice LATER = new ModeChoice(Mode.INCREMENTAL, "much is pending");
+  private static final long LEAST_SCRATCH_BYTES = 16 << 20;
+  private static final ModeChoice LATER = new ModeChoice(Mode.INCREMENTAL, "much is pending");
 
   private final Start start;
   private final Draft draft;
@@ -83,6 +86,18 @@ public final class SlicedRun {
     return !start.choice().jobChanged() && !start.hasCostlyMaps();
   }
 
+  /**
+   * Returns whether a run has failed because its smallest slice, one part, fans out beyond a
+   * scratch disk. A full run has slices of a few records, and retracts nothing. A disk that still
+   * has no room was filled by something else.
+   */
+  public static boolean needsFullRun(Start start, DeltaForgeException failure) {
+    return SliceSizes.lacksScratch(failure)
+        && !start.choice().isFull()
+        && isPossible(start)
+        && start.run().runner().scratchBytes() > LEAST_SCRATCH_BYTES;
+  }
+
   /** Returns the sizes with which to try a run. */
   public static SliceSizes sizesFor(Start start) {
     boolean isFull = start.choice().isFull();
@@ -90,7 +105,7 @@ public final class SlicedRun {
     long whole = pending + (isFull ? keptBytes(start) : 0);
     RunSize size = new RunSize(start.store(), start.run().runner());
     long first = size.fits(whole) ? whole : size.bytes();
-    return new SliceSizes(whole, first, first, isFull);
+    return new SliceSizes(whole, first, isFull);
   }
 
   /**
@@ -104,7 +119,7 @@ public final class SlicedRun {
           checkpoints.names().stream()
               .flatMap(it -> Position.named(it, pieces).stream())
               // Only a slice that runs has a result.
-              .filter(it -> !isEnd(it))
+              .filter(it -> !isEnd(it) || it.shares() > 0)
               .filter(
                   it -> it.mapped() == it.shares() || bytesAt(it) / it.shares() <= mostShareBytes)
               .toList();
@@ -130,6 +145,11 @@ public final class SlicedRun {
 
   /** A checkpoint may be damaged, or may have begun to map before a batch came to correct it. */
   private boolean mayHaveCaused(DeltaForgeException failure, Position checkpoint) {
+    if (failure instanceof PoisonRecordException poison
+        && position.mapped() == position.shares()
+        && poison.records().stream().noneMatch(FailedRecord::retraction)) {
+      return false;
+    }
     return failure.code().blame() == ErrorCode.Blame.DATA
         || (failure.code().isLasting()
             && checkpoint.mapped() > 0
@@ -157,7 +177,7 @@ public final class SlicedRun {
         slice = rest;
         result = run(rest);
       }
-      if (isEnd(slice.end)) {
+      if (isEnd(slice.end) && (slice.share.isEmpty() || deferred.entries().isEmpty())) {
         ModeChoice whole = start.choice().isOpen() ? LATER : start.choice();
         return result.afterSlices(reached.summary().slices, whole.mode(), whole.reason());
       }
@@ -179,7 +199,10 @@ public final class SlicedRun {
 
   private Slice next(long mostBytes) {
     ModeChoice choice = position.mapped() == 0 && start.choice().isFull() ? start.choice() : LATER;
-    if (isMapping()) {
+    if (isEnd(position)) {
+      // It remains to try the deferred records again.
+      return new Slice(List.of(), Optional.empty(), LATER, position);
+    } else if (isMapping()) {
       long bytes = bytesAt(position);
       int count =
           position.shares() > 0 ? position.shares() : Math.toIntExact(bytes / sliceBytes + 1);
@@ -188,7 +211,8 @@ public final class SlicedRun {
           position.mapped() > 0
               ? reached.summary().smallInputs
               : SmallInputs.in(reached.state(), start.job(), count, sliceBytes);
-      MapShare share = new MapShare(position.mapped(), until, count, bytes / count + 1, small);
+      MapShare share =
+          new MapShare(position.mapped(), until, count, bytes / count + 1, small, Map.of());
       return new Slice(
           List.of(), Optional.of(share), choice, new Position(position.pieces(), until, count));
     }
@@ -212,8 +236,8 @@ public final class SlicedRun {
 
   private RunResult runDeferringPoison(Slice slice) {
     deferred = reached.summary().deferred.notQuarantinedBy(slice.batches);
-    // Shares deal out the kept records by their places, which must not shift meanwhile.
-    boolean mayDefer = slice.share.isEmpty() && leavesPieces(slice);
+    boolean mayDefer =
+        leavesPieces(slice) || (slice.share.isPresent() && start.run().goesPastPoison());
     while (true) {
       try {
         return run(slice);
@@ -229,13 +253,17 @@ public final class SlicedRun {
 
   private RunResult run(Slice slice) {
     draft.checkNotOvertaken();
-    List<Batch> batches = new ArrayList<>(reached.summary().deferred.releases());
+    List<Batch> batches = new ArrayList<>();
+    if (slice.share.isEmpty()) {
+      batches.addAll(reached.summary().deferred.releases());
+    }
     batches.addAll(slice.batches);
-    if (leavesPieces(slice)) {
+    if (slice.share.map(MapShare::isLast).orElse(leavesPieces(slice))) {
       batches.addAll(deferred.quarantines());
     }
     PendingInput lines = PendingInput.of(batches);
-    PendingInput pending = slice.share.map(lines::mapping).orElse(lines);
+    PendingInput pending =
+        slice.share.map(it -> lines.mapping(it.without(deferred.keysByInput()))).orElse(lines);
     return start.run().compute(reached.state(), pending, slice.choice, start.destination());
   }
 

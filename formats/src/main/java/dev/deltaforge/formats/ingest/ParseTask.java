@@ -16,7 +16,6 @@ import dev.deltaforge.formats.parse.HelperThreads;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.parse.Parser;
 import dev.deltaforge.formats.parse.Parser.ParseConfig;
-import dev.deltaforge.formats.parse.TimeLimit;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.stream.BufferPool;
 import java.io.Serializable;
@@ -56,7 +55,7 @@ record ParseTask(int shard, String input, ParseConfig config, List<FileSource> f
     for (Result result : shardRunner.run("ingest", shards, tasks).results()) {
       if (result.refusal() == null) {
         parsed.addAll(result.files());
-      } else if (TimeLimit.mayExplain(result.refusal())) {
+      } else if (BatchRefusedException.restsOnAClock(result.refusal())) {
         parsed.addAll(here.apply(groups.get(result.shard())));
       } else {
         throw new BatchRefusedException(ErrorCode.BAD_INPUT, result.refusal());

@@ -8,7 +8,7 @@ import java.util.Set;
  * The keys of a client's request for inbox files. It names only paths, so a late copy would find
  * other files than the try that was refused.
  *
- * @param call the same in all tries of one call; empty if the client gave none
+ * @param call the same in all tries of one call
  */
 record TakeoverCall(JointBatch batch, String call, RequestKeys files) implements RequestKeys {
   @Override

@@ -1,6 +1,7 @@
 package dev.deltaforge.formats.parse;
 
 import dev.deltaforge.engine.batch.Stamp;
+import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.formats.json.BadLineException;
 import java.time.Instant;
 import java.util.Optional;
@@ -8,10 +9,9 @@ import java.util.function.Supplier;
 
 /**
  * Refuses a time far in the future, which would keep every true line of its key out until it came.
- * A refusal is final, so a second clock must agree. Thread-safe.
+ * A second clock must agree, since a producer may drop what is refused. Thread-safe.
  */
 public final class TimeLimit {
-  private static final String AHEAD = "which is over a day ahead";
 
   private final Supplier<Optional<Instant>> secondClock;
   private volatile Instant latest = Instant.now().plus(Stamp.MOST_AHEAD);
@@ -19,11 +19,6 @@ public final class TimeLimit {
   /** Asks the second clock only about a time that it would otherwise refuse. */
   public TimeLimit(Supplier<Optional<Instant>> secondClock) {
     this.secondClock = secondClock;
-  }
-
-  /** Returns whether a refusal's message may be one of this class's. */
-  public static boolean mayExplain(String refusal) {
-    return refusal.contains(AHEAD);
   }
 
   void check(Stamp stamp) {
@@ -37,7 +32,7 @@ public final class TimeLimit {
                   () ->
                       new BadLineException(
                           "has the time %s, %s, and would keep out its key's later changes"
-                              .formatted(stamp, AHEAD)));
+                              .formatted(stamp, BatchRefusedException.AHEAD)));
     }
   }
 }

@@ -45,6 +45,22 @@ class SlowClockTest {
   }
 
   @Test
+  void aSlowClocksRefusalIsNotKept(@TempDir Path folder) throws IOException {
+    Input<Item> input = Input.of("items", Item.class, "id").orderedBy("at");
+    String line = "{\"id\":\"a\",\"at\":\"%s\"}\n".formatted(Instant.now().plus(BEHIND));
+    Submission batch = Submission.fresh();
+    Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
+    try (Site slow = new Site(folder, store, input, "id");
+        Site right = new Site(folder, Store.open(rightStorage(folder)), input, "id")) {
+      List<Path> files = List.of(slow.file("a.jsonl", line));
+      assertThatThrownBy(() -> slow.ingest.submit(batch, files))
+          .hasMessageContaining("over a day ahead");
+
+      assertThat(right.ingest.submit(batch, files).inputVersion()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void aRecordFromBeforeTheOrderStillBeatsAnOlderLine(@TempDir Path folder) throws IOException {
     record Dated(String id, String text, Instant at) {}
     Input<Dated> input = Input.of("items", Dated.class, "id");

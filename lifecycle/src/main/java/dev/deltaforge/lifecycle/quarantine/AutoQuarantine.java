@@ -82,7 +82,7 @@ public final class AutoQuarantine {
     // When new code fails on a record, the code is the likelier culprit.
     boolean isNewCode = head.number() > 0 && !head.job().equals(start.job().identity());
     this.policy = isNewCode ? PoisonPolicy.FAIL : policy;
-    this.start = start;
+    this.start = this.policy.quarantines() ? start.with(start.run().pastPoison()) : start;
     this.rest = rest;
   }
 

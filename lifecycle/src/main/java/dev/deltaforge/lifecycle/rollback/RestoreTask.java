@@ -15,7 +15,6 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 
 /**
  * Writes one shard's share of what a rollback changes. A declared input's share becomes parts,
@@ -32,16 +31,12 @@ record RestoreTask(
    * What was written for one set.
    *
    * @param read the content digest of the difference that it stands for
-   * @param damaged the parts with the lines whose bodies could not be read
    */
-  record Written(
-      String set, Digest read, List<Part> parts, List<Part> damaged, InputDifference.Copy copy)
+  record Written(String set, Digest read, List<Part> parts, InputDifference.Copy copy)
       implements Serializable {
     long bytes() {
       return copy.bytes()
-          + Stream.concat(parts.stream(), damaged.stream())
-              .mapToLong(part -> part.index().bytes() + part.bodies().bytes())
-              .sum();
+          + parts.stream().mapToLong(part -> part.index().bytes() + part.bodies().bytes()).sum();
     }
 
     static Written sum(String set, List<Written> all) {
@@ -52,7 +47,6 @@ record RestoreTask(
           set,
           own.stream().map(Written::read).reduce(Digest.EMPTY, Digest::plus),
           own.stream().flatMap(written -> written.parts.stream()).toList(),
-          own.stream().flatMap(written -> written.damaged.stream()).toList(),
           copy);
     }
   }
@@ -86,17 +80,11 @@ record RestoreTask(
         String set = difference.set();
         if (difference.input() == null) {
           InputDifference.Copy copy = difference.copy(reader, context, kept);
-          written.add(new Written(set, copy.digest(), List.of(), List.of(), copy));
+          written.add(new Written(set, copy.digest(), List.of(), copy));
         } else {
           RestoredParts lines = new RestoredParts(parts);
           Digest read = difference.read(reader, context, lines);
-          written.add(
-              new Written(
-                  set,
-                  read,
-                  lines.sound.finish(),
-                  lines.damaged.finish(),
-                  new InputDifference.Copy(set)));
+          written.add(new Written(set, read, lines.finish(), new InputDifference.Copy(set)));
         }
       }
       kept.finish();

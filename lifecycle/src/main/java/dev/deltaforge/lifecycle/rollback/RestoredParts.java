@@ -3,7 +3,6 @@ package dev.deltaforge.lifecycle.rollback;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.input.InputDifference;
-import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentFile;
@@ -19,8 +18,11 @@ final class RestoredParts implements InputDifference.Lines {
 
   private final SegmentFile file;
   private final RowWriter line = new RowWriter();
-  final Series sound = new Series();
-  final Series damaged = new Series();
+  private final List<Part> parts = new ArrayList<>();
+  private SegmentWriter index;
+  private SegmentWriter bodies;
+  private int lines;
+  private long rawBytes;
 
   RestoredParts(SegmentFile file) {
     this.file = file;
@@ -29,71 +31,35 @@ final class RestoredParts implements InputDifference.Lines {
   /** Adds an upsert of the record, or a delete of the key if the record is empty. */
   @Override
   public void add(RowWriter routedKey, RowWriter record) {
-    PartLayout.start(line, sound.lines);
+    PartLayout.start(line, lines);
     if (record.length() > 0) {
       line.writeBytes(record.bytes(), Partitions.PREFIX, record.length());
     }
-    sound.addLine(routedKey);
+    if (lines++ == 0) {
+      index = file.segment(Layout.PASSING);
+      bodies = file.segment(Layout.BULKY);
+    }
+    bodies.add(line.bytes(), line.length(), 1);
+    if (line.length() == PartLayout.HEADER) {
+      line.writeBytes(routedKey.bytes(), Partitions.PREFIX, routedKey.length());
+      index.add(line.bytes(), line.length(), 1);
+    } else {
+      int keyEnd = PartLayout.HEADER + routedKey.length() - Partitions.PREFIX;
+      index.add(line.bytes(), keyEnd + PartLayout.FINGERPRINT, 1);
+    }
+    rawBytes += line.length() - PartLayout.HEADER;
+    if (rawBytes >= PART_BYTES) {
+      finish();
+    }
   }
 
-  /** The run fails only if it reads this line's body, so a later batch can replace the record. */
-  @Override
-  public void addDamaged(
-      RowWriter routedKey, RowWriter head, int bytes, DamagedFileException damage) {
-    PartLayout.start(line, damaged.lines);
-    damaged.beginLine();
-    line.writeString(damage.path());
-    line.writeString(
-        damage.getMessage() + " A pending rollback needs that record, until you send it again.");
-    damaged.bodies.add(line.bytes(), line.length(), PartLayout.DAMAGED);
-    line.truncate(PartLayout.HEADER)
-        .writeBytes(head.bytes(), Partitions.PREFIX, routedKey.length() + PartLayout.FINGERPRINT);
-    damaged.index.add(line.bytes(), line.length(), PartLayout.DAMAGED);
-    damaged.endLine(bytes);
-  }
-
-  /** Parts that are filled one after another. */
-  final class Series {
-    private final List<Part> parts = new ArrayList<>();
-    private SegmentWriter index;
-    private SegmentWriter bodies;
-    private int lines;
-    private long rawBytes;
-
-    List<Part> finish() {
-      if (lines > 0) {
-        parts.add(new Part(index.finish().orElseThrow(), bodies.finish().orElseThrow(), rawBytes));
-        lines = 0;
-        rawBytes = 0;
-      }
-      return parts;
+  /** Ends the current part, and returns all so far. */
+  List<Part> finish() {
+    if (lines > 0) {
+      parts.add(new Part(index.finish().orElseThrow(), bodies.finish().orElseThrow(), rawBytes));
+      lines = 0;
+      rawBytes = 0;
     }
-
-    private void beginLine() {
-      if (lines++ == 0) {
-        index = file.segment(Layout.PASSING);
-        bodies = file.segment(Layout.BULKY);
-      }
-    }
-
-    private void addLine(RowWriter routedKey) {
-      beginLine();
-      bodies.add(line.bytes(), line.length(), 1);
-      if (line.length() == PartLayout.HEADER) {
-        line.writeBytes(routedKey.bytes(), Partitions.PREFIX, routedKey.length());
-        index.add(line.bytes(), line.length(), 1);
-      } else {
-        int keyEnd = PartLayout.HEADER + routedKey.length() - Partitions.PREFIX;
-        index.add(line.bytes(), keyEnd + PartLayout.FINGERPRINT, 1);
-      }
-      endLine(line.length() - PartLayout.HEADER);
-    }
-
-    private void endLine(int recordBytes) {
-      rawBytes += recordBytes;
-      if (rawBytes >= PART_BYTES) {
-        finish();
-      }
-    }
+    return parts;
   }
 }

@@ -1,6 +1,7 @@
 package dev.deltaforge.lifecycle.rollback;
 
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.input.InputDifference;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DamagedFileException;
@@ -11,14 +12,19 @@ import dev.deltaforge.formats.ingest.DeletionGuard.Loss;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Segment;
+import dev.deltaforge.zset.SegmentReader;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
-/** Refuses a rollback that would delete most records of an input, as a mistyped version would. */
+/**
+ * Refuses a rollback that would delete most records of an input, as a mistyped version would, or
+ * that no run could publish.
+ */
 public final class RollbackGuard {
   private RollbackGuard() {}
 
@@ -41,6 +47,49 @@ public final class RollbackGuard {
       store.kept().require(toVersion);
       throw e;
     }
+  }
+
+  /**
+   * Reads the bodies that the rollback would bring back, since damage there would stop all runs.
+   */
+  public static void checkBodies(Store store, long toVersion, Function<String, Shape> keys) {
+    State then = store.state(toVersion);
+    try {
+      var unused =
+          store.atHead(
+              head -> {
+                State now = store.state(head.number());
+                then.blobs().keySet().forEach(set -> read(store, set, keys, now, then));
+                return head;
+              });
+    } catch (DamagedFileException e) {
+      store.kept().require(toVersion);
+      store.damagedBodies().note(e);
+      throw new DamagedFileException(
+          e,
+          "So the rollback to version %d was not accepted. Restore the file, or choose another version."
+              .formatted(toVersion));
+    }
+  }
+
+  private static void read(
+      Store store, String set, Function<String, Shape> keys, State now, State then) {
+    InputDifference all = InputDifference.of(set, null, now, then, store.partitions());
+    if (all.bytes() == 0) {
+      return;
+    }
+    Shape key = keys.apply(SetNames.inputOf(set));
+    var unused =
+        store
+            .storage()
+            .each(
+                IntStream.range(0, store.partitions()).boxed().toList(),
+                partition -> {
+                  try (SegmentReader reader = new SegmentReader(store.storage())) {
+                    all.within(partition, partition).checkBodies(reader, key);
+                    return partition;
+                  }
+                });
   }
 
   private static Optional<String> refusal(

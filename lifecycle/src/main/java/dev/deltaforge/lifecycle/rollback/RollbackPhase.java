@@ -15,6 +15,7 @@ import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.RunReport;
@@ -73,10 +74,15 @@ public record RollbackPhase(Store store, Runner runner, JobCode job, ProgressTra
     State from = keepsTheSame(published, state) ? published : state;
     State to = QuarantineUpgrade.applyTo(store.state(version), runner, job, tracker, destination);
     List<InputDifference> differences = differences(from, state, to);
-    Restored restored = write(differences, version, destination);
+    Restored restored;
+    try {
+      restored = write(differences, version, destination);
+    } catch (DamagedFileException e) {
+      throw new DamagedFileException(
+          e, "A pending rollback needs it. Restore the file, or roll back to another version.");
+    }
     StateEdit edit = new StateEdit(OrderSweep.rolledBack(state, to));
     List<Batch> batches = new ArrayList<>();
-    List<Batch> damaged = new ArrayList<>();
     Map<String, Digest> expected = new HashMap<>();
     for (InputDifference difference : differences) {
       String set = difference.set();
@@ -84,17 +90,8 @@ public record RollbackPhase(Store store, Runner runner, JobCode job, ProgressTra
       check(set, to.contentDigest(set), from.contentDigest(set).plus(all.read()));
       all.copy().applyTo(edit);
       if (difference.input() != null) {
-        // Other damage puts other keys in each part, so an earlier try's slices must not count.
-        String content =
-            all.damaged().stream()
-                .map(part -> part.index().digest())
-                .reduce(to.contentDigest(set), Digest::plus)
-                .hex();
+        String content = to.contentDigest(set).hex();
         batches.add(new Batch("", difference.input(), content, false, Instant.EPOCH, all.parts()));
-        if (!all.damaged().isEmpty()) {
-          damaged.add(
-              new Batch("", difference.input(), content, false, Instant.EPOCH, all.damaged()));
-        }
       }
       if (SetNames.isInput(set)
           && Batch.byInput(rollback.later()).stream()
@@ -103,8 +100,6 @@ public record RollbackPhase(Store store, Runner runner, JobCode job, ProgressTra
       }
     }
     dropFingerprintsOfUndeclaredInputs(state, edit);
-    // They come last, since they must share a slice with the later batches that replace them.
-    batches.addAll(damaged);
     batches.addAll(rollback.later());
     RunResult outcome = rest.apply(start.with(edit.finish()).with(batches));
     expected.forEach((set, digest) -> check(set, digest, outcome.state().contentDigest(set)));

@@ -7,6 +7,7 @@ import static io.javalin.http.HandlerType.GET;
 import static io.javalin.http.HandlerType.POST;
 
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Mode;
@@ -101,7 +102,15 @@ public final class LeaderRoutes {
               .formatted(inbox));
     }
     return new LeaderRequest.TakeOver(
-        batch, new RequestParameters(request).text("call").orElse(""));
+        batch,
+        new RequestParameters(request)
+            .text("call")
+            .filter(it -> !it.isEmpty())
+            .orElseThrow(
+                () ->
+                    new DeltaForgeException(
+                        ErrorCode.BAD_USAGE,
+                        "A takeover needs call=, any new text that only its own retries share. Nothing was accepted.")));
   }
 
   private boolean isInInbox(String location) {

@@ -367,7 +367,11 @@ public class LocalService implements Service {
   @Override
   public RolledBack rollBack(String id, long toVersion, boolean confirmed) {
     return store.rollBack(
-        id, toVersion, confirmed, () -> RollbackGuard.check(store, toVersion, this::keyOf));
+        id,
+        toVersion,
+        confirmed,
+        () -> RollbackGuard.checkBodies(store, toVersion, this::keyOf),
+        () -> RollbackGuard.check(store, toVersion, this::keyOf));
   }
 
   @Override

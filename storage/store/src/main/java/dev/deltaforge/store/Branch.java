@@ -74,8 +74,7 @@ public final class Branch implements AutoCloseable {
       OpenDrafts drafts,
       Clock clock,
       Limits limits,
-      String purpose,
-      boolean isScratch) {
+      String purpose) {
     this.limits = limits;
     this.logs = logs;
     this.clock = clock;
@@ -94,7 +93,7 @@ public final class Branch implements AutoCloseable {
     } else {
       shared.ifPresent(drafts::close);
       name = Folders.randomPartOf(Folders.uniqueName(0));
-      base = leaseHead(isScratch);
+      base = leaseHead();
       // A cleaner that has not seen the lease knows no later version than this, so it stays away.
       long number = logs.versions().after(logs.versions().head().number());
       folders = new DraftFolders(storage, drafts, number + "-" + name, purpose);
@@ -118,7 +117,7 @@ public final class Branch implements AutoCloseable {
 
   private static Set<Instant> freshLeases(RetentionState retentionState, Clock clock) {
     Instant lately = leastEndOfFreshLease(clock.instant());
-    return retentionState.builds().values().stream()
+    return retentionState.branches().values().stream()
         .map(RetentionState.Lease::until)
         .filter(lately::isBefore)
         .collect(Collectors.toSet());
@@ -253,15 +252,12 @@ public final class Branch implements AutoCloseable {
   }
 
   /** Tries again if clean-up has freed the derived files of the version that seemed the newest. */
-  private Version leaseHead(boolean isScratch) {
+  private Version leaseHead() {
     while (true) {
       Version head = logs.versions().head();
       long number = head.number();
       Instant until = clock.instant().plus(LEASE);
-      RetentionState.Lease lease =
-          isScratch
-              ? RetentionState.Lease.ofScratchBranch(number, until)
-              : RetentionState.Lease.ofBranch(number, until, 0);
+      RetentionState.Lease lease = RetentionState.Lease.ofBranch(number, until, 0);
       RetentionState after =
           logs.retentionState()
               .update(

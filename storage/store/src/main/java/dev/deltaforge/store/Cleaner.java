@@ -139,7 +139,8 @@ final class Cleaner {
                       .sparingFullVersions(
                           head.number(),
                           Math.min(byCount, oldestConsumed(retentionState, head.number())),
-                          this::hasDelta, logs.versions()::after);
+                          this::hasDelta,
+                          logs.versions()::after);
                 });
     releaser.forget(released);
     if (!fenced.haltsCleanUp()) {

@@ -94,8 +94,7 @@ public final class Pin implements AutoCloseable {
             scope == Scope.ALL_VERSIONS,
             scope == Scope.LATER_BATCHES,
             null,
-            lease.toSeconds(),
-            /* scratch= */ false);
+            lease.toSeconds());
     retentionState.update(before -> before.withPin(name, next)).checkKept(version);
   }
 

@@ -42,6 +42,7 @@ record RollbackRequest(
     String id,
     long toVersion,
     boolean confirmed,
+    Runnable check,
     Runnable guard,
     Attempt attempt) {
   private static final Logger LOG = LoggerFactory.getLogger(RollbackRequest.class);
@@ -84,6 +85,9 @@ record RollbackRequest(
       Version version = store.kept().published(toVersion);
       sources = SourcePoint.savedIn(version);
       target = new RollbackTarget(toVersion, version.inputVersion());
+      if (room == FIRST_ROOM) {
+        check.run();
+      }
       // The look for a receipt has just read the log, and too little room only costs a try.
       lastPlace = confirmed ? logs.batches().knownAccepted() + room : placeAfterPublished(target);
       attempt.checkNotRefused(logs.batches());

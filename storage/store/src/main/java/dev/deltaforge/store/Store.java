@@ -345,20 +345,22 @@ public final class Store implements AutoCloseable {
    * @param confirmed whether it may undo pending batches, which no version holds
    */
   public RolledBack rollBack(String id, long toVersion, boolean confirmed) {
-    return rollBack(id, toVersion, confirmed, () -> {});
+    return rollBack(id, toVersion, confirmed, () -> {}, () -> {});
   }
 
   /**
-   * As {@link #rollBack(String, long, boolean)}, with a further check for a rollback that is not
-   * confirmed. If it is accepted, the input is still the one that {@code guard} saw published. A
-   * duplicate is not checked again.
+   * As {@link #rollBack(String, long, boolean)}, with a check for any rollback, and a guard for one
+   * that is not confirmed. If it is accepted, the input is still the one that {@code guard} saw
+   * published. A duplicate is not checked again.
    */
-  public RolledBack rollBack(String id, long toVersion, boolean confirmed, Runnable guard) {
+  public RolledBack rollBack(
+      String id, long toVersion, boolean confirmed, Runnable check, Runnable guard) {
     return attempt(
         id,
         RequestKeys.of("rollback", toVersion, confirmed),
         attempt ->
-            new RollbackRequest(this, logs, id, toVersion, confirmed, guard, attempt).accept());
+            new RollbackRequest(this, logs, id, toVersion, confirmed, check, guard, attempt)
+                .accept());
   }
 
   /** Describes at most {@code limit} batches numbered below {@code before}, newest first. */
@@ -563,11 +565,6 @@ public final class Store implements AutoCloseable {
     return logs.hasEarlierFormat();
   }
 
-  /** Returns whether this may be a copy, such as a backup, that has published nothing itself. */
-  public boolean mayBeUnusedCopy() {
-    return logs.versions().mayBeUnusedCopy();
-  }
-
   /** Returns the way to free the drafts of runs that were killed. */
   public OpenDrafts openDrafts() {
     return drafts;
@@ -580,17 +577,8 @@ public final class Store implements AutoCloseable {
 
   /** As {@link #branch()}, but joins one for the same purpose, if that has {@link Checkpoints}. */
   public Branch branch(String purpose) {
-    return branch(purpose, /* isScratch= */ false);
-  }
-
-  private Branch branch(String purpose, boolean isScratch) {
     logs.versions().prepareToPublish(clock.instant());
-    return new Branch(storage, logs, drafts, clock, limits, purpose, isScratch);
-  }
-
-  /** Starts a branch that only holds files for a while, and that nobody takes for a build. */
-  public Branch scratchBranch() {
-    return branch(UUID.randomUUID().toString(), /* isScratch= */ true);
+    return new Branch(storage, logs, drafts, clock, limits, purpose);
   }
 
   /**
@@ -598,7 +586,7 @@ public final class Store implements AutoCloseable {
    * it wants to keep. May take seconds.
    */
   public void giveUpBranches() {
-    List<String> names = List.copyOf(logs.retentionState().get().builds().keySet());
+    List<String> names = List.copyOf(logs.retentionState().get().branches().keySet());
     if (!hasLivingBranch()) {
       logs.retentionState().update(state -> state.lapsing(names));
     }

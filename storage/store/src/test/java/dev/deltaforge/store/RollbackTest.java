@@ -31,7 +31,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RollbackTest {
   private static final int PAUSE_STEPS = 40;
@@ -134,15 +133,6 @@ class RollbackTest {
   void anOrdinaryBatchGetsInDuringARivalsPause(int seed) {
     advance(store, "b", 3);
     assertGetsIn(seed, PAUSE_STEPS, operator -> submit(operator, "ours"));
-  }
-
-  @Test
-  @ExpectedToFail(value = "It takes two more calls", withExceptions = AssertionError.class)
-  void aConfirmedRollbackNeedsNoLongerAPauseThanAnOrdinaryBatch() {
-    advance(store, "b", 3);
-    for (int seed = 0; seed < 3; seed++) {
-      assertGetsIn(seed, PAUSE_STEPS, operator -> operator.rollBack("ours", 1, true));
-    }
   }
 
   @ParameterizedTest

@@ -3,10 +3,10 @@ package dev.deltaforge.testkit.engine;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Job;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.compaction.Compactor;
 import dev.deltaforge.engine.local.ThreadRunner;
@@ -22,6 +22,7 @@ import dev.deltaforge.lifecycle.BackupCheck;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.quarantine.KeptRecords;
 import dev.deltaforge.lifecycle.quarantine.Quarantines;
+import dev.deltaforge.lifecycle.rollback.RollbackGuard;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.RunReport;
@@ -59,7 +60,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Large records, whose bodies are in blob files. */
 class BlobsTest {
@@ -339,73 +339,29 @@ class BlobsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 40_000})
-  void aRollbackNeedsNoDamagedBodyThatALaterBatchReplaces(int repeats) throws IOException {
-    boilerplate = "boilerplate ".repeat(repeats);
-    publish(0, 20, 1, 0);
-    overwriteBodies();
-    publish(0, 20, 2, 1);
-    driver.rollBack(1);
-    submit(0, 7, 1, 0);
-    submit(8, 20, 2, 1);
-
-    for (Mode mode : List.of(Mode.INCREMENTAL, Mode.FULL)) {
-      assertThatThrownBy(() -> driver.run(mode))
-          .hasMessageContainingAll("input/", "is damaged", "key 7 ", "pending rollback");
-    }
-    submit(7, 8, 1, 0);
-
-    assertThat(driver.run().changedRecords()).isEqualTo(8);
-    assertExact();
-  }
-
-  @Test
-  void aRollbackWithReplacedDamagedBodiesStillGoesInSlices() throws IOException {
-    driver.close();
-    folder = Drivers.slicedAt(4000, folder);
-    start();
-    publish(0, 20, 1, 0);
-    overwriteBodies();
-    submit(20, PAGES, 1, 0);
-    driver.run(Mode.INCREMENTAL);
-    publish(0, PAGES, 2, 1);
-    driver.rollBack(2);
-    submit(1, 20, 1, 0);
-    assertThatThrownBy(() -> driver.run(Mode.INCREMENTAL)).hasMessageContaining("key 0 ");
-    submit(0, 1, 1, 0);
-
-    // The sound lines make one, and the damaged ones with their replacements the other.
-    assertThat(driver.run(Mode.INCREMENTAL).reason()).endsWith("in 2 slices");
-    assertExact();
-  }
-
-  @Test
-  void aSnapshotGetsPastARollbackThatWouldFillAnEmptyInputWithDamagedBodies() throws IOException {
-    publish(0, 20, 1, 0);
-    overwriteBodies();
-    driver.submitSnapshot("pages", List.of());
-    driver.run();
-    driver.rollBack(1);
-    assertThatThrownBy(driver::run).hasMessageContaining("is damaged");
-
-    driver.submitSnapshot("pages", List.of(Change.upsert(new Page(1, 1, 3, markup(1, 1)))));
-    driver.run();
-
-    assertExact();
-  }
-
-  @Test
-  @ExpectedToFail(value = "the rollback copies the body", withExceptions = AssertionError.class)
-  void aRollbackNeedsNoDamagedQuarantinedBodyThatALaterBatchReplaces() throws IOException {
+  @ValueSource(booleans = {false, true})
+  void aRollbackToADamagedBodyIsRefusedAndAnotherGetsPastIt(boolean isQuarantined)
+      throws IOException {
     publish(0, 1, 1, 0);
-    new Quarantines(store, driver.job()).quarantine(QuarantineRequest.of("pages", List.of("0")));
-    driver.run();
+    if (isQuarantined) {
+      new Quarantines(store, driver.job()).quarantine(QuarantineRequest.of("pages", List.of("0")));
+      driver.run();
+    }
+    long damaged = store.head().number();
+    Shape key = driver.job().input(Optional.of("pages")).keyShape();
     overwriteBodies();
     publish(0, 1, 2, 1);
-    driver.rollBack(2);
-    submit(0, 1, 3, 1);
 
-    assertThatCode(driver::run).doesNotThrowAnyException();
+    assertThatThrownBy(() -> RollbackGuard.checkBodies(store, damaged, input -> key))
+        .hasMessageContainingAll("input/", "is damaged", "was not accepted");
+
+    // As if the damage had come after the check.
+    driver.rollBack(damaged);
+    assertThatThrownBy(driver::run).hasMessageContaining("roll back to another version");
+    RollbackGuard.checkBodies(store, damaged + 1, input -> key);
+    driver.rollBack(damaged + 1);
+    driver.run();
+    assertExact();
   }
 
   @Test

@@ -27,7 +27,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Slices fit the scratch disk, and never cost much more than the whole. */
 class SliceSizesTest {
@@ -82,88 +80,6 @@ class SliceSizesTest {
   }
 
   @Test
-  void soDoesVerifyWhichStillFindsAWrongTableAndLeavesNoFile() throws IOException {
-    start(totals(), folder);
-    driver.submit("items", items(ITEMS));
-    driver.run();
-    long before = storedBytes();
-    scratchRows = ITEMS / 8;
-
-    assertThat(driver.engine().verify(driver.job(), 1).ok()).isTrue();
-    offset = 1;
-    assertThat(driver.engine().verify(driver.job(), 1).ok()).isFalse();
-
-    assertThat(faults).hasPositiveValue();
-    assertThat(storedBytes()).isEqualTo(before);
-  }
-
-  @Test
-  void verifyTriesSlicesAsSmallAsThoseOfARun() {
-    start(totals(), Drivers.slicedAt(4000, folder));
-    driver.submit("items", items(ITEMS));
-    driver.run();
-    // The whole, a 4th, a 16th and a 64th are all too much.
-    atEachWorkflow = () -> scratchRows = faults.get() < 4 ? -1 : Integer.MAX_VALUE;
-
-    assertThat(driver.engine().verify(driver.job(), 1).ok()).isTrue();
-
-    assertThat(faults).hasValue(4);
-  }
-
-  @Test
-  void verifyDoesNotBlameAJobThatFailsOnlyOnAPartOfItsInput() {
-    Job job =
-        pipeline -> {
-          var items =
-              pipeline
-                  .input(Input.of("items", Item.class, "id"))
-                  .filter(item -> faults.get() > 0 || rowsOfTheWorkflow.incrementAndGet() > 0);
-          pipeline.output(
-              "parents",
-              items
-                  .groupBy(Long.class, item -> item.id / 2)
-                  .leftJoin(
-                      "find",
-                      items.groupBy(Long.class, Item::id),
-                      Item.class,
-                      (item, parent) -> new Item(item.id, parent.orElseThrow().kind)),
-              "id");
-        };
-    start(job, folder);
-    driver.submit("items", items(ITEMS));
-    driver.run();
-    // Only the first try fills the disk.
-    scratchRows = 0;
-
-    assertThat(driver.engine().verify(driver.job(), 1).ok()).isTrue();
-
-    assertThat(faults).hasValue(1);
-  }
-
-  @Test
-  void aSlicedVerifyDoesNotPassForABuildNorEndWithOne() {
-    start(totals(), folder);
-    driver.submit("items", items(ITEMS));
-    driver.run();
-    scratchRows = ITEMS / 2;
-    int secondSlice = workflows.get() + 3;
-    List<Boolean> seemsToBuild = new ArrayList<>();
-    atEachWorkflow =
-        () -> {
-          if (workflows.get() == secondSlice) {
-            seemsToBuild.add(store.hasLivingBranch());
-            store.giveUpBranches();
-            store.clean(1);
-          }
-        };
-
-    assertThat(driver.engine().verify(driver.job(), 1).ok()).isTrue();
-
-    assertThat(seemsToBuild).containsExactly(false);
-  }
-
-  @Test
-  @ExpectedToFail(value = "slices need a lease in the store", withExceptions = AssertionError.class)
   void verifyOnlyReadsABackupThatOutgrowsTheScratchDisk() throws IOException {
     start(totals(), folder);
     driver.submit("items", items(ITEMS));
@@ -175,33 +91,26 @@ class SliceSizesTest {
 
     try (Store backup = Store.open(disk);
         Runner runner = new Faulty(new ThreadRunner(backup.storage(), 1))) {
-      assertThat(Lifecycle.engine(backup, runner).verify(driver.job(), 1).ok()).isTrue();
+      assertThatThrownBy(() -> Lifecycle.engine(backup, runner).verify(driver.job(), 1))
+          .hasMessageContainingAll("No space left", "--scratch");
     }
 
     assertThat(Drivers.filesIn(folder.resolve("backup"))).isEqualTo(before);
   }
 
   @Test
-  void verifyTakesNoSlicesThatWouldLeaveBatchesLittleRoom() {
+  void aPartThatOutgrowsTheScratchDiskIsTakenByAFullRun() {
     start(totals(), folder);
-    driver.submit("items", items(ITEMS));
+    driver.submit("items", items(1));
     driver.run();
+    driver.sendFilesOf(ITEMS);
+    driver.submit("items", items(ITEMS));
     scratchRows = ITEMS / 2;
-    Storage disk = new LocalStorage(folder.resolve("store"));
-    OptionalLong free = OptionalLong.of(store.state(1).bytes());
-    Storage tight =
-        (Storage)
-            Proxy.newProxyInstance(
-                Storage.class.getClassLoader(),
-                new Class<?>[] {Storage.class},
-                (proxy, method, arguments) ->
-                    method.getName().equals("freeBytes") ? free : method.invoke(disk, arguments));
 
-    try (Store same = Store.open(tight);
-        Runner runner = new Faulty(new ThreadRunner(same.storage(), 1))) {
-      assertThatThrownBy(() -> Lifecycle.engine(same, runner).verify(driver.job(), 1))
-          .hasMessageContaining("No space left");
-    }
+    assertThat(driver.run(Mode.INCREMENTAL).reason()).contains("outgrows").endsWith(" slices");
+
+    scratchRows = Integer.MAX_VALUE;
+    driver.checkAgainstRerun();
   }
 
   @Test

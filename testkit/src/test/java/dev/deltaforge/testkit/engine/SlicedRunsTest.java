@@ -353,31 +353,37 @@ class SlicedRunsTest {
     assertThat(driver.engine().verify(driver.job(), 2).ok()).isTrue();
   }
 
-  @Test
-  void aBuildThatHasBegunToMapDefersNoRecord() throws IOException {
-    AtomicInteger tries = new AtomicInteger();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void aBuildGoesOnPastThePoisonThatItQuarantines(int poisoned) throws IOException {
+    AtomicInteger mapped = new AtomicInteger();
     Job job =
         pipeline ->
             pipeline.output(
                 "words",
                 Scoring.words(pipeline)
-                    .filter(
-                        it ->
-                            (it.note() == 100 && tries.incrementAndGet() > 2)
-                                || BoundedRunsTest.isSound(it)),
+                    .filter(it -> mapped.incrementAndGet() > 0 && BoundedRunsTest.isSound(it)),
                 "note");
     driver.close();
     home = Drivers.slicedAt(1000, folder);
-    store = Drivers.newStore(home, 1);
+    store = Drivers.newStore(home, 4);
     driver = new JobDriver(job, store, runnerOf(store));
-    List<Change> batch = new ArrayList<>(notes("new", 200));
-    batch.set(100, note(100, "poison"));
+    List<Change> batch = new ArrayList<>(notes("new", 1000));
+    for (int id = 1; id <= poisoned; id++) {
+      batch.set(40 * id, note(40 * id, "poison"));
+    }
     driver.submit("notes", batch);
-    driver.submit("notes", List.of(note(1, "later")));
 
-    // The first share is lost, and the second fails without the later batch and with it.
-    assertThat(driver.run(Mode.FULL).reason()).endsWith("in " + (slices - 3) + " slices");
-    assertExactAndTidy();
+    try (Runner runner = runnerOf(store)) {
+      RunReport report =
+          Lifecycle.engine(store, runner, new PoisonPolicy(100)).run(driver.job(), Mode.FULL);
+      assertThat(report.reason()).endsWith(" slices");
+      assertThat(report.quarantinedRecords()).isEqualTo(poisoned);
+    }
+
+    int byTheBuild = mapped.getAndSet(0);
+    assertThat(driver.engine().verify(driver.job(), 1).ok()).isTrue();
+    assertThat(byTheBuild).isLessThan(mapped.get() * (poisoned == 1 ? 3 : 5) / 2);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.deltaforge.cli.command.read;
 
+import dev.deltaforge.cli.access.CommandService;
 import dev.deltaforge.cli.command.RecordBudgetOption;
 import dev.deltaforge.cli.command.WorkCommand;
 import dev.deltaforge.cli.terminal.ProgressLine;
@@ -7,6 +8,8 @@ import dev.deltaforge.cli.text.ProgressDisplay;
 import dev.deltaforge.cli.text.ReportText;
 import dev.deltaforge.client.Service;
 import dev.deltaforge.protocol.Verification;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -24,6 +27,12 @@ public final class VerifyCommand extends WorkCommand {
   @Option(names = "--version", paramLabel = "N", description = "Default: the newest.")
   Long version;
 
+  @Option(
+      names = "--scratch",
+      paramLabel = "DIR",
+      description = "A folder with room for a whole run's shuffle. Default: the temporary folder.")
+  Path scratch;
+
   @Mixin RecordBudgetOption recordBudget;
 
   @Override
@@ -33,6 +42,12 @@ public final class VerifyCommand extends WorkCommand {
 
   @Override
   protected int call(Service service) {
+    if (scratch != null) {
+      require(Files.isDirectory(scratch), "%s is no folder.".formatted(scratch));
+      require(
+          service instanceof CommandService local && local.useScratch(scratch),
+          "Servers and clusters use their own disks. Name a store, and leave out --spark.");
+    }
     long number = orNewest(version, service);
     Verification found;
     try (ProgressLine progress = new ProgressLine(err())) {

@@ -85,9 +85,8 @@ public record ChangeDetector(
 
   @Override
   public void run(Cursor lines, OperatorContext context) {
-    // A full run trusts no derived set. A record's row also starts with key and fingerprint.
-    String set =
-        context.shardInput().full() ? SetNames.records(input) : SetNames.fingerprints(input);
+    // A record's row also starts with key and fingerprint.
+    String set = isOfFullRun(context) ? SetNames.records(input) : SetNames.fingerprints(input);
     GroupCursor pending = new GroupCursor(lines, key);
     Decider decider = new Decider(context);
     if (InputConfig.of(context).replaced()) {
@@ -111,6 +110,11 @@ public record ChangeDetector(
       }
     }
     decider.winners.finishSweep();
+  }
+
+  /** A full run trusts no derived set, and until its last slice it has not all fingerprints. */
+  private static boolean isOfFullRun(OperatorContext context) {
+    return context.shardInput().full() || InputConfig.of(context).share() != null;
   }
 
   final class Decider {
@@ -175,7 +179,7 @@ public record ChangeDetector(
       }
       Part inPlace = partsReadInPlace.get(PendingScan.partOf(line));
       if (PendingScan.isMarker(line)) {
-        boolean hasVolume = kept != null && !context.shardInput().full();
+        boolean hasVolume = kept != null && !isOfFullRun(context);
         long bytes = hasVolume ? OutputHash.volume(kept).bytes() : PendingInput.MARKER_BYTES;
         found.add(MapWork.atMost(InputVolume.NONE, new InputVolume(bytes, 0)));
         context.send(mapper, referToBasis(routedKey, line), 1);
@@ -246,7 +250,7 @@ public record ChangeDetector(
     }
 
     private void weigh(Cursor outdated) {
-      if (!context.shardInput().full()) {
+      if (!isOfFullRun(context)) {
         found.add(MapWork.atMost(OutputHash.volume(outdated), InputVolume.NONE));
       }
     }

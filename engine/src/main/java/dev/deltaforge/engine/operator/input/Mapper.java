@@ -158,7 +158,9 @@ public record Mapper<T>(
       int next = Partitions.of(all.keyed().key().bytes());
       place = next == partition ? place + 1 : 0;
       partition = next;
-      if (share == null || share.includes(input(), partition, place)) {
+      if (share == null
+          || (share.includes(input(), partition, place)
+              && !share.defers(input(), all.keyed().key()))) {
         context.withKey(all.keyed(), () -> pass.mapAgain(all, changes));
       } else if (all.isPending()) {
         context.withKey(changes, () -> pass.replaceRecord(all.kept(), changes));

@@ -6,11 +6,9 @@ import static dev.deltaforge.engine.batch.PartLayout.HEADER;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.batch.BodyReader;
-import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.operator.GroupCursor;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.store.model.Part;
-import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentCursor;
 import java.util.Arrays;
@@ -45,11 +43,7 @@ final class PackedRecords {
         || part.rawBytes() < leastBytes * part.wholeLines()) {
       return 0;
     }
-    Cursor inIndex = bodies.inIndex(line);
-    if (inIndex.weight() == PartLayout.DAMAGED) {
-      return 0;
-    }
-    byte[] indexed = inIndex.row();
+    byte[] indexed = bodies.inIndex(line).row();
     fetch.key().skip(in.reset(indexed, HEADER));
     OperatorContext.begin(row).writeBytes(indexed, HEADER, in.position());
     context.route(row, row.length());

@@ -74,10 +74,10 @@ public final class Attempt {
     } catch (DeltaForgeException e) {
       boolean isIdSpent = attempt.earlier.isPresent() || e.code() == ErrorCode.ID_REUSED;
       boolean endsTheCall =
-          e instanceof SendAgainException
+          (e instanceof SendAgainException || isRefusal(e))
               && e.code().blame() == ErrorCode.Blame.CALLER
               && !attempt.keys.ofCall().isEmpty();
-      if ((isRefusal(e) || endsTheCall) && !isIdSpent) {
+      if ((isFinal(e) || endsTheCall) && !isIdSpent) {
         attempt.keepRefusal(refuse, e);
       } else if (e.code().blame() == ErrorCode.Blame.CALLER
           && !isRefusal(e)
@@ -92,6 +92,10 @@ public final class Attempt {
   /** Returns whether a failure is a verdict on a request, and does not say to try again. */
   public static boolean isRefusal(DeltaForgeException failure) {
     return failure instanceof BatchRefusedException;
+  }
+
+  private static boolean isFinal(DeltaForgeException failure) {
+    return isRefusal(failure) && !BatchRefusedException.restsOnAClock(failure.getMessage());
   }
 
   /** Returns the {@linkplain BatchLog#peekReceipt receipt} that its id had when it began. */
@@ -143,7 +147,7 @@ public final class Attempt {
   private void keepRefusal(
       Function<Refusal, Optional<Receipt>> refuse, DeltaForgeException refusal) {
     Set<String> own = new HashSet<>(keys.ofCall());
-    if (isRefusal(refusal) && !isOfRefusedCall) {
+    if (isFinal(refusal) && !isOfRefusedCall) {
       own.addAll(keys.own());
     }
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);

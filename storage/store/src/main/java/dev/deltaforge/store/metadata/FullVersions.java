@@ -38,9 +38,8 @@ public record FullVersions(long revision, long allFrom, List<Long> lasting, List
   /**
    * Gives up every full version before {@code head} that can be spared.
    *
-   * @param boundedFrom reads of this and later versions subtract at most {@link #MOST_DELTAS}.
-   *     Only their age keeps earlier ones, which are rarely read and must not cost a copy of the
-   *     state
+   * @param boundedFrom reads of this and later versions subtract at most {@link #MOST_DELTAS}. Only
+   *     their age keeps earlier ones, which are rarely read and must not cost a copy of the state
    * @param pins the pinned versions, none of which changes its base
    * @param hasDelta whether a version's tables are those of the one before plus a recorded delta
    * @param after gives the number of the next version
@@ -68,7 +67,8 @@ public record FullVersions(long revision, long allFrom, List<Long> lasting, List
     for (long version = Math.max(allFrom, oldestKept);
         version < from;
         version = after.applyAsLong(version)) {
-      if (version - Math.max(firstDependant, boundedFrom) >= MOST_DELTAS || !hasDelta.test(after.applyAsLong(version))) {
+      if (version - Math.max(firstDependant, boundedFrom) >= MOST_DELTAS
+          || !hasDelta.test(after.applyAsLong(version))) {
         kept.add(version);
         firstDependant = after.applyAsLong(version);
       }

@@ -66,8 +66,8 @@ public record RetentionState(
    *     the branch has tried to publish, or 0. Once it has tried, the lease outlasts its time until
    *     the fence can pass that version in one step.
    * @param seconds the length for which it was taken, or null in an earlier format
-   * @param scratch whether its branch is never to be published
    */
+  @JsonIgnoreProperties("scratch") // Format 7 wrote this.
   public record Lease(
       long version,
       Instant until,
@@ -75,14 +75,9 @@ public record RetentionState(
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean freezes,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsBatches,
       @JsonInclude(JsonInclude.Include.NON_NULL) Long branchAim,
-      @JsonInclude(JsonInclude.Include.NON_NULL) Long seconds,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean scratch) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) Long seconds) {
     public static Lease ofBranch(long base, Instant until, long aim) {
-      return new Lease(base, until, false, false, false, aim, BRANCH_LEASE.toSeconds(), false);
-    }
-
-    public static Lease ofScratchBranch(long base, Instant until) {
-      return new Lease(base, until, false, false, false, 0L, BRANCH_LEASE.toSeconds(), true);
+      return new Lease(base, until, false, false, false, aim, BRANCH_LEASE.toSeconds());
     }
 
     private Lease lapsed() {
@@ -90,7 +85,7 @@ public record RetentionState(
     }
 
     public Lease endingAt(Instant end) {
-      return new Lease(version, end, halts, freezes, keepsBatches, branchAim, seconds, scratch);
+      return new Lease(version, end, halts, freezes, keepsBatches, branchAim, seconds);
     }
 
     /** A lease that ends further off than its length was taken under a fast clock. */
@@ -159,7 +154,8 @@ public record RetentionState(
       return this;
     }
     List<Long> pinned = pins.values().stream().map(Lease::version).toList();
-    FullVersions fewer = fullVersionsOrAll().advancedTo(head, oldestKept, boundedFrom, pinned, hasDelta, after);
+    FullVersions fewer =
+        fullVersionsOrAll().advancedTo(head, oldestKept, boundedFrom, pinned, hasDelta, after);
     return fewer.equals(fullVersionsOrAll())
         ? this
         : new RetentionState(oldestKept, pins, done, ids, holds, fewer, policy, registry);
@@ -213,13 +209,6 @@ public record RetentionState(
     Map<String, Lease> branches = new HashMap<>(pins);
     branches.values().removeIf(lease -> lease.branchAim == null);
     return branches;
-  }
-
-  /** Returns the leases of the branches that may be published, by their names. */
-  public Map<String, Lease> builds() {
-    Map<String, Lease> builds = branches();
-    builds.values().removeIf(Lease::scratch);
-    return builds;
   }
 
   /** Returns whether a clean-up that finds this record must delete nothing. */

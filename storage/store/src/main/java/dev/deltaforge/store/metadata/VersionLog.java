@@ -193,12 +193,6 @@ public final class VersionLog {
     }
   }
 
-  /** Returns whether this may be a copy, such as a backup, that has published nothing itself. */
-  public boolean mayBeUnusedCopy() {
-    long head = log.head();
-    return place.mayBePlainCopy() || numberIn(head + 1) != numberIn(head) + 1;
-  }
-
   /** The numbers of another copy that stood here count only if this one would soon reach them. */
   private long highestUsed() {
     // Read before the log, which in a sound store can then only be further on.
