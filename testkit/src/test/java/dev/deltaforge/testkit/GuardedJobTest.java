@@ -210,7 +210,7 @@ public class GuardedJobTest {
     Settable job = new Settable();
     job.set("fake");
 
-    assertThat(labelOf(job, JobSetup.NONE)).isEqualTo("fake");
+    assertThat(labelOf(job, JobSetup.NONE.unguarded())).isEqualTo("fake");
   }
 
   @Test

@@ -56,7 +56,7 @@ public record Erasure(Store store, Runner runner, ShardRunner tasks, Destination
    * a larger disk nor for a file that it does not need. So in those cases this returns {@code
    * state}, and tells {@code notErased} why.
    */
-  public State of(State state, Consumer<String> notErased) {
+  public State of(State state, long freeBytes, Consumer<String> notErased) {
     if (ERASED.readFrom(state).equals(Optional.of(nameOfFiles(state)))) {
       return state;
     }
@@ -64,7 +64,7 @@ public record Erasure(Store store, Runner runner, ShardRunner tasks, Destination
     long bytes =
         truth.sets().values().stream().mapToLong(Segment::bytesOf).sum()
             + truth.blobs().values().stream().mapToLong(it -> BlobFile.usageOf(it).bytes()).sum();
-    if (2 * bytes > store.storage().freeBytes().orElse(Long.MAX_VALUE)) {
+    if (2 * bytes > freeBytes) {
       notErased.accept("that takes %,d free bytes".formatted(2 * bytes));
       return state;
     }

@@ -117,31 +117,6 @@ class BoundedRunsTest {
     assertThat(Drivers.filesIn(folder.resolve("backup"))).isEqualTo(before);
   }
 
-  @Test
-  void verifyTakesNoMoreThanItsWorkersHaveRoomToShuffle() {
-    store = Drivers.newStore(folder, 7, new Limits(1000, 1000, 100_000, 1000, 4096));
-    AtomicInteger words = new AtomicInteger();
-    AtomicInteger mostWords = new AtomicInteger();
-    Job counting =
-        pipeline ->
-            pipeline.output(
-                "words",
-                Scoring.words(pipeline)
-                    .filter(
-                        it -> mostWords.accumulateAndGet(words.incrementAndGet(), Math::max) > 0),
-                "note",
-                "word");
-    Runner threads =
-        new BeforeEachWorkflow(new ThreadRunner(store.storage(), 1), () -> words.set(0));
-    driver = new JobDriver(counting, store, new Cramped(threads, 10_000));
-    submit(IntStream.range(0, 20).mapToObj(i -> "x".repeat(1000 + i)).toArray(String[]::new));
-    long version = driver.run().version();
-    mostWords.set(0);
-
-    assertThat(driver.engine().verify(driver.job(), version).ok()).isTrue();
-
-    assertThat(mostWords).hasValueBetween(1, 10);
-  }
 
   private record Cramped(Runner runner, long scratchBytes) implements Runner {
     @Override

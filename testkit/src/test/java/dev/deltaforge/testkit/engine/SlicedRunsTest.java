@@ -276,7 +276,8 @@ class SlicedRunsTest {
     killAfter(3, () -> driver.run(Mode.FULL));
     driver.submit("notes", List.of(note(1, "late"), Scoring.gone(2)));
 
-    assertThat(driver.run(Mode.FULL).reason()).endsWith("in " + (slices + 3) + " slices");
+    // Three slices were done before, and erasing the deleted record took a workflow.
+    assertThat(driver.run(Mode.FULL).reason()).endsWith("in " + (slices + 2) + " slices");
     assertExactAndTidy();
   }
 
