@@ -80,3 +80,6 @@ a server's first read of an old version in a very large store, for which it deco
 
 Release 0.3.1 kept every version for an hour. Each 65th held a copy of the state, to bound what a read subtracts, so a server that published on arrival had 11 times the store of `--keep 48` after 600 versions.
 Now that bound holds only for the versions that `--keep` or a consumer keeps. An older one subtracts all later deltas, which is slower, but such reads are rare. A wider spacing was rejected, since the copies would still grow with the rate of versions.
+
+With 3,000 pages and 600 versions of 6 pages each, the store fell from 11 to 5.7 times that of `--keep 48` (98 MiB against 17). The goal of 3 times is missed, and out of reach for this rule. One sampled version wrote 68 kB of table rows, 58 kB of operators' state and a log entry of 16 kB, so the table rows alone exceed that goal.
+Only a limit in bytes on the default hour would meet it.

@@ -589,9 +589,11 @@ public final class Client implements Service {
         new Request("POST", "/v1/%ss/%s/syncs", kind, name)
             .withEach("confirm", sync.confirmed().stream().map(SyncRequest.Consent::word).toList())
             .withEach("corrected", sync.corrected());
-    return seen(choice == Resume.NONE
-        ? askAtRevisionIfNeeded(request, ConnectorStatus.class)
-        : servers.ask(atRevision(request.with(choice.flag(), true)), ConnectorStatus.class), Client::versionIn);
+    return seen(
+        choice == Resume.NONE
+            ? askAtRevisionIfNeeded(request, ConnectorStatus.class)
+            : servers.ask(atRevision(request.with(choice.flag(), true)), ConnectorStatus.class),
+        Client::versionIn);
   }
 
   @Override

@@ -190,7 +190,10 @@ public final class NextVersion implements AutoCloseable {
     List<String> obstacles = new ArrayList<>();
     State state =
         new Erasure(run.store(), run.runner(), tasks, destination())
-            .of(result.state(), run.store().storage().freeBytes().orElse(Long.MAX_VALUE), obstacles::add);
+            .of(
+                result.state(),
+                run.store().storage().freeBytes().orElse(Long.MAX_VALUE),
+                obstacles::add);
     return obstacles.isEmpty()
         ? result.storedAs(state)
         : result.remarking("removed data was NOT erased: " + obstacles.get(0));

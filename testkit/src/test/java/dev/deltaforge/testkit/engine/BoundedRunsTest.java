@@ -24,7 +24,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -116,7 +115,6 @@ class BoundedRunsTest {
 
     assertThat(Drivers.filesIn(folder.resolve("backup"))).isEqualTo(before);
   }
-
 
   private record Cramped(Runner runner, long scratchBytes) implements Runner {
     @Override

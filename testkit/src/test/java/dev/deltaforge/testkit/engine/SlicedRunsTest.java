@@ -171,9 +171,9 @@ class SlicedRunsTest {
     slices = 0;
     cutOverWithPending();
 
-    // Four slices were done before, and catching up took two workflows.
+    // Four slices were done before, and catching up took two workflows. Erasing a record takes one.
     assertThat(store.head().report().get("reason").asText())
-        .endsWith("in " + (slices + 2) + " slices");
+        .endsWith("in " + (slices + (beganWithBatch ? 1 : 2)) + " slices");
     assertExactAndTidy();
   }
 
