@@ -49,7 +49,7 @@ public record Run(
   }
 
   public Run with(Runner other) {
-    return new Run(store, other, job, tracker, irreplaceable, afterMaps);
+    return new Run(store, other, job, tracker, irreplaceable, afterMaps, goesPastPoison);
   }
 
   public Run afterMaps(Runnable action) {
