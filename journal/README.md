@@ -6,7 +6,7 @@ known when they were written; `docs/` says how things are now.
 | about | pages |
 | --- | --- |
 | bugs | [one page for each](bugs/README.md), [the leads that are left](leads.md), [what the fixes cost](cost-of-the-fixes.md) |
-| rules that closed bugs | [hangs and wrong clocks](hangs-and-clocks.md), [private stores, and a full run that erases](privacy-and-erasure.md), [every wait has a deadline on its progress](deadlines.md), [doubtful CSV](doubtful-csv.md), [rows that are exactly what the job made](exact-rows.md), [format 7](format-7.md), [iceberg's commits in a bucket](iceberg-commits-in-buckets.md), [a Kafka source takes only what it can show](kafka-evidence.md), [a topic's keys prove that no tombstone was missed](kafka-tombstones.md), [late copies of requests](late-copies.md), [shares of memory](memory-shares.md), [real deletes in OpenSearch](opensearch-deletes.md), [what lowers a key's order value](order-events.md), [changing a PostgreSQL column under open snapshots](postgres-rewrites.md), [each table in a target proves its version](proofs-in-targets.md), [real jars for a sealed job](real-jars.md), [a replay decides nothing, and one inventory says what a store needs](replay-and-inventory.md), [what a replay needs of the versions also lies in the retention log](replay-notes.md), [sinks that wait](sinks-that-wait.md), [slices and full disks](slices-and-full-disks.md), [a replay or reload is one batch](one-batch-reloads.md), [a file's place, and when a position moves](source-order-and-rewinds.md), [a store's identity, and the takeover](store-identity.md), [random tests of restores, late copies and passing faults](twins-and-passing-faults.md), [sources after an upgrade](upgraded-sources.md), [a lasting verdict needs evidence](verdicts.md), [a restore copies](restore-copies.md), [an input's order is fixed](fixed-order.md) |
+| rules that closed bugs | [hangs and wrong clocks](hangs-and-clocks.md), [private stores, and a full run that erases](privacy-and-erasure.md), [every wait has a deadline on its progress](deadlines.md), [doubtful CSV](doubtful-csv.md), [rows that are exactly what the job made](exact-rows.md), [format 7](format-7.md), [iceberg's commits in a bucket](iceberg-commits-in-buckets.md), [a Kafka source takes only what it can show](kafka-evidence.md), [a topic's keys prove that no tombstone was missed](kafka-tombstones.md), [declarations in place of Kafka's evidence](kafka-declarations.md), [late copies of requests](late-copies.md), [shares of memory](memory-shares.md), [real deletes in OpenSearch](opensearch-deletes.md), [what lowers a key's order value](order-events.md), [changing a PostgreSQL column under open snapshots](postgres-rewrites.md), [each table in a target proves its version](proofs-in-targets.md), [real jars for a sealed job](real-jars.md), [a replay decides nothing, and one inventory says what a store needs](replay-and-inventory.md), [what a replay needs of the versions also lies in the retention log](replay-notes.md), [sinks that wait](sinks-that-wait.md), [slices and full disks](slices-and-full-disks.md), [a replay or reload is one batch](one-batch-reloads.md), [a file's place, and when a position moves](source-order-and-rewinds.md), [a store's identity, and the takeover](store-identity.md), [random tests of restores, late copies and passing faults](twins-and-passing-faults.md), [sources after an upgrade](upgraded-sources.md), [a lasting verdict needs evidence](verdicts.md), [a restore copies](restore-copies.md), [an input's order is fixed](fixed-order.md) |
 | the idea | [records and sums of segments](design.md), [the file format](file-format.md), [the first whole version](baseline-commit.md), [values that come back](values.md) |
 | cost follows the change | [hot keys](hot-keys.md), [routes and thresholds](routes-and-thresholds.md), [a join's delta rule](join-delta-rule.md), [semi and anti joins](semi-joins.md), [top-k](top-k.md), [retraction](retraction.md), [incremental or full](switch.md), [a small change that fans out](fan-out.md), [merges](merges.md), [blob files](blob-files.md), [bodies as differences](body-differences.md) |
 | the store | [the logs](logs.md), [HDFS](hdfs.md), [reading tables](reading-tables.md), [reads without a hand-over](fast-reads.md), [the inbox and backups](inbox-and-backup.md), [catching up after a restore](catching-up.md), [unseen failovers](unseen-failovers.md), [stores of the releases](released-stores.md), [what may be deleted](what-may-be-deleted.md), [rollbacks](rollback.md), [kept versions](kept-versions.md), [restoring, and giving room back](restore-and-room.md), [format 6](format-6.md), [manifests](manifests.md), [bounded runs](bounded-runs.md), [final refusals](final-refusals.md), [the ids of versions](version-ids.md), [checks of exports](export-checks.md), [a store's own folders](own-folders.md), [a store without folders](object-store.md), [S3](s3.md), [Kubernetes](kubernetes.md) |

@@ -1,5 +1,7 @@
 # A Kafka source takes only what it can show
 
+[Declarations](kafka-declarations.md) have replaced most of this.
+
 ## The problem
 
 [The first design](kafka.md) listed the events that it doubted, and took all others. Independent trials against a real PostgreSQL and Debezium found eleven more ways to a wrong input under a healthy status.

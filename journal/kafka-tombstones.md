@@ -1,5 +1,7 @@
 # A topic's keys prove that no tombstone was missed
 
+[Declarations](kafka-declarations.md) have replaced most of this.
+
 ## The problem
 
 Compaction removes a tombstone after `delete.retention.ms`, and leaves only a gap in the offsets. An overwritten value and a transaction leave the same gap. The first check judged a gap by its age. Independent trials found [six ways](bugs/the-tombstone-check-trusted-clocks-and-settings.md) in which the age or the setting was unknown or false. It also stopped sound sources at any old gap.

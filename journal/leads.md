@@ -23,7 +23,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: if a process's first commit refills a lost entry of an older epoch, perhaps only `verify` notices.
 - Read: [the shares of the heap](memory-shares.md) add up to more than the heap, and the probes of a scratch disk have no deadline.
 - Read: a cleaner that comes before the guard's first walk of a scratch folder is missed. The record budget does not stop a constructor that loops only when it is read back.
-- Read: a half-read Debezium snapshot may stop its source at an upgrade. A revoked restore can leave a stale `.next-logs`.
+- Read: a revoked restore can leave a stale `.next-logs`.
 - Seen: after a loss of power, clean-up kept old versions for six minutes. A dead process's lease would explain it.
 
 ## Limits of the newer parts

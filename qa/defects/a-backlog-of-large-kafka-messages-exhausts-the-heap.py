@@ -11,7 +11,7 @@ kafka, JOB = Kafka("log.index.size.max.bytes=4096"), copier()
 
 
 def failure(name, partitions, producer):
-    follow(name, JOB, kafka.create(name, partitions))
+    follow(name, JOB, kafka.create(name, partitions), "--option", "format=records")
     for part in range(300):
         kafka.send(
             name, {f"k{part}-{i}": i for i in range(2)}, partition=part % partitions, producer=producer, field=500_000

@@ -8,7 +8,7 @@ from sources_lib import Kafka, copier, follow, http, serve, until
 import signal
 
 kafka = Kafka()
-follow("store", copier(), kafka.create("t"))
+follow("store", copier(), kafka.create("t"), "--option", "format=records")
 url = serve("store", 8080, "--every", "now").url
 
 

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Against the guide, Debezium flattens its events, without its headers and into a topic of another name. An update
-leaves a large array alone, and the source publishes null for it. The topic has the bytes of plain records, so the
-script also passes if the source asks the operator first. The controls keep the headers or the name. About 50 s."""
+"""Against the guide, Debezium flattens its events, with or without its headers and its name for the topic. An update
+leaves a large array alone, so its event has null for it. The topic has the bytes of plain records. So the source must
+refuse it without a format, and stop at it as Debezium's. About 50 s."""
 import glob
-from common import WORK, broken, verdict
-from sources_lib import Debezium, copier, follow, published, sync, until
+from common import WORK, attempt, broken, df, verdict
+from sources_lib import Debezium, copier, published, sync, until
 
 FLAT = [
     "key.converter.schemas.enable=false",
@@ -31,9 +31,13 @@ def loses_the_value(name):
     await_note(topic, b"inserted")
     database.sql(f"UPDATE {name} SET note = 'updated'")
     await_note(topic, b"updated")
-    follow(name, job, f"kafka://127.0.0.1:9092/{topic}")
+    df("init", name, *job, "--partitions", "2")
+    add = ("source", "add", name, "src", "--from", f"kafka://127.0.0.1:9092/{topic}")
+    if (undeclared := attempt(*add)).returncode:
+        "Flattened events are neither" in undeclared.stderr or broken(name, undeclared.stderr)
+        df(*add, "--option", "format=debezium", "--option", "settings=confirmed")
     if stop := sync(name):
-        "flattened" in stop or broken(name, stop)
+        "ExtractNewRecordState" in stop or broken(name, stop)
         return False
     return published(name)[1] is None
 

@@ -15,7 +15,7 @@ JOB = copier("long id, long n, Optional<Long> total")
 
 
 def outcome(name):
-    database.follow(name, name, JOB, "--option", "replace.null.with.default=false")
+    database.follow(name, name, JOB)
     database.wait_for(name, '"n":222')
     database.sql(f"UPDATE {name} SET n = 5 WHERE id = 1; INSERT INTO {name} VALUES (3, 333)")
     database.wait_for(name, '"n":333')

@@ -9,7 +9,7 @@ kafka, JOB, COUNT = Kafka(), copier(), 12_000
 
 
 def failure(name, **padding):
-    follow(name, JOB, kafka.create(name))
+    follow(name, JOB, kafka.create(name), "--option", "format=records")
     kafka.send(name, {f"k{i}": i for i in range(COUNT)}, producer="zstd", **padding)
     return (sync(name) and sync(name)) or (len(published(name)) != COUNT and "records are missing")
 

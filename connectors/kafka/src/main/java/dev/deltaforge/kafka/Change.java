@@ -25,13 +25,6 @@ final class Change {
   /** See {@link ChangeEvent#snapshot}. */
   String snapshot;
 
-  /** A declared column that may be null, and has its default. */
-  String columnAtDefault;
-
-  /** Whether a column that has a default is null, which proves the converter's setting. */
-  boolean keepsNulls;
-
-  SharedKeys.Step step;
   DeltaForgeException refusal;
 
   Change(ConsumerRecord<byte[], byte[]> message) {

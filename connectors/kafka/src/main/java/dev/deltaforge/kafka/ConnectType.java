@@ -17,61 +17,26 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * A schema of Kafka Connect. It tells which numbers are dates and times, and which strings are
  * decimals or JSON, so that they can be written as the input's fields take them.
  *
- * @param isNarrow whether it is a decimal or a string of bits that is declared to be short
- * @param defaultValue is null if it has none
+ * @param unit that of a time or a duration, and otherwise null
  */
 record ConnectType(
-    String type,
-    String name,
-    int scale,
-    boolean isNarrow,
-    boolean isOptional,
-    JsonSpan defaultValue,
-    Map<String, ConnectType> children) {
+    String type, String name, int scale, ChronoUnit unit, Map<String, ConnectType> children) {
   /** That of a message which has no schema. */
-  static final ConnectType UNKNOWN = new ConnectType("", "", 0, false, false, null, Map.of());
+  static final ConnectType UNKNOWN = new ConnectType("", "", 0, null, Map.of());
 
-  // PostgreSQL keeps a value of up to 24 bytes in its row.
-  private static final int NARROW_DIGITS = 38;
-  private static final int NARROW_BITS = 128;
-
-  private static final Map<String, ChronoUnit> UNITS =
-      Map.of(
-          "org.apache.kafka.connect.data.Time",
-          ChronoUnit.MILLIS,
-          "org.apache.kafka.connect.data.Timestamp",
-          ChronoUnit.MILLIS,
-          "io.debezium.time.Time",
-          ChronoUnit.MILLIS,
-          "io.debezium.time.Timestamp",
-          ChronoUnit.MILLIS,
-          "io.debezium.time.MicroTime",
-          ChronoUnit.MICROS,
-          "io.debezium.time.MicroTimestamp",
-          ChronoUnit.MICROS,
-          "io.debezium.time.NanoTime",
-          ChronoUnit.NANOS,
-          "io.debezium.time.NanoTimestamp",
-          ChronoUnit.NANOS);
+  /** The times and durations. One whose name has no unit is in milliseconds. */
+  private static final Pattern TIME =
+      Pattern.compile(
+          "(?:io\\.debezium\\.time|org\\.apache\\.kafka\\.connect\\.data)\\.(Micro|Nano|)(Time|Timestamp|Duration)");
 
   private static final String ITEMS = "items";
-  private static final Set<String> SMALL =
-      Set.of("boolean", "int8", "int16", "int32", "int64", "float");
-
-  /** The named strings that are short, or have the placeholder. */
-  private static final Pattern WHOLE_STRINGS =
-      Pattern.compile("io\\.debezium\\.(time\\.\\w+|data\\.(Uuid|Enum|Json|Xml))");
-
-  /** The zero of each type: of numbers, times and UUIDs, of Base64, of intervals and of JSON. */
-  private static final Pattern ZERO =
-      Pattern.compile("null|false|(1970-01-01)?[-+0:.TZ]*|0E-\\d+|A+=*|P0Y0M0DT0H0M0S|\\{}");
-
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
   static final Set<Shape.Scalar> NUMBERS =
       Set.of(
@@ -80,15 +45,6 @@ record ConnectType(
           Shape.Scalar.FLOAT,
           Shape.Scalar.DOUBLE,
           Shape.Scalar.DECIMAL);
-
-  private static final Set<Shape> SMALL_SHAPES =
-      Set.of(
-          Shape.Scalar.BOOLEAN,
-          Shape.Scalar.INT,
-          Shape.Scalar.LONG,
-          Shape.Scalar.DATE,
-          Shape.Scalar.INSTANT,
-          Shape.Scalar.UUID);
 
   static ConnectType of(JsonSpan schema) throws IOException {
     Map<String, ConnectType> children = new HashMap<>();
@@ -101,21 +57,22 @@ record ConnectType(
       children.put(ITEMS, of(schema.required(ITEMS)));
     }
     JsonSpan parameters = schema.fields().get("parameters");
-    JsonSpan defaultValue = schema.fields().get("default");
+    String scale = parameters == null ? "" : parameters.text("scale");
+    String name = schema.text("name");
     return new ConnectType(
-        type,
-        schema.text("name"),
-        number(parameters, "scale", 0),
-        number(parameters, "connect.decimal.precision", Integer.MAX_VALUE) <= NARROW_DIGITS
-            || number(parameters, "length", Integer.MAX_VALUE) <= NARROW_BITS,
-        schema.text("optional").equals("true"),
-        defaultValue == null || defaultValue.isNull() ? null : defaultValue,
-        children);
+        type, name, scale.isEmpty() ? 0 : Integer.parseInt(scale), unitOf(name), children);
   }
 
-  private static int number(JsonSpan parameters, String name, int otherwise) throws IOException {
-    String text = parameters == null ? "" : parameters.text(name);
-    return text.isEmpty() ? otherwise : Integer.parseInt(text);
+  private static ChronoUnit unitOf(String name) {
+    Matcher time = TIME.matcher(name);
+    if (!time.matches()) {
+      return null;
+    }
+    return switch (time.group(1)) {
+      case "Micro" -> ChronoUnit.MICROS;
+      case "Nano" -> ChronoUnit.NANOS;
+      default -> ChronoUnit.MILLIS;
+    };
   }
 
   ConnectType child(String field) {
@@ -124,54 +81,11 @@ record ConnectType(
 
   /** Returns the type of a struct whose only field has this type. */
   ConnectType asField(String field) {
-    return !isKnown()
-        ? UNKNOWN
-        : new ConnectType("struct", "", 0, false, false, null, Map.of(field, this));
+    return !isKnown() ? UNKNOWN : new ConnectType("struct", "", 0, null, Map.of(field, this));
   }
 
   boolean isKnown() {
     return !type.isEmpty();
-  }
-
-  boolean isDefault(JsonSpan value) {
-    return defaultValue != null && value.is(defaultValue);
-  }
-
-  /** Debezium fills a column outside the replica identity with null, its default, or a zero. */
-  boolean mayBeFiller(JsonSpan value) throws IOException {
-    if (name.equals("io.debezium.data.VariableScaleDecimal") && !value.isNull()) {
-      return ZERO.matcher(value.text("value")).matches();
-    }
-    return isDefault(value)
-        || value.startsWith('{')
-        || value.startsWith('[')
-        || ZERO.matcher(value.text()).matches();
-  }
-
-  /**
-   * Returns whether a null cannot stand for an unchanged value, since values of this type are small
-   * or have a placeholder. Without a schema, only the field's shape tells the type.
-   */
-  boolean hasOnlyTrueNulls(Shape shape, ConnectorSettings settings) {
-    if (shape instanceof Shape.Maybe maybe) {
-      return hasOnlyTrueNulls(maybe.value(), settings);
-    } else if (shape instanceof Shape.Reversed reversed) {
-      return hasOnlyTrueNulls(reversed.value(), settings);
-    }
-    return switch (type) {
-      case "" -> shape == Shape.Scalar.STRING ? settings.stringsHavePlaceholder() : isSmall(shape);
-      case "string" ->
-          name.isEmpty()
-              ? settings.stringsHavePlaceholder()
-              : WHOLE_STRINGS.matcher(name).matches();
-      case "bytes" -> name.isEmpty() || isNarrow;
-      case "double" -> settings.doublesAreSmall();
-      default -> SMALL.contains(type);
-    };
-  }
-
-  private static boolean isSmall(Shape shape) {
-    return shape instanceof Shape.Choice || SMALL_SHAPES.contains(shape);
   }
 
   /**
@@ -214,8 +128,11 @@ record ConnectType(
   /** Returns null if the value stays as it is. */
   private String converted(JsonSpan value, Shape shape, ConnectorSettings settings)
       throws IOException {
-    if (UNITS.containsKey(name) && NUMBERS.contains(shape)) {
-      return count(value, UNITS.get(name), settings.timeUnit());
+    if (unit != null && NUMBERS.contains(shape)) {
+      return count(value, unit, settings.timeUnit());
+    } else if (unit != null && name.endsWith("Timestamp")) {
+      Instant sent = Instant.EPOCH.plus(Long.parseLong(value.text()), unit);
+      return "\"" + settings.inZone(sent) + "\"";
     } else if (type.equals("bytes") && name.isEmpty() && shape == Shape.Scalar.STRING) {
       throw new DoubtException(
           "has a binary column for a String field",
@@ -228,11 +145,9 @@ record ConnectType(
       case "io.debezium.data.VariableScaleDecimal" ->
           decimal(value.required("value"), Integer.parseInt(value.text("scale")), shape);
       case "io.debezium.time.Date", "org.apache.kafka.connect.data.Date" ->
-          time(value, ChronoUnit.DAYS, shape);
-      case "io.debezium.time.Timestamp", "org.apache.kafka.connect.data.Timestamp" ->
-          time(value, ChronoUnit.MILLIS, shape);
-      case "io.debezium.time.MicroTimestamp" -> time(value, ChronoUnit.MICROS, shape);
-      case "io.debezium.time.NanoTimestamp" -> time(value, ChronoUnit.NANOS, shape);
+          NUMBERS.contains(shape)
+              ? null
+              : "\"" + LocalDate.ofEpochDay(Long.parseLong(value.text())) + "\"";
       case "io.debezium.data.Json" -> shape instanceof Shape.Scalar ? null : json(value.text());
       // This is a decimal under decimal.handling.mode=string. With no schema, it could be Base64.
       default ->
@@ -270,15 +185,5 @@ record ConnectType(
   private static String decimal(JsonSpan base64, int scale, Shape shape) throws IOException {
     var number = new BigDecimal(new BigInteger(Base64.getDecoder().decode(base64.text())), scale);
     return NUMBERS.contains(shape) ? number.toString() : "\"" + number + "\"";
-  }
-
-  private static String time(JsonSpan value, ChronoUnit unit, Shape shape) throws IOException {
-    if (NUMBERS.contains(shape)) {
-      return null;
-    }
-    long count = Long.parseLong(value.text());
-    return "\""
-        + (unit == ChronoUnit.DAYS ? LocalDate.ofEpochDay(count) : Instant.EPOCH.plus(count, unit))
-        + "\"";
   }
 }

@@ -2,83 +2,76 @@ package dev.deltaforge.kafka;
 
 import static dev.deltaforge.kafka.KafkaProvider.choice;
 
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import java.io.IOException;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
- * What the operator vouches for about Debezium and its table, since events cannot prove it.
+ * What the operator declares about a topic's values, since their schemas do not say it.
  *
- * @param takesNulls whether the table has the full replica identity
- * @param keepsNulls whether the converter leaves a null in a column that has a default
- * @param hasImmediateKey whether the table's key is unique even within a transaction
- * @param binaryMode is empty if unknown, as are {@code decimalMode} and {@code timeUnit}
+ * @param binaryMode is empty if unknown, as are {@code timeUnit} and {@code timeZone}
  * @param absentColumns those that are null wherever an event lacks them
  * @param snapshots the names of the later snapshots that leave no deleted rows in the input
  */
 record ConnectorSettings(
-    boolean takesNulls,
-    boolean keepsNulls,
-    boolean hasImmediateKey,
     String binaryMode,
-    String decimalMode,
     String timeUnit,
+    Optional<ZoneId> timeZone,
     List<String> absentColumns,
     List<String> snapshots) {
-  static final String NULLS = "nulls";
-  static final String REPLACE_NULL = "replace.null.with.default";
-  static final String DEFERRABLE = "deferrable";
   static final String BINARY = "binary.handling.mode";
-  static final String DECIMAL = "decimal.handling.mode";
   static final String TIME_UNIT = "time.unit";
-  static final String SKIPPED = "skipped.operations";
+  static final String TIME_ZONE = "time.zone";
   static final String ABSENT = "absent";
   static final String SNAPSHOTS = "snapshots";
-  static final Set<String> OPTIONS =
-      Set.of(
-          NULLS, REPLACE_NULL, DEFERRABLE, BINARY, DECIMAL, TIME_UNIT, SKIPPED, ABSENT, SNAPSHOTS);
+  static final Set<String> OPTIONS = Set.of(BINARY, TIME_UNIT, TIME_ZONE, ABSENT, SNAPSHOTS);
 
-  /** Debezium's default modes. */
-  static final ConnectorSettings USUAL = of(Map.of(BINARY, "bytes", DECIMAL, "precise"));
-
-  static ConnectorSettings of(Map<String, String> options) {
+  /**
+   * Only in Debezium's events is a timestamp a wall clock's time. Kafka Connect's is an instant.
+   */
+  static ConnectorSettings of(Map<String, String> options, boolean isDebezium) {
+    String zone = options.getOrDefault(TIME_ZONE, isDebezium ? null : "UTC");
     return new ConnectorSettings(
-        choice(options, NULLS, "check", "take").equals("take"),
-        choice(options, REPLACE_NULL, "true", "false").equals("false"),
-        choice(options, DEFERRABLE, "true", "false").equals("false"),
         choice(options, BINARY, "bytes", "base64", "base64-url-safe", "hex"),
-        choice(options, DECIMAL, "precise", "double", "string"),
         choice(options, TIME_UNIT, "millis", "micros", "nanos"),
+        Optional.ofNullable(zone).map(ConnectorSettings::zoneOf),
         listOf(options.get(ABSENT)),
         listOf(options.get(SNAPSHOTS)));
-  }
-
-  /** Base64 and decimals can have the schema of text, but lack its placeholder. */
-  boolean stringsHavePlaceholder() {
-    return (binaryMode.equals("bytes") || binaryMode.equals("hex"))
-        && (decimalMode.equals("precise") || decimalMode.equals("double"));
-  }
-
-  boolean doublesAreSmall() {
-    return decimalMode.equals("precise") || decimalMode.equals("string");
   }
 
   /** A key without a schema may be a plain record's, whose bytes are in Base64. */
   ConnectorSettings forKey(PayloadReader.Payload key) {
     return key.type().isKnown() || !binaryMode.isEmpty()
         ? this
-        : new ConnectorSettings(
-            takesNulls,
-            keepsNulls,
-            hasImmediateKey,
-            "base64",
-            decimalMode,
-            timeUnit,
-            absentColumns,
-            snapshots);
+        : new ConnectorSettings("base64", timeUnit, timeZone, absentColumns, snapshots);
+  }
+
+  /** Returns the instant of a timestamp without a zone, which Debezium sends as if it were UTC. */
+  Instant inZone(Instant sent) throws IOException {
+    if (timeZone.isEmpty()) {
+      throw new DoubtException(
+          "has a timestamp without a zone",
+          "To name the zone of such columns, " + Stops.addAgainWith(TIME_ZONE + "=UTC or another"));
+    }
+    var local = LocalDateTime.ofInstant(sent, ZoneOffset.UTC);
+    List<ZoneOffset> offsets = timeZone.get().getRules().getValidOffsets(local);
+    if (offsets.size() != 1) {
+      throw new IOException(
+          "has the time %s, which the clocks of %s skip or show twice"
+              .formatted(local, timeZone.get()));
+    }
+    return local.toInstant(offsets.get(0));
   }
 
   /** Returns the bytes of a binary column that Debezium has written as text. */
@@ -98,6 +91,15 @@ record ConnectorSettings(
       case "base64-url-safe" -> Base64.getUrlDecoder().decode(text);
       default -> Base64.getDecoder().decode(text);
     };
+  }
+
+  private static ZoneId zoneOf(String name) {
+    try {
+      return ZoneId.of(name);
+    } catch (DateTimeException e) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE, "The option 'time.zone' is a zone, such as UTC or Europe/Oslo.", e);
+    }
   }
 
   private static List<String> listOf(String option) {

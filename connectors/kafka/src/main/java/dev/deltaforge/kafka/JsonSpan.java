@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.CRC32C;
 
 /**
  * Where a JSON value and its children lie in a message. Values are copied as they were written, so
@@ -96,7 +95,7 @@ final class JsonSpan {
     return Arrays.equals(bytes, from, to, json, 0, json.length);
   }
 
-  boolean is(JsonSpan other) {
+  private boolean is(JsonSpan other) {
     return Arrays.equals(bytes, from, to, other.bytes, other.from, other.to);
   }
 
@@ -124,12 +123,6 @@ final class JsonSpan {
     return fields.containsKey(field)
         ? field
         : fields.keySet().stream().filter(field::equalsIgnoreCase).findFirst().orElse(null);
-  }
-
-  long checksum() {
-    var checksum = new CRC32C();
-    checksum.update(bytes, from, to - from);
-    return checksum.getValue();
   }
 
   JsonSpan required(String field) throws IOException {

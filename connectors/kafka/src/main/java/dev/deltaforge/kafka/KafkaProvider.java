@@ -29,20 +29,12 @@ public final class KafkaProvider implements SourceProvider {
   @Override
   public void check(ConnectorSpec spec) {
     var unusedSettings = ClientSettings.of(new ConnectorConfig(spec, ""));
-    var unusedFormat = formatOf(spec.options());
+    var unusedFormat = MessageFormat.of(spec.options());
   }
 
   @Override
   public Source open(ConnectorConfig config) {
-    return new KafkaSource(ClientSettings.of(config), formatOf(config.spec().options()));
-  }
-
-  private static MessageFormat formatOf(Map<String, String> options) {
-    MessageFormat format = MessageFormat.of(options);
-    require(
-        choice(options, ConnectorSettings.SKIPPED, "none").equals("none") || !format.isDebezium(),
-        "By default Debezium leaves out a TRUNCATE, so its rows would stay in the input. Give the connector skipped.operations=none. To confirm that, add the source with --option skipped.operations=none, after removing it if it exists.");
-    return format;
+    return new KafkaSource(ClientSettings.of(config), MessageFormat.of(config.spec().options()));
   }
 
   /** Returns an option that has one of these values, or an empty text if it is not given. */

@@ -2,19 +2,18 @@ package dev.deltaforge.kafka;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.kafka.MessageKeys.Form;
 import dev.deltaforge.kafka.PayloadReader.Payload;
-import dev.deltaforge.protocol.Resume;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.time.DateTimeException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.slf4j.Logger;
@@ -25,21 +24,17 @@ final class MessageConverter {
   private static final Logger LOG = LoggerFactory.getLogger(MessageConverter.class);
 
   private final MessageFormat format;
-  private final boolean skipsPartialUpdates;
+  private final List<String> fields;
   private final PayloadReader values = new PayloadReader();
   private final InputLines lines;
   private final MessageKeys keys;
-  private final EventConverter events;
-  private final FlattenedEvents flattened;
 
   /** {@code fields} are those that a batch of the input keeps. */
-  MessageConverter(Input<?> input, Shape.Struct fields, MessageFormat format, Resume choice) {
+  MessageConverter(Input<?> input, Shape.Struct fields, MessageFormat format) {
     this.format = format;
-    skipsPartialUpdates = format.skipsPartialUpdates() || choice == Resume.SKIP;
+    this.fields = fields.names();
     lines = new InputLines(input, fields, format.connector());
     keys = new MessageKeys(input, lines, format);
-    events = new EventConverter(fields, lines, keys, format.connector());
-    flattened = new FlattenedEvents(format, lines);
   }
 
   Change convert(ConsumerRecord<byte[], byte[]> message) {
@@ -63,23 +58,6 @@ final class MessageConverter {
     return change;
   }
 
-  /** Returns a delete for each way to read a message's key, and none if that names no record. */
-  List<byte[]> linesOfKey(ConsumerRecord<byte[], byte[]> message) {
-    var change = new Change(message);
-    try {
-      tombstone(change);
-    } catch (IOException | IllegalArgumentException | DateTimeException notAKey) {
-      return List.of();
-    }
-    if (change.lineIfJson != null && !keys.mayHaveQuotes()) {
-      return List.of(inOneLine(change.lineIfJson));
-    }
-    return Stream.of(change.line, change.lineIfJson)
-        .filter(Objects::nonNull)
-        .map(MessageConverter::inOneLine)
-        .toList();
-  }
-
   /** JSON allows a tab just where it allows a line feed, so bad JSON stays bad. */
   private static byte[] inOneLine(byte[] json) {
     String bytes = new String(json, ISO_8859_1);
@@ -90,7 +68,7 @@ final class MessageConverter {
     if (format.skips(change.message)) {
       logSkip(change);
     } else if (change.message.value() == null) {
-      if (format.tombstones() != MessageFormat.Tombstones.SKIP) {
+      if (format.takesTombstones()) {
         tombstone(change);
       }
     } else if (format.isDebezium()) {
@@ -114,24 +92,16 @@ final class MessageConverter {
 
   private void envelope(Change change) throws IOException {
     Payload value = values.read(change.message.value());
-    ChangeEvent event = ChangeEvent.of(change.message, value);
-    if (!ChangeEvent.isEnvelope(value.value())) {
-      flattened.checkMarks(change.message, value);
-      if (keys.areAllIn(value)) {
-        throw flattened.stop(", since it is a row without an envelope");
-      }
+    if (!ChangeEvent.isEnvelope(value.value())
+        && (value.value().isNull() || keys.areAllIn(value))) {
+      throw new DoubtException(
+          "is a row without Debezium's envelope",
+          "Take ExtractNewRecordState out of the connector's transforms, or run a second connector without it. Then "
+              + Stops.START_FROM_TABLE);
     }
+    ChangeEvent event = ChangeEvent.of(value);
     switch (event.operation()) {
-      case "c", "r", "u" -> {
-        if (event.after() == null) {
-          throw new IOException("has no row in its \"after\" field");
-        }
-        var unused = events.checkKey(event, event.after(), change);
-        if (isComplete(change, event.after().value())) {
-          events.upsert(event, change);
-          change.snapshot = event.snapshot();
-        }
-      }
+      case "c", "r", "u" -> upsert(event, change);
       case "d" -> delete(event, change);
       case "t" ->
           throw new DoubtException(
@@ -143,11 +113,53 @@ final class MessageConverter {
     }
   }
 
+  private void upsert(ChangeEvent event, Change change) throws IOException {
+    Payload row = event.after();
+    if (row == null) {
+      throw new IOException("has no row in its \"after\" field");
+    }
+    var unused = keyOf(row, change);
+    if (isComplete(change, row.value(), event.disprovesFullIdentity())) {
+      requireAllColumns(row.value());
+      change.line = lines.upsertOf(row);
+      change.snapshot = event.snapshot();
+    }
+  }
+
   private void delete(ChangeEvent event, Change change) throws IOException {
     if (event.before() != null && keys.areAllIn(event.before())) {
-      events.delete(event, change);
+      change.line = lines.deleteOf(keyOf(event.before(), change));
     } else {
       tombstone(change);
+    }
+  }
+
+  /** Returns an event's key. Were it not the row's, a delete would leave the record behind. */
+  private Payload keyOf(Payload row, Change change) throws IOException {
+    Map<Form, Payload> readings = keys.readingsOf(change.message.key());
+    change.keyForm = keys.formIn(readings, row);
+    if (change.keyForm == Form.OTHER) {
+      throw new DoubtException(
+          "has another key than its row",
+          "Give the connector's key.converter the class and settings of its value.converter. Then "
+              + Stops.START_FROM_TABLE);
+    }
+    return readings.get(change.keyForm);
+  }
+
+  /** Debezium writes every null, so a column that is missing is unknown. */
+  private void requireAllColumns(JsonSpan row) throws DoubtException {
+    List<String> absent = format.connector().absentColumns();
+    List<String> missing =
+        fields.stream()
+            .filter(it -> row.nameInAnyCase(it) == null && !absent.contains(it))
+            .toList();
+    if (!missing.isEmpty()) {
+      String all = Stream.concat(absent.stream(), missing.stream()).collect(joining(","));
+      throw new DoubtException(
+          "lacks the columns %s, which the input declares".formatted(missing),
+          "Debezium leaves out generated columns and those of unknown types, so drop such a field from the input. If null is right wherever a column is missing, "
+              + Stops.addAgainWith(ConnectorSettings.ABSENT + "=" + all));
     }
   }
 
@@ -164,20 +176,26 @@ final class MessageConverter {
     }
     var record = new Payload(row, ConnectType.UNKNOWN);
     Payload value = keys.areAllIn(record) ? record : values.read(json);
-    flattened.checkMarks(change.message, value);
-    if (value.type().isKnown()) {
-      // Kafka Connect's converter has wrapped the record, and its schema says how to read it.
-      change.keyForm = change.message.key() == null ? null : formOfKey(change, value);
-      if (isComplete(change, value.value())) {
-        change.line = lines.recordOf(value);
-      }
-      return;
-    }
     requireObject(json);
-    change.keyForm = change.message.key() == null ? null : formOfKey(change, record);
-    if (isComplete(change, row)) {
-      flattened.checkNulls(change, row);
-      change.line = json;
+    if (ChangeEvent.isEnvelope(value.value()) && !keys.areAllIn(value)) {
+      throw new DoubtException(
+          "is one of Debezium's events", "To read those, " + Stops.addAgainWith("format=debezium"));
+    }
+    requireDeleteIsRead(value.value());
+    change.keyForm = change.message.key() == null ? null : formOfKey(change, value);
+    if (isComplete(change, value.value(), /* doubtsNulls= */ false)) {
+      // Where Kafka Connect's converter has wrapped the record, its schema says how to read it.
+      change.line = value.type().isKnown() ? lines.recordOf(value) : json;
+    }
+  }
+
+  private void requireDeleteIsRead(JsonSpan row) throws IOException {
+    if ((row.text("__deleted").equals("true") || row.text("__op").equals("d"))
+        && lines.shapeOf("__deleted") == null
+        && lines.shapeOf("__op") == null) {
+      throw new DoubtException(
+          "is marked as a delete by '__deleted' or '__op', which the input does not read",
+          "Declare that field, or name it in the input's deletedWhen");
     }
   }
 
@@ -190,17 +208,25 @@ final class MessageConverter {
   }
 
   /** Returns false for a partial update that the operator has chosen to skip. */
-  private boolean isComplete(Change change, JsonSpan row) throws DoubtException {
+  private boolean isComplete(Change change, JsonSpan row, boolean doubtsNulls)
+      throws DoubtException {
     for (Map.Entry<String, JsonSpan> column : row.fields().entrySet()) {
-      if (format.isPlaceholder(column.getValue()) && lines.shapeOf(column.getKey()) != null) {
-        if (skipsPartialUpdates) {
+      JsonSpan value = column.getValue();
+      if ((value.isNull() ? doubtsNulls : format.isPlaceholder(value))
+          && lines.shapeOf(column.getKey()) != null) {
+        if (format.skipsPartialUpdates()) {
           logSkip(change);
           return false;
         }
         throw new DoubtException(
-            "has Debezium's placeholder in place of the unchanged column '%s'"
-                .formatted(column.getKey()),
-            "Give the table REPLICA IDENTITY FULL, and have Debezium snapshot it again. Then `source sync --skip-changed` goes on without the updates that have the placeholder");
+            "has %s the unchanged column '%s'"
+                .formatted(
+                    value.isNull()
+                        ? "no old row, so its null may stand for"
+                        : "Debezium's placeholder in place of",
+                    column.getKey()),
+            "Give the table REPLICA IDENTITY FULL, and have Debezium snapshot it again. To go on without such updates, "
+                + Stops.addAgainWith("partial_updates=skip"));
       }
     }
     return true;

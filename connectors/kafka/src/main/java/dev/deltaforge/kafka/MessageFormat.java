@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -24,33 +25,50 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 /**
  * The options that say how messages become records.
  *
- * @param isNeverFlattened whether the operator has said that no record is a flattened event
  * @param keys "text" or "json" if the operator has said how keys are written, and otherwise empty
- * @param skipsPartialUpdates whether every read does what {@code --skip-changed} does. A replay or
- *     reload can pass such an update in no other way
+ * @param skipsPartialUpdates whether updates that lack an unchanged column are left out
  * @param placeholders the JSON that Debezium sends in place of an unchanged column, for each type
  * @param skipped the messages that the operator has chosen to go on without
+ * @param leastRetentionMillis the operator's word that the topic always keeps tombstones so long
  */
 record MessageFormat(
     boolean isDebezium,
-    boolean isNeverFlattened,
     Tombstones tombstones,
     String keys,
     ConnectorSettings connector,
     boolean skipsPartialUpdates,
     List<byte[]> placeholders,
-    List<Range> skipped) {
-  private static final String FLATTENED = "flattened";
+    List<Range> skipped,
+    OptionalLong leastRetentionMillis) {
+  static final String RETENTION = "delete.retention.ms";
   private static final String FORMAT = "format";
   private static final String KEYS = "keys";
   private static final String PARTIAL_UPDATES = "partial_updates";
   private static final String PLACEHOLDER = "placeholder";
+  private static final String SETTINGS = "settings";
   private static final String SKIP = "skip";
   private static final String TOMBSTONES = "tombstones";
   private static final Pattern RANGE = Pattern.compile("(\\d{1,9}):(\\d{1,18})(?:-(\\d{1,18}))?");
 
+  private static final String DECLARE_FORMAT =
+      """
+      Say what the topic has: --option format=records for JSON records, or --option \
+      format=debezium for Debezium's events in their envelope. Flattened events are neither, since \
+      they hide deletes and unchanged values. If the source exists, remove it and add it again, \
+      which keeps its position.""";
+
+  private static final String CONFIRM_SETTINGS =
+      """
+      Debezium's events equal their table only with these settings, which they do not show:
+      - the connector has skipped.operations=none, or it leaves out a TRUNCATE
+      - the connector began with a snapshot, and has no ExtractNewRecordState
+      - the converter has replace.null.with.default=false, or a null becomes the column's default
+      - in PostgreSQL, the table has REPLICA IDENTITY FULL, and its key is not DEFERRABLE
+      Once all hold, add the source with --option settings=confirmed. If it exists, remove it \
+      first, which keeps its position.""";
+
   static final Set<String> OPTIONS =
-      Set.of(FLATTENED, FORMAT, KEYS, PARTIAL_UPDATES, PLACEHOLDER, SKIP, TOMBSTONES);
+      Set.of(FORMAT, KEYS, PARTIAL_UPDATES, PLACEHOLDER, RETENTION, SETTINGS, SKIP, TOMBSTONES);
 
   /** What a tombstone does. */
   enum Tombstones {
@@ -73,22 +91,33 @@ record MessageFormat(
   }
 
   static MessageFormat of(Map<String, String> options) {
-    String format = choice(options, FORMAT, "json", "debezium");
+    String format = choice(options, FORMAT, "records", "debezium");
+    require(!format.isEmpty(), DECLARE_FORMAT);
+    boolean isDebezium = format.equals("debezium");
+    require(!choice(options, SETTINGS, "confirmed").isEmpty() || !isDebezium, CONFIRM_SETTINGS);
     String tombstones = choice(options, TOMBSTONES, "check", "delete", "skip");
+    String retention = options.get(RETENTION);
+    require(
+        retention == null || retention.matches("\\d{1,18}"),
+        "The option '%s' is a number of milliseconds.".formatted(RETENTION));
     return new MessageFormat(
-        format.equals("debezium"),
-        choice(options, FLATTENED, "false").equals("false"),
+        isDebezium,
         tombstones.isEmpty()
             ? Tombstones.CHECK
             : Tombstones.valueOf(tombstones.toUpperCase(Locale.ROOT)),
         choice(options, KEYS, "text", "json"),
-        ConnectorSettings.of(options),
+        ConnectorSettings.of(options, isDebezium),
         choice(options, PARTIAL_UPDATES, "stop", "skip").equals("skip"),
         formsOf(options.getOrDefault(PLACEHOLDER, "__debezium_unavailable_value")),
         Stream.ofNullable(options.get(SKIP))
             .flatMap(ranges -> Stream.of(ranges.split(",", -1)))
             .map(MessageFormat::rangeOf)
-            .toList());
+            .toList(),
+        Stream.ofNullable(retention).mapToLong(Long::parseLong).findFirst());
+  }
+
+  boolean takesTombstones() {
+    return tombstones != Tombstones.SKIP;
   }
 
   boolean skips(ConsumerRecord<?, ?> message) {
@@ -102,8 +131,13 @@ record MessageFormat(
     return false;
   }
 
+  /** Writes what the option {@code skip} leaves of some ranges. */
+  String unskipped(Stream<Range> ranges) {
+    return Range.join(ranges.flatMap(range -> unskippedPartOf(range).stream()));
+  }
+
   /** Returns the range from its first message that is not skipped, if it has one. */
-  Optional<Range> unskippedPartOf(Range range) {
+  private Optional<Range> unskippedPartOf(Range range) {
     long first = range.first;
     for (Range skip : skipped.stream().sorted(Comparator.comparingLong(Range::first)).toList()) {
       if (skip.partition == range.partition && skip.first <= first) {
@@ -116,16 +150,10 @@ record MessageFormat(
 
   /** Returns the failure at a bad message. */
   DeltaForgeException refusal(ConsumerRecord<byte[], byte[]> message, String problem) {
-    boolean seemsDebezium =
-        !isDebezium
-            && message.value() != null
-            && new String(message.value(), UTF_8).contains("{\"before\":");
     return Stops.at(
         message,
         problem,
-        seemsDebezium
-            ? "To read Debezium's events, " + Stops.addAgainWith("format=debezium")
-            : "To go on without that message, " + Stops.addAgainWith("skip=" + skipAlso(message)));
+        "To go on without that message, " + Stops.addAgainWith("skip=" + skipAlso(message)));
   }
 
   /** Returns the value of the option that skips this message too. */

@@ -50,15 +50,6 @@ final class MessageKeys {
             && ConnectType.NUMBERS.stream().noneMatch(first.shape()::holds);
   }
 
-  boolean isKey(String column) {
-    return names.contains(column);
-  }
-
-  /** Returns whether quotes can be part of a key, as they cannot of a date or an enum. */
-  boolean mayHaveQuotes() {
-    return input.keyShape().fields().get(0).shape().holds(Shape.Scalar.STRING);
-  }
-
   /** Returns each way to read a key. A text in quotes has two, and any other key has one. */
   Map<Form, Payload> readingsOf(byte[] key) throws IOException {
     if (key == null) {

@@ -38,80 +38,45 @@ final class MessageLines implements FileSource {
       Intake intake,
       MessageFormat format,
       List<ConsumerRecord<byte[], byte[]>> messages,
-      Map<String, String> position,
-      Map<String, String> moreMarks,
-      TopicHistory.Taken taken)
+      Map<String, String> position)
       throws IOException {
     var marks = new Marks(intake::mark);
-    var history = new TopicHistory(format, marks, Offsets.hasBegun(intake.position()), taken);
-    read(
-        format,
-        convert(intake, format, messages),
-        history,
-        (files, whenRead) ->
-            intake.accept(
-                SourceBatch.ofFiles(
-                        position,
-                        files,
-                        checksums -> {
-                          whenRead.run();
-                          return marks.added();
-                        })
-                    .marking(moreMarks)));
-  }
-
-  /** Throws as {@link #accept} would, but accepts nothing. */
-  static void check(
-      Intake intake,
-      MessageFormat format,
-      List<ConsumerRecord<byte[], byte[]>> messages,
-      TopicHistory history)
-      throws IOException {
-    read(
-        format,
-        convert(intake, format, messages),
-        history,
-        (files, whenRead) -> {
-          intake.check(files);
-          whenRead.run();
-        });
-  }
-
-  static FileSource of(List<byte[]> lines) {
-    var file = new MessageLines(0);
-    file.lines.addAll(lines);
-    return file;
-  }
-
-  private interface Parser {
-    void parse(List<FileSource> files, Runnable whenRead) throws IOException;
-  }
-
-  private static void read(
-      MessageFormat format, List<List<Change>> parts, TopicHistory history, Parser parser)
-      throws IOException {
+    var history = new TopicHistory(format, marks, Offsets.hasBegun(intake.position()));
+    List<List<Change>> parts = convert(intake, format, messages);
     List<FileSource> files = new ArrayList<>();
-    Runnable whenRead = () -> {};
+    DeltaForgeException stop = null;
     try {
       for (List<Change> part : parts) {
         var file = new MessageLines(files.size());
         files.add(file);
         part.forEach(change -> file.lines.add(history.lineOf(change)));
       }
-    } catch (DeltaForgeException stop) {
-      // The parser checks the lines before this one, so the first bad message is reported.
-      whenRead =
-          () -> {
-            throw stop;
-          };
+    } catch (DeltaForgeException e) {
+      stop = e;
     }
     try {
-      parser.parse(files, whenRead);
+      if (stop == null && intake.rewind().isEmpty()) {
+        intake.accept(SourceBatch.ofFiles(position, files, checksums -> marks.added()));
+        return;
+      }
+      // The parser checks the lines before a stop, so the first bad message is reported.
+      intake.check(files);
     } catch (BatchRefusedException e) {
       BatchRefusedException.BadLine bad = e.badLine().orElseThrow(() -> e);
       List<Change> part = parts.get(Integer.parseInt(bad.place().file().substring(NAME.length())));
       throw format.refusal(part.get((int) bad.place().number() - 1).message, bad.problem());
     }
+    if (stop != null) {
+      throw stop;
+    }
+    // A rewind holds its batches until it ends: lines on disk, but files in the heap.
+    SourceBatch.Lines lines =
+        out -> {
+          for (FileSource file : files) {
+            file.open().transferTo(out);
+          }
+        };
+    intake.accept(SourceBatch.ofLines(position, lines).marking(marks.added()));
   }
 
   /** Returns the changes for each file, which are converted side by side. */
@@ -125,7 +90,7 @@ final class MessageLines implements FileSource {
         bytes += PartitionQueue.sizeOf(all.get(to++));
       }
       var messages = all.subList(from, to);
-      var converter = new MessageConverter(intake.input(), fields, format, intake.choice());
+      var converter = new MessageConverter(intake.input(), fields, format);
       parts.add(() -> messages.stream().map(converter::convert).toList());
     }
     return parts.parallelStream().map(Supplier::get).toList();

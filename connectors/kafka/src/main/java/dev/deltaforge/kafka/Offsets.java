@@ -58,14 +58,6 @@ record Offsets(String topicId, List<OffsetAndMetadata> next) {
             .toList());
   }
 
-  Offsets notAfter(Offsets ends) {
-    return new Offsets(
-        topicId,
-        IntStream.range(0, next.size())
-            .mapToObj(i -> new OffsetAndMetadata(Math.min(offsetOf(i), ends.offsetOf(i))))
-            .toList());
-  }
-
   /** Returns how far a position has come in these partitions. One of another topic is at 0. */
   Offsets reachedBy(Map<String, String> position) {
     List<OffsetAndMetadata> reached = isInTopicOf(position) ? of(position).next : List.of();

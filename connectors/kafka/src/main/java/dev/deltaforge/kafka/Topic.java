@@ -1,25 +1,49 @@
 package dev.deltaforge.kafka;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 
 /** Asks for the present offsets of the partitions that a topic had when it was described. */
 record Topic(Admin admin, TopicDescription description) {
+  /**
+   * How the brokers clean the topic: its {@code cleanup.policy} and {@code delete.retention.ms}.
+   */
+  record Cleanup(boolean compacts, boolean expires, long tombstoneMillis) {}
+
   static Topic describe(Admin admin, String name) throws InterruptedException, ExecutionException {
     return new Topic(admin, admin.describeTopics(List.of(name)).allTopicNames().get().get(name));
   }
 
   String id() {
     return description.topicId().toString();
+  }
+
+  /** Returns whether a position, which may be empty, is one in this topic. */
+  boolean isThatOf(Map<String, String> position) {
+    return new Offsets(id(), List.of()).isInTopicOf(position);
+  }
+
+  Cleanup cleanup() throws InterruptedException, ExecutionException {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, description.name());
+    Config config = admin.describeConfigs(List.of(resource)).all().get().get(resource);
+    String policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
+    return new Cleanup(
+        policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT),
+        policy.contains(TopicConfig.CLEANUP_POLICY_DELETE),
+        Long.parseLong(config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value()));
   }
 
   int partitions() {

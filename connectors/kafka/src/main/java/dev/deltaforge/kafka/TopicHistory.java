@@ -4,7 +4,6 @@ import static dev.deltaforge.kafka.Stops.addAgainWith;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Judges one batch's messages, in their order, by what the topic has shown before them. That is
@@ -16,31 +15,17 @@ final class TopicHistory {
 
   private static final String TEXT_KEYS = "text keys";
   private static final String JSON_KEYS = "json keys";
-  private static final String KEEPS_NULLS = "keeps nulls";
   private static final String SNAPSHOT = "snapshot ";
 
   private final MessageFormat format;
   private final Marks marks;
-  private final SharedKeys sharedKeys;
-  private final Taken taken;
   private boolean hasBegun;
-
-  /** The messages of earlier batches, which may take long to read again. */
-  interface Taken {
-    void forEach(Consumer<Change> visitor);
-  }
 
   /** {@code hasBegun} says whether any message came before the batch. */
   TopicHistory(MessageFormat format, Marks marks, boolean hasBegun) {
-    this(format, marks, hasBegun, visitor -> {});
-  }
-
-  TopicHistory(MessageFormat format, Marks marks, boolean hasBegun, Taken taken) {
-    this.taken = taken;
     this.format = format;
     this.marks = marks;
     this.hasBegun = hasBegun;
-    sharedKeys = new SharedKeys(marks);
   }
 
   static boolean hasOtherKeys(Marks marks) {
@@ -54,8 +39,6 @@ final class TopicHistory {
     }
     noteKey(change);
     checkSnapshot(change);
-    checkDefault(change);
-    checkSharedKey(change);
     hasBegun = true;
     return change.isTombstone ? lineOfTombstone(change) : change.line;
   }
@@ -74,10 +57,6 @@ final class TopicHistory {
   }
 
   private byte[] lineOfTombstone(Change change) {
-    if (change.lineIfJson != null && !marks.has(TEXT_KEYS) && !marks.has(JSON_KEYS)) {
-      // Format 6 kept no marks of the keys that it took.
-      taken.forEach(this::noteKey);
-    }
     if (format.tombstones() != MessageFormat.Tombstones.DELETE && marks.has(OTHER_KEY)) {
       throw Stops.at(
           change.message,
@@ -112,32 +91,5 @@ final class TopicHistory {
                   Stops.START_FROM_TABLE));
     }
     marks.set(SNAPSHOT + change.snapshot);
-  }
-
-  private void checkDefault(Change change) {
-    if (change.keepsNulls) {
-      marks.set(KEEPS_NULLS);
-    } else if (change.columnAtDefault != null
-        && !format.connector().keepsNulls()
-        && !marks.has(KEEPS_NULLS)) {
-      String setting = ConnectorSettings.REPLACE_NULL + "=false";
-      throw Stops.at(
-          change.message,
-          "has the default of the column '%s', which Kafka Connect may have put in place of a null"
-              .formatted(change.columnAtDefault),
-          "Unless the converter had %s by then, set that, and have Debezium snapshot the table again. Then %s"
-              .formatted(setting, addAgainWith(setting)));
-    }
-  }
-
-  private void checkSharedKey(Change change) {
-    if (change.step != null && sharedKeys.mayMeanOlderRow(change.step)) {
-      throw Stops.at(
-          change.message,
-          "changes a row whose key its transaction may have given to another row, as a DEFERRABLE key allows",
-          "If the table's key is not deferrable, %s. Otherwise %s"
-              .formatted(
-                  addAgainWith(ConnectorSettings.DEFERRABLE + "=false"), Stops.START_FROM_TABLE));
-    }
   }
 }

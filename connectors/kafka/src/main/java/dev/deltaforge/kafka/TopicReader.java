@@ -86,15 +86,11 @@ final class TopicReader implements AutoCloseable {
 
   /** Returns the next batch. It has what was fetched meanwhile, so a slow store gets large ones. */
   Fetched next() throws InterruptedException, ExecutionException {
-    return next(message -> false, position());
+    return next(message -> false);
   }
 
-  /**
-   * As the other {@code next}, but ends the read at the first message that must wait.
-   *
-   * @param owed the messages before these offsets never wait, and are all returned before that end
-   */
-  Fetched next(Predicate<ConsumerRecord<byte[], byte[]>> mustWait, Offsets owed)
+  /** As the other {@code next}, but ends the read at the first message that must wait. */
+  Fetched next(Predicate<ConsumerRecord<byte[], byte[]>> mustWait)
       throws InterruptedException, ExecutionException {
     var byAge =
         new PriorityQueue<>(
@@ -110,14 +106,11 @@ final class TopicReader implements AutoCloseable {
     ConsumerRecord<byte[], byte[]> heldUp = null;
     for (long bytes = 0; !byAge.isEmpty(); ) {
       PartitionQueue oldest = byAge.remove();
-      boolean isOwed = oldest.position().offset() < owed.offsetOf(oldest.id.partition());
-      if (heldUp != null && !isOwed) {
-        continue;
-      } else if (oldest.head() == null) {
+      if (oldest.head() == null) {
         oldest.demand();
-      } else if (!isOwed && mustWait.test(oldest.head())) {
+      } else if (mustWait.test(oldest.head())) {
         heldUp = oldest.head();
-        continue;
+        break;
       } else {
         bytes += PartitionQueue.sizeOf(oldest.head());
         messages.add(oldest.take());

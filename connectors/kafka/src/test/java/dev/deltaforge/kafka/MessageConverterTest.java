@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.protocol.ConnectorSpec;
-import dev.deltaforge.protocol.Resume;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MessageConverterTest {
   record Item(long id, String text, BigDecimal price, Map<String, String> tags, byte[] hash) {}
 
-  private static final Map<String, String> PLAIN = Map.of("flattened", "false");
+  private static final Map<String, String> PLAIN = Map.of("format", "records");
 
-  private MessageConverter converter = converter(Map.of("format", "debezium"), Resume.NONE);
+  private MessageConverter converter = converter(Map.of("format", "debezium"));
 
   @Test
   void declaredColumnsAreCopiedAsTheyWereWritten() {
@@ -51,7 +50,9 @@ class MessageConverterTest {
     Input<Item> input = Input.of("items", Item.class, "id").orderedBy("seen");
     converter =
         new MessageConverter(
-            input, input.shape(), MessageFormat.of(Map.of("format", "debezium")), Resume.NONE);
+            input,
+            input.shape(),
+            MessageFormat.of(Map.of("format", "debezium", "settings", "confirmed")));
 
     assertThat(line("{'id':7}", null))
         .isEqualTo("{'id':7,'seen':null,'deleted':true}")
@@ -79,83 +80,13 @@ class MessageConverterTest {
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          debezium | {'op':'u','before':null,'after':{'id':1,'tags':null}}
-          debezium | {'op':'u','before':{'id':1,'text':''},'after':{'id':1,'tags':null}}
-          """)
-  void aNullThatMayMeanUnchangedIsNeitherTakenNorSkippedUnasked(String format, String event) {
-    converter = converter(Map.of("format", format), Resume.SKIP);
-    assertThatThrownBy(() -> line("{'id':1}", event))
-        .hasMessageContainingAll("'tags'", "REPLICA IDENTITY FULL", "nulls=take");
-    converter = converter(Map.of("format", format, "nulls", "take"), Resume.NONE);
-    assertThat(line("{'id':1}", event)).startsWith("{'id':1,'tags':null");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          debezium | {'op':'c','after':{'id':1,'tags':null}}
-          debezium | {'op':'r','after':{'id':1,'tags':null}}
-          debezium | {'op':'u','after':{'id':1,'text':null},'source':{'connector':'mysql'}}
-          debezium | {'op':'u','after':{'id':1,'tags':null},'source':{'connector':'mysql'}}
-          json     | {'id':1,'tags':null}
-          """)
-  void aNullThatCannotMeanUnchangedIsTaken(String format, String event) {
-    converter = converter(Map.of("format", format), Resume.NONE);
-    assertThat(line("{'id':1}", event)).contains(":null");
-  }
-
-  @Test
-  void onlyAWideDecimalCanBeLeftOutOfAnUpdate() {
-    String decimal =
-        "'type':'bytes','name':'org.apache.kafka.connect.data.Decimal',"
-            + "'parameters':{'connect.decimal.precision':'%d'}";
-    assertThat(updatedToNull("price", decimal.formatted(38))).isEqualTo("{'id':1,'price':null}");
-    assertThatThrownBy(() -> updatedToNull("price", decimal.formatted(78)))
-        .hasMessageContaining("null in the column 'price'");
-  }
-
-  /** This is what binary.handling.mode=base64 sends for a large bytea that was left alone. */
-  @Test
-  void aNullInPlaceOfUnchangedBase64IsNotTakenForAString() {
-    assertThatThrownBy(() -> updatedToNull("text", "'type':'string','optional':true"))
-        .hasMessageContaining("null in the column 'text'");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"string", "double"})
-  void aNullTextOrDoubleIsTakenOnceTheConnectorsModesAreNamed(String type) {
-    String schema = "'type':'%s','optional':true".formatted(type);
-    assertThatThrownBy(() -> updatedToNull("price", schema))
-        .hasMessageContaining("decimal.handling.mode=precise");
-    converter =
-        converter(
-            Map.of(
-                "format",
-                "debezium",
-                "binary.handling.mode",
-                "bytes",
-                "decimal.handling.mode",
-                "precise"),
-            Resume.NONE);
-    assertThat(updatedToNull("price", schema)).isEqualTo("{'id':1,'price':null}");
-    assertThatThrownBy(() -> line("1", "{'op':'u','after':{'id':1,'price':null}}"))
-        .hasMessageContaining("null in the column 'price'");
-  }
-
-  @ParameterizedTest
   @CsvSource({"hex,fbff", "base64,+/8=", "base64-url-safe,-_8="})
   void textFillsBytesOnlyInANamedEncoding(String mode, String text) {
     assertThatThrownBy(() -> typed("hash", "'type':'string'", "'" + text + "'"))
         .hasMessageContaining("binary.handling.mode");
     assertThatThrownBy(() -> line("1", "{'op':'c','after':{'id':1,'hash':'fbff'}}"))
         .hasMessageContaining("binary.handling.mode");
-    converter = converter(Map.of("format", "debezium", "binary.handling.mode", mode), Resume.NONE);
+    converter = converter(Map.of("format", "debezium", "binary.handling.mode", mode));
     assertThat(typed("hash", "'type':'string'", "'" + text + "'")).endsWith("'hash':'+/8='}");
   }
 
@@ -165,10 +96,49 @@ class MessageConverterTest {
     String micros = "'type':'int64','name':'io.debezium.time.MicroTime'";
     assertThat(typed("price", micros, "9000")).endsWith(":9000}");
     assertThatThrownBy(() -> typed("price", millis, "9")).hasMessageContaining("time.unit");
-    converter = converter(Map.of("format", "debezium", "time.unit", "millis"), Resume.NONE);
+    converter = converter(Map.of("format", "debezium", "time.unit", "millis"));
     assertThat(typed("price", micros, "9000"))
         .endsWith(":9}")
-        .isEqualTo(typed("price", millis, "9"));
+        .isEqualTo(typed("price", millis, "9"))
+        .isEqualTo(typed("price", micros.replace("MicroTime", "MicroDuration"), "9000"));
+  }
+
+  @Test
+  void aTopicsFormatAndDebeziumsSettingsHaveNoDefault() {
+    assertThatThrownBy(() -> MessageFormat.of(Map.of()))
+        .hasMessageContainingAll("format=records", "format=debezium", "Flattened");
+    assertThatThrownBy(() -> MessageFormat.of(Map.of("format", "debezium")))
+        .hasMessageContainingAll(
+            "skipped.operations=none",
+            "snapshot",
+            "replace.null.with.default=false",
+            "REPLICA IDENTITY FULL",
+            "DEFERRABLE",
+            "--option settings=confirmed");
+  }
+
+  @Test
+  void aNullIsTakenUnlessItsUpdateDisprovesTheFullIdentity() {
+    String event =
+        "{'op':'u','before':%s,'after':{'id':1,'tags':null},'source':{'connector':'%s'}}";
+    assertThat(line("1", event.formatted("{'id':1}", "postgresql")))
+        .isEqualTo("{'id':1,'tags':null}")
+        .isEqualTo(line("1", event.formatted(null, "mysql")));
+    assertThatThrownBy(() -> line("1", event.formatted(null, "postgresql")))
+        .hasMessageContainingAll("'tags'", "REPLICA IDENTITY FULL", "partial_updates=skip");
+    converter = converter(Map.of("format", "debezium", "partial_updates", "skip"));
+    assertThat(line("1", event.formatted(null, "postgresql"))).isEmpty();
+  }
+
+  @Test
+  void aTimestampWithoutAZoneIsReadInTheDeclaredOne() {
+    String type = "'type':'int64','name':'io.debezium.time.Timestamp'";
+    String noon = "" + Instant.parse("2026-07-01T12:00:00Z").toEpochMilli();
+    String twice = "" + Instant.parse("2026-10-25T02:30:00Z").toEpochMilli();
+    assertThatThrownBy(() -> typed("text", type, noon)).hasMessageContaining("time.zone");
+    converter = converter(Map.of("format", "debezium", "time.zone", "Europe/Oslo"));
+    assertThat(typed("text", type, noon)).endsWith("'2026-07-01T10:00:00Z'}");
+    assertThatThrownBy(() -> typed("text", type, twice)).hasMessageContaining("show twice");
   }
 
   @Test
@@ -179,25 +149,11 @@ class MessageConverterTest {
 
   @Test
   void aWrappedRecordIsItsPayload() {
-    converter = converter(PLAIN, Resume.NONE);
+    converter = converter(PLAIN);
     for (String row : List.of("{'id':1,'text':'a'}", "{'id':1,'deleted':true}")) {
       assertThat(line(null, "{'schema':{'type':'struct','fields':[]},'payload':" + row + "}"))
           .isEqualTo(row);
     }
-  }
-
-  @Test
-  void debeziumNeedsTheWordThatItHidesNoTruncation() {
-    var spec =
-        new ConnectorSpec(
-            ConnectorSpec.Kind.SOURCE,
-            "in",
-            "kafka://127.0.0.1:9092/t",
-            List.of(),
-            Map.of(),
-            Map.of("format", "debezium"));
-    assertThatThrownBy(() -> new KafkaProvider().check(spec))
-        .hasMessageContaining("--option skipped.operations=none");
   }
 
   @Test
@@ -237,31 +193,10 @@ class MessageConverterTest {
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          shop.public.items | {'id':1} | tags | true
-          shop.public.items | 1        | tags | false
-          items             | {'id':1} | tags | false
-          shop.public.items | {'id':1} | text | false
-          items             | 1        | tags | false
-          """)
-  void aNullIsDoubtedInWhatLooksLikeAFlattenedEvent(
-      String topic, String key, String column, boolean stops) {
-    byte[] value = json("{'id':1,'%s':null}".formatted(column));
-    var message = new ConsumerRecord<>(topic, 0, 0, json(key), value);
-    Change change = converter(Map.of(), Resume.NONE).convert(message);
-    assertThat(String.valueOf(change.refusal).contains("flattened=false")).isEqualTo(stops);
-    assertThat(change.refusal != null).isEqualTo(stops);
-    assertThat(converter(PLAIN, Resume.NONE).convert(message).line).isEqualTo(value);
-  }
-
-  @ParameterizedTest
   @ValueSource(
       strings = {
-        "{'id':1,'__op':'r'}",
+        "{'id':1}",
+        "{'id':1,'op':'d'}",
         "{'id':1,'tags':null,'__op':'u'}",
         "{'id':1,'__deleted':'false'}",
         "{'id':1,'__deleted':'true'}",
@@ -269,29 +204,10 @@ class MessageConverterTest {
         "{'schema':{'type':'struct','fields':[]},'payload':null}",
         "null"
       })
-  void aFlattenedEventStopsEitherFormatAndIsNotOfferedToBeSkipped(String event) {
-    for (String format : List.of("json", "debezium")) {
-      converter = converter(Map.of("format", format, "nulls", "take"), Resume.SKIP);
-      assertThatThrownBy(() -> line("{'id':1}", event))
-          .hasMessageContainingAll("offset 5 of partition 3", "ExtractNewRecordState")
-          .hasMessageNotContaining("skip=3:5");
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"{'id':1}", "{'id':1,'op':'d'}"})
-  void aRowAmongEnvelopesIsFlattenedWhateverItsColumns(String row) {
-    assertThatThrownBy(() -> line("{'id':1}", row)).hasMessageContaining("ExtractNewRecordState");
-  }
-
-  /** Debezium's outbox router sends an application's own records with these headers. */
-  @Test
-  void aRecordWithDebeziumsHeaderIsTakenOnlyOnTheOperatorsWord() {
-    ConsumerRecord<byte[], byte[]> message = message("1", "{'id':1}");
-    message.headers().add("__debezium.context.connectorName", json("postgresql"));
-    assertThat(converter(Map.of(), Resume.NONE).convert(message).refusal)
-        .hasMessageContainingAll("ExtractNewRecordState", "flattened=false");
-    assertThat(converter(PLAIN, Resume.NONE).convert(message).line).isEqualTo(message.value());
+  void aRowAmongEnvelopesStopsTheSourceAndIsNotOfferedToBeSkipped(String event) {
+    assertThatThrownBy(() -> line("{'id':1}", event))
+        .hasMessageContainingAll("offset 5 of partition 3", "ExtractNewRecordState")
+        .hasMessageNotContaining("skip=3:5");
   }
 
   @Test
@@ -299,7 +215,7 @@ class MessageConverterTest {
     ConsumerRecord<byte[], byte[]> message =
         message("1", "{'before':null,'after':{'id':1},'op':'c'}");
     message.headers().add("__debezium.context.connectorName", json("postgresql"));
-    assertThat(converter(Map.of(), Resume.NONE).convert(message).refusal)
+    assertThat(converter(PLAIN).convert(message).refusal)
         .hasMessageContaining("format=debezium")
         .hasMessageNotContaining("ExtractNewRecordState");
   }
@@ -307,37 +223,30 @@ class MessageConverterTest {
   @Test
   void aPlainRecordsMarkOfADeleteIsNeverIgnored() {
     String delete = "{'id':1,'__deleted':true}";
-    converter = converter(PLAIN, Resume.NONE);
+    converter = converter(PLAIN);
     assertThat(line("1", "{'id':1,'__op':'put'}")).isEqualTo("{'id':1,'__op':'put'}");
     assertThatThrownBy(() -> line("1", delete)).hasMessageContaining("deletedWhen");
     Input<Item> input = Input.of("items", Item.class, "id").deletedWhen("__deleted");
-    converter = new MessageConverter(input, input.shape(), MessageFormat.of(PLAIN), Resume.NONE);
+    converter = new MessageConverter(input, input.shape(), MessageFormat.of(PLAIN));
     assertThat(line("1", delete)).isEqualTo(delete);
   }
 
   /** The events here leave out the columns that do not matter to them. */
-  private static MessageConverter converter(Map<String, String> options, Resume choice) {
+  private static MessageConverter converter(Map<String, String> options) {
     Map<String, String> all = new HashMap<>(options);
+    all.put("settings", "confirmed");
     all.put("absent", "text,price,tags,hash");
     Input<Item> input = Input.of("items", Item.class, "id");
-    return new MessageConverter(input, input.shape(), MessageFormat.of(all), choice);
+    return new MessageConverter(input, input.shape(), MessageFormat.of(all));
   }
 
   private String typed(String field, String type, String value) {
-    return typed("c", field, type, value);
-  }
-
-  private String updatedToNull(String field, String type) {
-    return typed("u", field, type, "null");
-  }
-
-  private String typed(String operation, String field, String type, String value) {
     return line(
         "{'id':1}",
         """
         {'schema':{'type':'struct','fields':[{'field':'after','type':'struct','fields':[{'field':'%s',%s}]}]},
-         'payload':{'op':'%4$s','after':{'id':1,'%1$s':%3$s}}}"""
-            .formatted(field, type, value, operation));
+         'payload':{'op':'c','after':{'id':1,'%1$s':%3$s}}}"""
+            .formatted(field, type, value));
   }
 
   private String line(String key, String value) {

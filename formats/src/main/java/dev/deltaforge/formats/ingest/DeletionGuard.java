@@ -107,19 +107,6 @@ public record DeletionGuard(Store store, String input, Shape key) {
         deleted << old.halvings, sampled << old.halvings, describe(deleted, sampled, old.halvings));
   }
 
-  /** Returns how many keys {@link #keyHashesIn} may hold at once, deleted ones too. */
-  long mostKeysIn(Contents contents) {
-    return Math.max(recordsIn(contents.state), contents.state.digest(SetNames.order(input)).rows())
-        + contents.lineCount();
-  }
-
-  /** Returns all the wanted hashes of the records' keys, and no sample of them. */
-  Set<Long> keyHashesIn(Contents contents, LongPredicate isWanted) {
-    Sample all = new Sample(isWanted);
-    read(contents, all);
-    return all.hashes;
-  }
-
   private static String describe(long deleted, long sampled, int halvings) {
     if (halvings > 0 && sampled > 0) {
       return text(

@@ -120,12 +120,6 @@ public final class Ingest implements AutoCloseable {
     }
   }
 
-  /** Returns a census in which no key is mentioned yet. */
-  public KeyCensus censusOf(Input<?> input) throws IOException {
-    return new KeyCensus(
-        this, new InputKeys(store, input.name(), input.keyShape()), HashFile.KEYS_IN_A_SLICE);
-  }
-
   /** Returns what finds the records that need not be written. */
   public Markings markings() {
     return markings;
@@ -209,7 +203,7 @@ public final class Ingest implements AutoCloseable {
     return runOnce(submission, it -> parse(it.shares().get(0), files, runner));
   }
 
-  <T> T runOnce(Submission submission, Function<JointIngestion, T> work) {
+  private <T> T runOnce(Submission submission, Function<JointIngestion, T> work) {
     try (BatchKeys keys = new BatchKeys(submission)) {
       return ingestions.run(List.of(submission), Attempt.ONLY, List.of(keys), work);
     } finally {

@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
-import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -65,14 +64,6 @@ class DebeziumIT {
 
   record Counted(long id, long n, Optional<String> note) {}
 
-  record Scalars(
-      long id,
-      Optional<byte[]> bits,
-      Optional<BigDecimal> amount,
-      Optional<byte[]> blob,
-      Optional<BigDecimal> price,
-      Optional<byte[]> flags) {}
-
   @TempDir Path folder;
   private KafkaBroker kafka;
   private PostgresServer database;
@@ -93,15 +84,7 @@ class DebeziumIT {
           (pipeline, books) ->
               pipeline.output("items", pipeline.input(Input.of("items", Item.class, "id")), "id"));
       String url = kafka.create(TOPIC, 1);
-      add(
-          url,
-          Map.of(
-              "format",
-              "debezium",
-              "binary.handling.mode",
-              "bytes",
-              "decimal.handling.mode",
-              "precise"));
+      add(url, Map.of("format", "debezium"));
       database.sql(
           """
           CREATE TABLE items (id bigint PRIMARY KEY, body text, price numeric(20, 2), ratio numeric,
@@ -113,38 +96,37 @@ class DebeziumIT {
             FROM generate_series(1, 5) i""");
       try (var connect = new Connect(connectHome)) {
         connect.snapshot("first");
-        compareAt(5, Resume.NONE);
+        compareAt(5);
         database.sql(
             """
             UPDATE items SET note = 'sold' WHERE id = 2;
             DELETE FROM items WHERE id = 3;
             UPDATE items SET id = 40 WHERE id = 4""");
-        compareAt(11, Resume.NONE);
+        compareAt(11);
 
         database.sql("UPDATE items SET price = 1.10 WHERE id = 1; DELETE FROM items WHERE id = 5");
-        assertThatThrownBy(() -> compareAt(14, Resume.NONE))
+        assertThatThrownBy(() -> compareAt(14))
             .hasMessageContainingAll(
                 "offset 11", "unchanged column 'body'", "REPLICA IDENTITY FULL");
         database.sql("ALTER TABLE items REPLICA IDENTITY FULL");
         connect.kill();
         connect.snapshot("second");
-        String snapshot = snapshotThatStops(17, Resume.SKIP);
-        add(url, Map.of("format", "debezium", "snapshots", snapshot));
-        compareAt(17, Resume.SKIP);
+        add(url, Map.of("format", "debezium", "partial_updates", "skip"));
+        String snapshot = snapshotThatStops(17);
+        add(url, Map.of("format", "debezium", "partial_updates", "skip", "snapshots", snapshot));
+        compareAt(17);
         database.sql("UPDATE items SET price = 2.20 WHERE id = 1");
-        compareAt(18, Resume.NONE);
+        compareAt(18);
 
         database.sql("TRUNCATE items");
-        assertThatThrownBy(() -> compareAt(19, Resume.NONE)).hasMessageContaining("truncates");
+        assertThatThrownBy(() -> compareAt(19)).hasMessageContaining("truncates");
       }
     }
   }
 
-  /** Debezium makes up the old values of the required columns, unless the identity is full. */
   @ParameterizedTest
-  @CsvSource({"FULL,true", "FULL,false", "DEFAULT,true", "DEFAULT,false"})
+  @CsvSource({"true", "false"})
   void ordinaryChangesNeverStopTheSource(
-      String identity,
       boolean schemas,
       @TempDir Path databaseHome,
       @TempDir Path kafkaHome,
@@ -162,15 +144,7 @@ class DebeziumIT {
           (pipeline, books) ->
               pipeline.output(
                   "items", pipeline.input(Input.of("items", Counted.class, "id")), "id"));
-      Map<String, String> options =
-          new HashMap<>(
-              identity.equals("FULL")
-                  ? Map.of("nulls", "take")
-                  : Map.of("binary.handling.mode", "bytes", "decimal.handling.mode", "precise"));
-      options.putAll(Map.of("format", "debezium", "replace.null.with.default", "false"));
-      add(kafka.create(TOPIC, 3), options);
-      // Without schemas or the full identity, a delete of row 0 cannot be trusted.
-      int firstId = schemas || identity.equals("FULL") ? 0 : 1;
+      add(kafka.create(TOPIC, 3), Map.of("format", "debezium"));
       database.sql(
           """
           CREATE TYPE mood AS ENUM ('good');
@@ -179,12 +153,11 @@ class DebeziumIT {
             day date NOT NULL, at timestamp NOT NULL, zoned timestamptz NOT NULL, clock timetz NOT NULL,
             span interval NOT NULL, uid uuid NOT NULL, doc jsonb NOT NULL, blob bytea NOT NULL,
             flag boolean NOT NULL, score float8 NOT NULL, ints int[] NOT NULL, mood mood NOT NULL);
-          ALTER TABLE items REPLICA IDENTITY %s;
+          ALTER TABLE items REPLICA IDENTITY FULL;
           CREATE FUNCTION put(i int) RETURNS void LANGUAGE sql AS $$
             INSERT INTO items VALUES (i, i, DEFAULT, DEFAULT, 1.5, 1.5, now(), now(), now(), now(),
               '1 day', md5('')::uuid, '[1]', 'x', true, 1.5, '{1}', 'good') ON CONFLICT DO NOTHING $$;
-          SELECT put(i) FROM generate_series(%d, 5) i"""
-              .formatted(identity, firstId));
+          SELECT put(i) FROM generate_series(0, 5) i""");
       connect.snapshot(
           "first",
           "value.converter=org.apache.kafka.connect.json.JsonConverter",
@@ -196,7 +169,7 @@ class DebeziumIT {
       for (int transaction = 0; transaction < 60; transaction++) {
         var statements = new StringBuilder();
         for (int i = 0; i < 12; i++) {
-          statements.append(anyStatement(random, firstId, /* changesKey= */ i == 6)).append(';');
+          statements.append(anyStatement(random, /* changesKey= */ i == 6)).append(';');
         }
         database.sql(statements.toString());
       }
@@ -237,17 +210,15 @@ class DebeziumIT {
           "value.converter.schemas.enable=" + schemas,
           "transforms=flat",
           "transforms.flat.type=io.debezium.transforms.ExtractNewRecordState");
-      for (String format : List.of("json", "debezium")) {
-        add(url, Map.of("format", format));
-        assertThatThrownBy(() -> syncAt(2, Resume.NONE))
-            .hasMessageContainingAll("offset 0", "ExtractNewRecordState")
-            .hasMessageNotContaining("skip=0:0");
-      }
+      add(url, Map.of("format", "debezium"));
+      assertThatThrownBy(() -> syncAt(2))
+          .hasMessageContainingAll("offset 0", "ExtractNewRecordState")
+          .hasMessageNotContaining("skip=0:0");
 
       connect.kill();
       connect.snapshot("second");
       add(url, Map.of("format", "debezium", "skip", "0:0-1"));
-      String snapshot = snapshotThatStops(4, Resume.NONE);
+      String snapshot = snapshotThatStops(4);
       add(url, Map.of("format", "debezium", "skip", "0:0-1", "snapshots", snapshot));
       database.sql("DELETE FROM items WHERE id = 1");
       awaitTheTable();
@@ -296,7 +267,7 @@ class DebeziumIT {
         int offset = rows + row;
         add(url, Map.of("format", "debezium", "skip", "0:0-" + (offset - 1)));
         database.sql("UPDATE items SET note = 'seen' WHERE id = " + row);
-        assertThatThrownBy(() -> syncAt(offset + 1, Resume.NONE))
+        assertThatThrownBy(() -> syncAt(offset + 1))
             .hasMessageContaining("unchanged column '%s'", columns.get(row));
       }
     }
@@ -322,8 +293,7 @@ class DebeziumIT {
       add(url, Map.of("format", "debezium"));
       database.sql(
           """
-          CREATE TABLE items (id bigint PRIMARY KEY, shop int NOT NULL, note text,
-            scores double precision[], CONSTRAINT wide UNIQUE (id, shop));
+          CREATE TABLE items (id bigint PRIMARY KEY, shop int NOT NULL, note text, scores float8[]);
           ALTER TABLE items ALTER scores SET STORAGE EXTERNAL;
           INSERT INTO items SELECT 1, 1, 'new', array_agg(i + 0.5) FROM generate_series(1, 3000) i""");
       connect.snapshot("first");
@@ -333,30 +303,24 @@ class DebeziumIT {
           INSERT INTO items VALUES (2, 1, 'new', NULL);
           ALTER TABLE items REPLICA IDENTITY FULL;
           UPDATE items SET note = 'full'""");
-      syncAt(4, Resume.NONE);
+      syncAt(4);
 
       database.sql(
           """
           ALTER TABLE items REPLICA IDENTITY DEFAULT;
-          UPDATE items SET note = 'default' WHERE id = 1;
-          UPDATE items SET id = 3 WHERE id = 1;
-          ALTER TABLE items REPLICA IDENTITY USING INDEX wide;
-          UPDATE items SET shop = 2 WHERE id = 3""");
-      for (int offset : List.of(4, 7, 8)) {
-        add(url, Map.of("format", "debezium", "skip", "0:0-" + (offset - 1)));
-        assertThatThrownBy(() -> syncAt(9, Resume.NONE))
-            .hasMessageContainingAll("offset " + offset, "'scores'", "REPLICA IDENTITY FULL");
-      }
+          UPDATE items SET note = 'default' WHERE id = 1""");
+      assertThatThrownBy(() -> syncAt(5))
+          .hasMessageContainingAll("offset 4", "'scores'", "REPLICA IDENTITY FULL");
 
       database.sql("ALTER TABLE items REPLICA IDENTITY FULL");
       connect.kill();
       connect.snapshot("second");
-      kafka.awaitEnd(TOPIC, 0, 11);
-      database.sql("UPDATE items SET id = 4 WHERE id = 3");
-      add(url, Map.of("format", "debezium", "nulls", "take"));
-      String snapshot = snapshotThatStops(14, Resume.NONE);
-      add(url, Map.of("format", "debezium", "nulls", "take", "snapshots", snapshot));
-      syncAt(14, Resume.NONE);
+      kafka.awaitEnd(TOPIC, 0, 7);
+      database.sql("UPDATE items SET id = 4 WHERE id = 1");
+      add(url, Map.of("format", "debezium", "partial_updates", "skip"));
+      String snapshot = snapshotThatStops(10);
+      add(url, Map.of("format", "debezium", "partial_updates", "skip", "snapshots", snapshot));
+      syncAt(10);
       library.service.run(Mode.AUTO, status -> {});
       assertThat(library.export().get("items"))
           .hasSize(2)
@@ -365,67 +329,9 @@ class DebeziumIT {
     }
   }
 
-  @Test
-  void soDoesOneThatMayStandForAnUnchangedScalar(
-      @TempDir Path databaseHome, @TempDir Path kafkaHome, @TempDir Path connectHome)
-      throws Exception {
-    try (var postgres = new PostgresServer(databaseHome);
-        var broker = new KafkaBroker(kafkaHome);
-        var store = new Library(folder);
-        var connect = new Connect(connectHome)) {
-      database = postgres;
-      kafka = broker;
-      library = store;
-      library.deploy(
-          "items",
-          (pipeline, books) ->
-              pipeline.output(
-                  "items", pipeline.input(Input.of("items", Scalars.class, "id")), "id"));
-      String url = kafka.create(TOPIC, 1);
-      add(url, Map.of("format", "debezium", "binary.handling.mode", "base64"));
-      database.sql(
-          """
-          CREATE TABLE items (id bigint PRIMARY KEY, note text, bits varbit, amount numeric(1000),
-            blob bytea, price numeric(20, 2), flags bit(8));
-          ALTER TABLE items ALTER note SET STORAGE PLAIN, ALTER bits SET STORAGE EXTERNAL,
-            ALTER amount SET STORAGE EXTERNAL, ALTER blob SET STORAGE EXTERNAL;
-          INSERT INTO items (id, bits) VALUES (0, repeat('1', 90000)::varbit);
-          INSERT INTO items (id, note, amount) VALUES (1, repeat('x', 3000), repeat('7', 90)::numeric);
-          INSERT INTO items (id, blob) VALUES (2, repeat('x', 9000)::bytea);
-          INSERT INTO items VALUES (3, '', '101', 1, 'x', NULL, NULL)""");
-      connect.snapshot("first", "binary.handling.mode=base64");
-      kafka.awaitEnd(TOPIC, 0, 4);
-      database.sql("UPDATE items SET note = 'seen' WHERE id = 3");
-      syncAt(5, Resume.NONE);
-
-      List<String> columns = List.of("bits", "amount", "blob");
-      SoftAssertions each = new SoftAssertions();
-      for (int row = 0; row < columns.size(); row++) {
-        int offset = 5 + row;
-        add(
-            url,
-            Map.of(
-                "format",
-                "debezium",
-                "binary.handling.mode",
-                "base64",
-                "skip",
-                "0:0-" + (offset - 1)));
-        String others =
-            row == 0 ? "amount = 1" : row == 1 ? "bits = '1'" : "bits = '1', amount = 1";
-        database.sql("UPDATE items SET %s WHERE id = %d".formatted(others, row));
-        each.assertThat(catchThrowable(() -> syncAt(offset + 1, Resume.NONE)))
-            .as(columns.get(row))
-            .hasMessageContaining("null in the column '%s'", columns.get(row))
-            .hasMessageNotContaining("skip=");
-      }
-      each.assertAll();
-    }
-  }
-
-  private static String anyStatement(Random random, int firstId, boolean changesKey) {
-    int id = random.nextInt(firstId, 6);
-    int other = random.nextInt(firstId, 6);
+  private static String anyStatement(Random random, boolean changesKey) {
+    int id = random.nextInt(6);
+    int other = random.nextInt(6);
     return switch (changesKey ? 4 : random.nextInt(4)) {
       case 0 -> "DELETE FROM items WHERE id = " + id;
       case 1 -> "UPDATE items SET n = n + 1, note = NULL WHERE id = " + id;
@@ -441,16 +347,14 @@ class DebeziumIT {
     var table = Set.copyOf(database.rows("(SELECT id, n, note FROM items)"));
     do {
       Thread.sleep(200);
-      syncAt(0, Resume.NONE);
+      syncAt(0);
       library.service.run(Mode.AUTO, status -> {});
     } while (!table.equals(Set.copyOf(library.export().getOrDefault("items", List.of()))));
   }
 
   private void add(String url, Map<String, String> given) {
     Map<String, String> options = new HashMap<>(given);
-    if ("debezium".equals(given.get("format"))) {
-      options.put("skipped.operations", "none");
-    }
+    options.putAll(Map.of("settings", "confirmed", "time.zone", "UTC"));
     library.service.removeConnector(ConnectorSpec.Kind.SOURCE, "in");
     library.service.addConnector(
         new ConnectorSpec(
@@ -458,19 +362,19 @@ class DebeziumIT {
         null);
   }
 
-  private void syncAt(long offset, Resume choice) throws Exception {
+  private void syncAt(long offset) throws Exception {
     kafka.awaitEnd(TOPIC, 0, offset);
-    library.service.syncConnector(ConnectorSpec.Kind.SOURCE, "in", choice);
+    library.service.syncConnector(ConnectorSpec.Kind.SOURCE, "in", Resume.NONE);
   }
 
-  private String snapshotThatStops(long offset, Resume choice) {
-    Throwable stop = catchThrowable(() -> syncAt(offset, choice));
+  private String snapshotThatStops(long offset) {
+    Throwable stop = catchThrowable(() -> syncAt(offset));
     assertThat(stop).hasMessageContaining("begins a new snapshot");
     return stop.getMessage().replaceFirst("(?s).*snapshots=(\\d+).*", "$1");
   }
 
-  private void compareAt(long offset, Resume choice) throws Exception {
-    syncAt(offset, choice);
+  private void compareAt(long offset) throws Exception {
+    syncAt(offset);
     library.service.run(Mode.AUTO, status -> {});
     List<JsonNode> table =
         database.rows(

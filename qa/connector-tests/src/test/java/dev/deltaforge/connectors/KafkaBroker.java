@@ -1,6 +1,7 @@
 package dev.deltaforge.connectors;
 
 import dev.deltaforge.faults.product.Shell;
+import dev.deltaforge.protocol.ConnectorSpec;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,6 +89,11 @@ final class KafkaBroker extends ServerProcess {
       awaitEnd(topic, partition, 0);
     }
     return "kafka://" + address() + "/" + topic;
+  }
+
+  static ConnectorSpec sourceOfRecords(String name, String url) {
+    return new ConnectorSpec(
+        ConnectorSpec.Kind.SOURCE, name, url, List.of(), Map.of(), Map.of("format", "records"));
   }
 
   /** Changes a topic's setting, and waits until the broker shows that. */

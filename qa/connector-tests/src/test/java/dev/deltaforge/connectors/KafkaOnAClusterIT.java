@@ -48,7 +48,14 @@ class KafkaOnAClusterIT {
       cluster = started;
       cluster.start(Map.of());
       servers = String.join(",", cluster.servers());
-      cli.json("source", "add", servers, "in", "--from", kafka.create(TOPIC, 3));
+      cli.json(
+          "source",
+          "add",
+          servers,
+          "in",
+          "--from",
+          kafka.create(TOPIC, 3),
+          "--option=format=records");
       var crawl = new FutureTask<>(() -> crawl(kafka));
       new Thread(crawl).start();
       try {

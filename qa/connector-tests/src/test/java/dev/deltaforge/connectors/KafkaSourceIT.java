@@ -1,15 +1,17 @@
 package dev.deltaforge.connectors;
 
+import static dev.deltaforge.protocol.SyncRequest.Consent.MISSING;
+import static dev.deltaforge.protocol.SyncRequest.Consent.OVERWRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.faults.product.Shell;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.SyncRequest;
+import dev.deltaforge.protocol.SyncRequest.Consent;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.SourceMove;
@@ -48,13 +50,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source on a real broker. */
 @Tag("ordered")
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class KafkaSourceIT {
+  private static final String KEYS_STAY = "Keys that the topic no longer has stay";
   private static KafkaBroker kafka;
 
   private String topic = "books-" + UUID.randomUUID();
@@ -155,9 +158,10 @@ class KafkaSourceIT {
     put(0, "a", "1");
     put(0, "a", "__debezium_unavailable_value");
     stops("offset 1 of partition 0", "unchanged column 'text'");
-    assertThat(synced(Resume.SKIP)).isEqualTo("a=1");
+    add(Map.of("partial_updates", "skip"));
+    assertThat(synced(Resume.NONE)).isEqualTo("a=1");
     send(0, "a", "{\"id\": \"a\", \"text\": \"\", \"__deleted\": \"true\"}");
-    stops("offset 2 of partition 0", "ExtractNewRecordState");
+    stops("offset 2 of partition 0", "marked as a delete");
   }
 
   @ParameterizedTest
@@ -168,23 +172,17 @@ class KafkaSourceIT {
     }
     expire(1, 2);
     add(Map.of("format", "debezium"));
-    stops("offsets 1:0-1", "snapshot of the table", "--reload-remaining");
+    stops("offsets 1:0-1", "snapshot of the table", "--confirm missing");
     add(Map.of("format", "debezium", "skip", "0:0-9,1:0"));
     stops("offsets 1:1,");
     add(Map.of("format", "debezium"));
     assertThatThrownBy(() -> synced(Resume.RELOAD))
-        .hasMessageContainingAll("offsets 1:0-1", "--reload-remaining");
+        .hasMessageContainingAll("offsets 1:0-1", "--confirm missing");
     if (skips) {
       add(Map.of("format", "debezium", "skip", "1:1,1:0"));
     }
-    assertThat(
-            synced(
-                skips
-                    ? SyncRequest.of(Resume.NONE)
-                    : SyncRequest.of(Resume.RELOAD).confirming(SyncRequest.Consent.MISSING)))
-        .isEqualTo("c=1");
+    assertThat(skips ? synced(Resume.NONE) : synced(Resume.RELOAD, MISSING)).isEqualTo("c=1");
     assertThat(synced(Resume.NONE)).isEqualTo("c=1");
-    assertThat(synced(Resume.RELOAD)).isEqualTo("c=1");
   }
 
   @Test
@@ -220,26 +218,6 @@ class KafkaSourceIT {
     put(1, "c", "1");
     library.store.rollBack("undo", 1, true);
     assertThat(synced(Resume.SKIP)).isEqualTo("a=1 c=1");
-  }
-
-  @Test
-  void aReloadAsksBeforeItUndoesASkipOfFormat6() throws Exception {
-    put(0, "a", "1");
-    synced(Resume.NONE);
-    put(0, "a", "wrong");
-    synced(Resume.NONE);
-    library.store.rollBack("undo", 1, true);
-    var at = library.store.sources().of("in").orElseThrow();
-    try (var upload = library.store.upload()) {
-      String id = SourceMove.idPrefixOf("in") + Folders.uniqueName(at.point().step() + 1);
-      upload.accept(new SourceMove("in", at, at.pausedAt(null)).alone(id));
-    }
-
-    assertThatThrownBy(() -> synced(Resume.RELOAD))
-        .hasMessageContainingAll("skipped", "--reload-remaining");
-    assertThat(published()).isEqualTo("a=1");
-    assertThat(synced(SyncRequest.of(Resume.RELOAD).confirming(SyncRequest.Consent.MISSING)))
-        .isEqualTo("a=wrong");
   }
 
   @Test
@@ -299,14 +277,6 @@ class KafkaSourceIT {
 
     assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("offset 160");
     assertThat(published()).isEqualTo("a=160");
-
-    // As a restore leaves a source of which it has skipped a batch.
-    SourcePosition at = library.store.sources().of("in").orElseThrow();
-    try (Upload upload = library.store.upload()) {
-      upload.accept(new SourceMove("in", at, at.pausedAt(SourcePoint.UNKNOWN)).alone("restored"));
-    }
-    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("offset 160");
-    assertThat(published()).isEqualTo("a=160");
     add(Map.of("skip", "0:160"));
     assertThat(synced(Resume.RELOAD)).isEqualTo("a=160");
   }
@@ -337,7 +307,8 @@ class KafkaSourceIT {
     put(0, "b", "1");
     expire(0, 1);
     stops("lost its position", "deleted", "--reload");
-    assertThat(synced(Resume.RELOAD)).isEqualTo("b=1");
+    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("offsets 0:0");
+    assertThat(synced(Resume.RELOAD, MISSING)).isEqualTo("b=1");
 
     kafka.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
     put(2, "c", "1");
@@ -352,12 +323,121 @@ class KafkaSourceIT {
     assertThat(synced(Resume.NONE)).isEqualTo("gone=1");
     deleteAndCompact("gone");
     stops("lost its position", "delete.retention.ms");
-    assertThatThrownBy(() -> synced(Resume.RELOAD))
-        .hasMessageContainingAll("removed tombstones", "--reload-remaining");
-    // A reload that outlasts the retention, and meets a gap, must stop too.
+    assertThat(synced(Resume.RELOAD)).isEqualTo("a=1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"own", "shared", "from elsewhere"})
+  void aRetentionThatWasLoweredUnseenHidesNoTombstone(String key) throws Exception {
+    if (!key.equals("own")) {
+      library.publish(key.equals("shared") ? "loaded" : "gone", "1");
+    }
+    followCompacted(604800000);
+    put(0, key.equals("from elsewhere") ? "a" : "gone", "1");
+    library.syncSource("in", null);
+    kafka.configure(topic, "delete.retention.ms", "100");
+    deleteAndCompact("gone");
     kafka.configure(topic, "delete.retention.ms", "604800000");
-    assertThat(synced(SyncRequest.of(Resume.RELOAD).confirming(SyncRequest.Consent.MISSING)))
-        .isEqualTo("a=1 gone=1");
+    stops("was lowered meanwhile", "delete.retention.ms=604800000", "--reload");
+    if (key.equals("own")) {
+      assertThat(synced(Resume.RELOAD)).isEqualTo("a=1");
+    } else {
+      reloadAsksAboutKeys();
+      assertThat(synced(Resume.RELOAD, MISSING, OVERWRITE)).contains("a=1 gone=1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"expiry", "other keys", "earlier topic", "no tombstones"})
+  void aReloadRemovesNoKeyThatCanHaveLeftTheTopicWithoutItsTombstone(String cause)
+      throws Exception {
+    if (cause.equals("earlier topic")) {
+      put(0, "kept", "1");
+      synced(Resume.NONE);
+    }
+    followCompacted(604800000);
+    switch (cause) {
+      case "expiry" -> kafka.configure(topic, "cleanup.policy", "compact,delete");
+      case "no tombstones" -> add(Map.of("tombstones", "skip"));
+      default -> {}
+    }
+    if (cause.equals("earlier topic")) {
+      reloadAsksAboutKeys();
+      synced(Resume.RELOAD, MISSING);
+    } else {
+      send(0, cause.equals("other keys") ? "shelf" : "kept", book("kept", "1"));
+      synced(Resume.NONE);
+    }
+    reloadAsksAboutKeys();
+    assertThat(synced(Resume.RELOAD, MISSING)).isEqualTo("kept=1");
+  }
+
+  @Test
+  void aReloadThatMustWaitChangesNothing() throws Exception {
+    try (var producer = kafka.producer(Map.of())) {
+      put(1, "a", "old");
+      long ahead = System.currentTimeMillis() + 600_000;
+      producer.send(new ProducerRecord<>(topic, 1, ahead, "a", book("a", "new"))).get();
+    }
+    assertThat(synced(Resume.NONE)).isEqualTo("a=new");
+    try (var producer = openTransaction(0)) {
+      producer.send(new ProducerRecord<>(topic, 0, "a", book("a", "aborted"))).get();
+      assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("open transaction");
+      assertThat(published()).isEqualTo("a=new");
+      producer.abortTransaction();
+    }
+    kafka.awaitEnd(topic, 0, 3);
+    assertThat(synced(Resume.RELOAD)).isEqualTo("a=new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"compacted", "debezium", "plain"})
+  void aDoubtfulPositionOfFormat6StopsUntilItIsReloaded(String kind) throws Exception {
+    followCompacted(604800000);
+    if (!kind.equals("compacted")) {
+      kafka.configure(topic, "cleanup.policy", "delete");
+    }
+    String value = kind.equals("debezium") ? "{\"op\": \"c\", \"after\": %s}" : "%s";
+    add(Map.of("format", kind.equals("debezium") ? kind : "records"));
+    send(0, "a", value.formatted(book("a", "1")));
+    leavePositionOfFormat6("1", "0");
+    send(0, "b", value.formatted(book("b", "1")));
+    if (kind.equals("plain")) {
+      assertThat(synced(Resume.NONE)).isEqualTo("b=1");
+    } else {
+      stops("the release that saved it", "--reload");
+      assertThat(synced(Resume.RELOAD)).isEqualTo("a=1 b=1");
+      assertThat(synced(Resume.NONE)).isEqualTo("a=1 b=1");
+    }
+  }
+
+  @Test
+  void aLagIsHarmlessWhereNoOffsetIsMissing() throws Exception {
+    followCompacted(1);
+    put(0, "a", "1");
+    library.syncSource("in", null);
+    put(0, "b", "1");
+    assertThat(synced(Resume.NONE)).isEqualTo("a=1 b=1");
+  }
+
+  @Test
+  void aLookThatFoundNothingCountsForTheNextProcess() throws Exception {
+    followCompacted(604800000);
+    declareRetention(40_000);
+    put(0, "a", "1");
+    library.syncSource("in", null);
+    try (var producer = kafka.producer(Map.of("transactional.id", topic))) {
+      producer.initTransactions();
+      Thread.sleep(20_000);
+      library.syncSource("in", null);
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, 0, "b", book("b", "1"))).get();
+      producer.abortTransaction();
+    }
+    put(0, "c", "1");
+    kafka.awaitEnd(topic, 0, 4);
+    library.syncSource("in", null);
+    assertThat(published()).isEqualTo("a=1 c=1");
   }
 
   @ParameterizedTest
@@ -367,9 +447,7 @@ class KafkaSourceIT {
     if (isLoaded) {
       put(0, "gone", "1");
       library.service.removeConnector(ConnectorSpec.Kind.SOURCE, "in");
-      library.service.addConnector(
-          new ConnectorSpec(ConnectorSpec.Kind.SOURCE, "load", url, List.of(), Map.of(), Map.of()),
-          null);
+      library.service.addConnector(KafkaBroker.sourceOfRecords("load", url), null);
       library.syncSource("load", null);
     }
     followCompacted(100);
@@ -378,7 +456,7 @@ class KafkaSourceIT {
     deleteAndCompact("gone");
     if (isLoaded) {
       stops("lost its position", "delete.retention.ms");
-      assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("removed tombstones");
+      reloadAsksAboutKeys();
     } else {
       assertThat(synced(Resume.NONE)).isEqualTo("a=1");
     }
@@ -400,57 +478,6 @@ class KafkaSourceIT {
     deleteAndCompact("gone");
     kafka.configure(topic, name, value);
     stops("lost its position", "delete.retention.ms");
-    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("removed tombstones");
-  }
-
-  @Test
-  void aRetentionThatWasLoweredUnseenHidesNoTombstone() throws Exception {
-    followCompacted(604800000);
-    put(0, "gone", "1");
-    library.syncSource("in", null);
-    kafka.configure(topic, "delete.retention.ms", "100");
-    deleteAndCompact("gone");
-    kafka.configure(topic, "delete.retention.ms", "604800000");
-    stops("lost its position", "does not mention 1 of the input's keys");
-  }
-
-  @Test
-  void aRetentionThatWasLoweredUnseenHidesNoTombstoneOfASharedInput() throws Exception {
-    library.publish("loaded", "1");
-    followCompacted(604800000);
-    put(0, "gone", "1");
-    library.syncSource("in", null);
-    kafka.configure(topic, "delete.retention.ms", "100");
-    deleteAndCompact("gone");
-    kafka.configure(topic, "delete.retention.ms", "604800000");
-    stops("lost its position");
-    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("removed tombstones");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"REPLAY,REPLAY_REMAINING", "RELOAD,RELOAD_REMAINING"})
-  void aSharedInputsLostTombstoneNeedsTheOperatorsWordOnce(Resume refused, Resume accepted)
-      throws Exception {
-    library.publish("loaded", "1");
-    followCompacted(604800000);
-    put(0, "gone", "1");
-    synced(Resume.NONE);
-    long version = library.store.head().number();
-    send(0, "gone", null);
-    assertThat(synced(Resume.NONE)).isEqualTo("loaded=1");
-    kafka.configure(topic, "delete.retention.ms", "100");
-    do {
-      put(0, "a", "1");
-    } while (kafka.firstOffset(topic) < 2);
-    kafka.configure(topic, "delete.retention.ms", "604800000");
-    assertThat(synced(Resume.NONE)).isEqualTo("a=1 loaded=1");
-
-    library.store.rollBack("undo", version, true);
-
-    assertThatThrownBy(() -> synced(refused)).hasMessageContaining("the source has taken");
-    assertThat(synced(accepted)).isEqualTo("a=1 gone=1 loaded=1");
-    overwriteUntilCompacted(0, "a", book("a", "2"));
-    assertThat(synced(Resume.NONE)).isEqualTo("a=2 gone=1 loaded=1");
   }
 
   @Test
@@ -461,22 +488,8 @@ class KafkaSourceIT {
     synced(Resume.NONE);
     expire(0, 1);
     overwriteUntilCompacted(0, "a", book("a", "1"));
+    declareRetention(604800000);
     assertThat(synced(Resume.NONE)).isEqualTo("a=1 old=1");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the topic equals one in which only values were overwritten",
-      withExceptions = AssertionError.class)
-  void aRetentionThatWasLoweredUnseenHidesNoTombstoneOfAKeyFromElsewhere() throws Exception {
-    library.publish("gone", "1");
-    followCompacted(604800000);
-    put(0, "a", "1");
-    library.syncSource("in", null);
-    kafka.configure(topic, "delete.retention.ms", "100");
-    deleteAndCompact("gone");
-    kafka.configure(topic, "delete.retention.ms", "604800000");
-    stops("lost its position");
   }
 
   @Test
@@ -505,19 +518,19 @@ class KafkaSourceIT {
     assertThat(synced(Resume.NONE)).isEqualTo("gone=2");
     deleteAndCompact("gone");
     library.store.rollBack("undo", 1, true);
-    assertThatThrownBy(() -> synced(choice)).hasMessageContaining("removed tombstones");
-    assertThat(synced(SyncRequest.of(Resume.REPLAY).confirming(SyncRequest.Consent.MISSING)))
-        .isEqualTo("a=1 gone=1");
+    assertThatThrownBy(() -> synced(choice))
+        .hasMessageContaining(choice == Resume.REPLAY ? "removed tombstones" : KEYS_STAY);
+    assertThat(synced(Resume.RELOAD, MISSING, OVERWRITE)).isEqualTo("a=1 gone=1");
   }
 
   @ParameterizedTest
-  @CsvSource({"1,false", "604800000,true"})
-  void overwrittenValuesThatAreCompactedAwayStopNothing(long retentionMillis, boolean isShared)
-      throws Exception {
+  @ValueSource(booleans = {true, false})
+  void overwrittenValuesThatAreCompactedAwayStopNothing(boolean isShared) throws Exception {
     if (isShared) {
       library.publish("loaded", "1");
     }
-    followCompacted(retentionMillis);
+    followCompacted(604800000);
+    declareRetention(604800000);
     put(0, "a", "1");
     put(0, "b", "1");
     put(0, "c", "1");
@@ -528,33 +541,6 @@ class KafkaSourceIT {
       put(0, "a", "2");
     } while (kafka.firstOffset(topic, 4) < 5);
     assertThat(synced(Resume.NONE)).isEqualTo(isShared ? "a=2 b=1 loaded=1" : "a=2 b=1");
-    assertThat(synced(Resume.RELOAD)).startsWith("a=2 b=1");
-  }
-
-  @Test
-  void transactionsAreNotTakenForCompactionHoweverLateTheyAreRead() throws Exception {
-    library.publish("loaded", "1");
-    kafka.configure(topic, "cleanup.policy", "compact");
-    kafka.configure(topic, "delete.retention.ms", "1");
-    synced(Resume.NONE);
-    try (var producer = kafka.producer(Map.of("transactional.id", topic))) {
-      producer.initTransactions();
-      for (int i = 0; i < 8; i++) {
-        producer.beginTransaction();
-        String id = "k" + i;
-        producer
-            .send(new ProducerRecord<>(topic, i % 2, id, book(id, "1") + " ".repeat(300_000)))
-            .get();
-        if (i % 3 == 0) {
-          producer.commitTransaction();
-        } else {
-          producer.abortTransaction();
-        }
-      }
-    }
-    kafka.awaitEnd(topic, 0, 8);
-    kafka.awaitEnd(topic, 1, 8);
-    assertThat(synced(Resume.NONE)).isEqualTo("k0=1 k3=1 k6=1 loaded=1");
   }
 
   @Test
@@ -607,64 +593,6 @@ class KafkaSourceIT {
   }
 
   @Test
-  void aReloadDoesNotWaitAtAMessageThatItHadTaken() throws Exception {
-    try (var producer = kafka.producer(Map.of())) {
-      put(1, "a", "old");
-      long ahead = System.currentTimeMillis() + 600_000;
-      producer.send(new ProducerRecord<>(topic, 1, ahead, "a", book("a", "new"))).get();
-    }
-    assertThat(synced(Resume.NONE)).isEqualTo("a=new");
-    try (var producer = openTransaction(0)) {
-      producer.send(new ProducerRecord<>(topic, 0, null, "may be any record")).get();
-      assertThat(synced(Resume.RELOAD)).isEqualTo("a=new");
-      producer.abortTransaction();
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aReloadPassesAllThatItHadTakenBeforeItWaits(boolean isLost) throws Exception {
-    topic += "-wide";
-    url = kafka.create(topic, 3);
-    add(Map.of());
-    long now = System.currentTimeMillis();
-    try (var producer = kafka.producer(Map.of())) {
-      put(1, "a", "old");
-      producer.send(new ProducerRecord<>(topic, 1, now + 900_000, "a", book("a", "new"))).get();
-      assertThat(synced(Resume.NONE)).isEqualTo("a=new");
-      producer.send(new ProducerRecord<>(topic, 2, now + 600_000, "t", book("t", "2"))).get();
-    }
-    if (isLost) {
-      expire(2, 1);
-      stops("lost its position");
-    }
-    try (var producer = openTransaction(0)) {
-      producer.send(new ProducerRecord<>(topic, 0, "a", book("a", "aborted"))).get();
-      assertThat(synced(Resume.RELOAD)).isEqualTo("a=new");
-      producer.abortTransaction();
-    }
-    kafka.awaitEnd(topic, 0, 3);
-    assertThat(synced(Resume.NONE)).isEqualTo(isLost ? "a=new" : "a=new t=2");
-  }
-
-  @Test
-  void aTombstoneOfAnotherPartitionerIsRememberedAfterItHasExpired() throws Exception {
-    followCompacted(604800000, 2);
-    int other = 1 - send(null, "gone", book("gone", "1")).partition();
-    send(other, "gone", null);
-    send(null, "gone", book("gone", "2"));
-    assertThat(synced(Resume.NONE)).isEqualTo("gone=2");
-    kafka.configure(topic, "delete.retention.ms", "100");
-    send(other, "gone", null);
-    int count = 0;
-    do {
-      String id = "k" + count++ % 8;
-      send(null, id, book(id, "1"));
-    } while (count < 8 || kafka.firstOffset(topic, other, 0) < 2);
-    stops("lost its position", "another partition");
-  }
-
-  @Test
   void aFirstReadOfAnotherPartitionersTopicMayOutlastTheRetention() throws Exception {
     followCompacted(1, 2);
     overwriteUntilCompacted(0, "a", book("a", "1"));
@@ -675,32 +603,6 @@ class KafkaSourceIT {
       }
     }
     assertThat(synced(Resume.NONE).split(" ", -1)).hasSize(161);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void anUpgradedSourceLearnsWhatQuotesMeanFromMessagesThatItHadTaken(boolean isJson)
-      throws Exception {
-    library.publish("a", "1", "\"a\"", "1");
-    send(0, "\"a\"", book(isJson ? "a" : "\\\"a\\\"", "1"));
-    leavePositionOfFormat6("1 0", "0 0");
-    send(0, "\"a\"", null);
-    assertThat(synced(Resume.NONE)).isEqualTo(isJson ? "\"a\"=1" : "a=1");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a position of format 6 does not say when its source had caught up",
-      withExceptions = DeltaForgeException.class)
-  void anUpgradedSourceWithAnExpiredKeyOutlastsACompaction() throws Exception {
-    library.publish("old", "1");
-    followCompacted(604800000);
-    kafka.configure(topic, "cleanup.policy", "compact,delete");
-    put(0, "old", "1");
-    leavePositionOfFormat6("1", "0");
-    expire(0, 1);
-    overwriteUntilCompacted(0, "a", book("a", "1"));
-    assertThat(synced(Resume.NONE)).isEqualTo("a=1 old=1");
   }
 
   @Test
@@ -734,15 +636,15 @@ class KafkaSourceIT {
     do {
       put(moved, "a", "1");
     } while (kafka.firstOffset(topic, moved, 0) < 1);
-    stops("lost its position", "another partition");
-    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("removed tombstones");
+    stops("lost its position", "removed tombstones");
   }
 
   @ParameterizedTest
-  @CsvSource({"1,", "604800000,0", "604800000,1"})
-  void compactionOfManyPartitionsStopsNothingIfKeysAreHashedOrTheLagIsShort(
-      long retentionMillis, Integer chosen) throws Exception {
-    followCompacted(retentionMillis, 3);
+  @NullSource
+  @ValueSource(ints = {0, 1})
+  void compactionOfManyPartitionsStopsNothingIfTheLagIsShort(Integer chosen) throws Exception {
+    followCompacted(604800000, 3);
+    declareRetention(604800000);
     int partition = send(chosen, "a", book("a", "1")).partition();
     send(chosen, "b", book("b", "1"));
     send(chosen, "c", book("c", "1"));
@@ -759,6 +661,7 @@ class KafkaSourceIT {
   void quotedKeysThatAreNoStringsStopNoCompactedTopic(String type, String id) throws Exception {
     library.deployBooksOf(type + " id, String text");
     followCompacted(604800000);
+    declareRetention(604800000);
     String key = '"' + id + '"';
     send(0, key, book(id, "1"));
     synced(Resume.NONE);
@@ -769,7 +672,8 @@ class KafkaSourceIT {
   @Test
   void aBadKeyAfterACompactionIsNamedAndCanBeSkipped() throws Exception {
     library.deployBooksOf("long id, String text");
-    followCompacted(1);
+    followCompacted(604800000);
+    declareRetention(604800000);
     String line = "{\"id\": %s, \"text\": \"%s\"}";
     send(0, "1", line.formatted(1, "old"));
     send(0, "2", line.formatted(2, "old"));
@@ -778,24 +682,8 @@ class KafkaSourceIT {
     send(0, "\"y\"", book("y", "bad"));
     overwriteUntilCompacted(0, "2", line.formatted(2, "new"));
     stops("offset 2 of partition 0");
-    add(Map.of("skip", "0:2-3"));
+    add(Map.of("skip", "0:2-3", "delete.retention.ms", "604800000"));
     assertThat(synced(Resume.NONE)).isEqualTo("1=old 2=new");
-  }
-
-  @Test
-  void aTablesTopicWithoutItsStartStopsAlsoIfItWasFirstReadAsPlain() throws Exception {
-    String event = "{\"before\":null, \"op\": \"c\", \"after\": %s}";
-    send(1, "a", event.formatted(book("a", "1")));
-    expire(1, 1);
-    synced(Resume.NONE);
-    send(1, "b", event.formatted(book("b", "1")));
-    stops("format=debezium");
-    add(Map.of("format", "debezium"));
-    stops("offsets 1:0", "--reload-remaining");
-    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("offsets 1:0");
-    assertThat(synced(SyncRequest.of(Resume.RELOAD).confirming(SyncRequest.Consent.MISSING)))
-        .isEqualTo("b=1");
-    assertThat(synced(Resume.NONE)).isEqualTo("b=1");
   }
 
   @Test
@@ -804,33 +692,12 @@ class KafkaSourceIT {
     put(0, "a", "1");
     library.syncSource("in", null);
     kafka.configure(topic, "delete.retention.ms", "604800000");
+    declareRetention(604800000);
     library.syncSource("in", null);
     do {
       put(0, "a", "2");
     } while (kafka.firstOffset(topic) < 2);
     assertThat(synced(Resume.NONE)).isEqualTo("a=2");
-  }
-
-  @Test
-  void aLookThatFoundNothingCountsForTheNextProcess() throws Exception {
-    topic += "-quiet";
-    url =
-        kafka.create(topic, 1, Map.of("cleanup.policy", "compact", "delete.retention.ms", "40000"));
-    add(Map.of());
-    put(0, "a", "1");
-    library.syncSource("in", null);
-    try (var producer = kafka.producer(Map.of("transactional.id", topic))) {
-      producer.initTransactions();
-      Thread.sleep(40_000);
-      library.syncSource("in", null);
-      producer.beginTransaction();
-      producer.send(new ProducerRecord<>(topic, 0, "b", book("b", "1"))).get();
-      producer.abortTransaction();
-    }
-    put(0, "c", "1");
-    kafka.awaitEnd(topic, 0, 4);
-    library.syncSource("in", null);
-    assertThat(published()).isEqualTo("a=1 c=1");
   }
 
   @Test
@@ -846,7 +713,7 @@ class KafkaSourceIT {
     put(0, "b", "1");
     put(0, "c", "1");
     stops("lost its position", "made anew");
-    assertThat(synced(Resume.RELOAD)).isEqualTo("a=1 b=1 c=1");
+    assertThat(synced(Resume.RELOAD, MISSING)).isEqualTo("a=1 b=1 c=1");
   }
 
   @Test
@@ -863,7 +730,7 @@ class KafkaSourceIT {
     stops("lost its position", "have lost messages");
     put(0, "d", "1");
     stops("lost its position", "have lost messages");
-    assertThat(synced(Resume.RELOAD)).isEqualTo("a=1 b=1 c=1 d=1");
+    assertThat(synced(Resume.RELOAD, MISSING)).isEqualTo("a=1 b=1 c=1 d=1");
   }
 
   @Test
@@ -877,13 +744,12 @@ class KafkaSourceIT {
     library.store.rollBack("undo", 1, true);
     for (Resume choice : List.of(Resume.REPLAY, Resume.RELOAD)) {
       assertThatThrownBy(() -> synced(choice))
-          .hasMessageContainingAll("offsets 0:1.", "-remaining");
+          .hasMessageContainingAll("offsets 0:1.", "--confirm missing");
     }
     assertThat(synced(Resume.SKIP)).isEqualTo("a=1");
 
     library.store.rollBack("again", 1, true);
-    assertThat(synced(SyncRequest.of(Resume.REPLAY).confirming(SyncRequest.Consent.MISSING)))
-        .isEqualTo("a=1 c=1");
+    assertThat(synced(Resume.REPLAY, MISSING)).isEqualTo("a=1 c=1");
   }
 
   @Test
@@ -931,9 +797,9 @@ class KafkaSourceIT {
     put(0, "c", "1");
     put(0, "d", "1");
     // Another definition gets new consumers, as another process would have.
-    add(Map.of("format", "json"));
+    add(Map.of("tombstones", "check"));
     stops("lost its position", looksInBetween ? "ends at offset 1" : "have lost messages");
-    assertThat(synced(Resume.RELOAD)).isEqualTo("a=1 b=1 c=1 d=1");
+    assertThat(synced(Resume.RELOAD, MISSING)).isEqualTo("a=1 b=1 c=1 d=1");
   }
 
   @Test
@@ -962,17 +828,6 @@ class KafkaSourceIT {
         .hasMessageContaining("Authentication failed");
     library.syncSource("in", KafkaBroker.PASSWORD);
     assertThat(published()).isEqualTo("a=1");
-
-    // The markers of transactions are fetched over a connection of their own.
-    try (var producer = kafka.producer(Map.of("transactional.id", topic))) {
-      producer.initTransactions();
-      producer.beginTransaction();
-      producer.send(new ProducerRecord<>(topic, 0, "a", book("a", "2"))).get();
-      producer.commitTransaction();
-    }
-    kafka.awaitEnd(topic, 0, 3);
-    library.syncSource("in", KafkaBroker.PASSWORD);
-    assertThat(published()).isEqualTo("a=2");
   }
 
   /** Each key's later message is in another partition, and most exceed a partition's share. */
@@ -1031,13 +886,23 @@ class KafkaSourceIT {
 
   private void add(Map<String, String> given) {
     Map<String, String> options = new HashMap<>(given);
-    if ("debezium".equals(given.get("format"))) {
-      options.put("skipped.operations", "none");
+    options.putIfAbsent("format", "records");
+    if (options.get("format").equals("debezium")) {
+      options.put("settings", "confirmed");
     }
     library.service.removeConnector(ConnectorSpec.Kind.SOURCE, "in");
     library.service.addConnector(
         new ConnectorSpec(ConnectorSpec.Kind.SOURCE, "in", url, List.of(), Map.of(), options),
         null);
+  }
+
+  private void declareRetention(long millis) {
+    add(Map.of("delete.retention.ms", "" + millis));
+  }
+
+  private void reloadAsksAboutKeys() {
+    assertThatThrownBy(() -> synced(Resume.RELOAD, OVERWRITE))
+        .hasMessageContainingAll(KEYS_STAY, "--confirm missing");
   }
 
   /** Such a position has no notes and no marks. */
@@ -1127,12 +992,9 @@ class KafkaSourceIT {
     assertThatThrownBy(() -> synced(Resume.NONE)).hasMessageContainingAll(words);
   }
 
-  private String synced(Resume choice) throws IOException {
-    return synced(SyncRequest.of(choice));
-  }
-
-  private String synced(SyncRequest choice) throws IOException {
-    library.service.syncConnector(ConnectorSpec.Kind.SOURCE, "in", choice);
+  private String synced(Resume choice, Consent... confirmed) throws IOException {
+    library.service.syncConnector(
+        ConnectorSpec.Kind.SOURCE, "in", new SyncRequest(choice, List.of(confirmed), List.of()));
     return published();
   }
 

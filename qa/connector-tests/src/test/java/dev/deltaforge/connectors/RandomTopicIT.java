@@ -7,6 +7,7 @@ import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.SyncRequest;
+import dev.deltaforge.protocol.SyncRequest.Consent;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -84,7 +85,10 @@ class RandomTopicIT {
         var producer = kafka.producer(Map.of("transactional.id", topic))) {
       library = opened;
       library.deployBooksOf("String id, String text");
-      library.service.addConnector(ConnectorSpec.source("in", url), null);
+      var options = Map.of("format", "records", "delete.retention.ms", "86400000");
+      library.service.addConnector(
+          new ConnectorSpec(ConnectorSpec.Kind.SOURCE, "in", url, List.of(), Map.of(), options),
+          null);
       producer.initTransactions();
       for (int step = 0; step < STEPS; step++) {
         switch (step == 0 ? -1 : random.nextInt(12)) {
@@ -164,10 +168,7 @@ class RandomTopicIT {
     } else if (then.offset() < first) {
       stops(Resume.REPLAY, "Kafka has deleted");
     }
-    sync(
-        then.offset() < first
-            ? SyncRequest.of(Resume.REPLAY).confirming(SyncRequest.Consent.MISSING)
-            : SyncRequest.of(Resume.REPLAY));
+    sync(Resume.REPLAY, then.offset() < first);
     applyFrom(then.offset());
   }
 
@@ -175,11 +176,10 @@ class RandomTopicIT {
     if (hasSkipped) {
       stops(Resume.RELOAD, "were skipped");
       versions.clear();
+    } else if (!rows.isEmpty()) {
+      stops(Resume.RELOAD, "Keys that the topic no longer has stay");
     }
-    sync(
-        hasSkipped
-            ? SyncRequest.of(Resume.RELOAD).confirming(SyncRequest.Consent.MISSING)
-            : SyncRequest.of(Resume.RELOAD));
+    sync(Resume.RELOAD, /* confirmsMissing= */ true);
     hasSkipped = false;
     applyFrom(first);
   }
@@ -195,10 +195,14 @@ class RandomTopicIT {
   }
 
   private void sync(Resume choice) {
-    sync(SyncRequest.of(choice));
+    sync(choice, /* confirmsMissing= */ false);
   }
 
-  private void sync(SyncRequest choice) {
-    library.service.syncConnector(ConnectorSpec.Kind.SOURCE, "in", choice);
+  private void sync(Resume choice, boolean confirmsMissing) {
+    SyncRequest request = SyncRequest.of(choice);
+    library.service.syncConnector(
+        ConnectorSpec.Kind.SOURCE,
+        "in",
+        confirmsMissing ? request.confirming(Consent.MISSING) : request);
   }
 }

@@ -104,15 +104,18 @@ final class ReleasedConnectors {
       run("init", store, "--pipeline=Copies", "--jar", HOME.resolve("job.jar"), "--partitions=2");
     }
     Path watched = Files.createDirectory(HOME.resolve("watched"));
-    Map.of(
-            "files",
-            watched.toString(),
-            "messages",
-            topic,
-            "chained",
-            "deltaforge:" + UPSTREAM + "#chained")
+    Map.of("files", watched.toString(), "chained", "deltaforge:" + UPSTREAM + "#chained")
         .forEach(
             (name, from) -> run("source", "add", STORE, name, "--from", from, "--input", name));
+    run(
+        "source",
+        "add",
+        STORE,
+        "messages",
+        "--from",
+        topic,
+        "--input=messages",
+        "--option=format=records");
     run("sink", "add", STORE, "lake", "--to", "iceberg:" + HOME.resolve("lake"));
     run("sink", "add", STORE, "search", "--to", search.url(search.port));
     databaseUrl = database.url(database.port);

@@ -91,7 +91,15 @@ class ReleasedConnectorsIT {
       KafkaBroker broker, OpenSearchServer search, PostgresServer database) {
     String topic = "kafka://" + broker.address() + "/messages";
     today.run("source", "remove", STORE, "messages");
-    today.run("source", "add", STORE, "messages", "--from", topic, "--input=messages");
+    today.run(
+        "source",
+        "add",
+        STORE,
+        "messages",
+        "--from",
+        topic,
+        "--input=messages",
+        "--option=format=records");
     today.databaseUrl = database.url(database.port);
     Map.of("search", search.url(search.port), "database", database.url(database.port))
         .forEach(

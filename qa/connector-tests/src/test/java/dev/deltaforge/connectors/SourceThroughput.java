@@ -106,7 +106,10 @@ final class SourceThroughput {
                         "%s/v1/inputs/crawl/batches/%s-%d".formatted(url, name, i)));
           } else {
             client.addConnector(
-                ConnectorSpec.source(name, way.equals("kafka") ? topic : crawl.toString()), null);
+                way.equals("kafka")
+                    ? KafkaBroker.sourceOfRecords(name, topic)
+                    : ConnectorSpec.source(name, crawl.toString()),
+                null);
             client.syncConnector(ConnectorSpec.Kind.SOURCE, name, Resume.NONE);
           }
           millis.get(way).add((System.nanoTime() - start) / 1_000_000);

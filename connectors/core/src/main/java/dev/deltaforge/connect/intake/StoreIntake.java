@@ -13,7 +13,6 @@ import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.convert.SkippedRecords;
-import dev.deltaforge.formats.ingest.KeyCensus;
 import dev.deltaforge.formats.ingest.RevisitAdvice;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.source.FileSource;
@@ -183,11 +182,6 @@ final class StoreIntake implements Intake, AutoCloseable {
   }
 
   @Override
-  public KeyCensus census() throws IOException {
-    return sources.ingest().get().censusOf(input);
-  }
-
-  @Override
   public Map<String, String> position() {
     return Map.copyOf(held == null ? start.position() : held.position());
   }
@@ -241,15 +235,13 @@ final class StoreIntake implements Intake, AutoCloseable {
     }
     List<String> corrected = order.request().corrected();
     if (at == null || !at.prefix().equals(subject.prefix())) {
-      return Optional.of(
-          new Rewind(start.step(), Map.of(), Map.of(), 0, false, List.of(), corrected));
+      return Optional.of(new Rewind(start.step(), Map.of(), Map.of(), false, List.of(), corrected));
     }
     return Optional.of(
         new Rewind(
             start.step(),
             point().position(),
             isOwn(reflected()) ? reflected().position() : Map.of(),
-            reflected().step(),
             at.lost() != null,
             reloads() ? readingMarks(() -> Skip.upTo(point().step(), marks)) : List.of(),
             corrected));

@@ -2,11 +2,9 @@ package dev.deltaforge.connect.source;
 
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.formats.ingest.KeyCensus;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.SyncRequest.Consent;
-import dev.deltaforge.store.metadata.SourceMarks;
 import dev.deltaforge.store.metadata.SourceMarks.Mark;
 import java.io.IOException;
 import java.util.List;
@@ -31,9 +29,6 @@ public interface Intake {
    */
   boolean isOnlyWriter();
 
-  /** Begins to compare the input's keys with those that the other system has. */
-  KeyCensus census() throws IOException;
-
   /** Returns where the last accepted batch ended, which at the start is an empty map. */
   Map<String, String> position();
 
@@ -50,11 +45,6 @@ public interface Intake {
    * Returns all marks that a key has had, oldest first, also those that a replay or reload undoes.
    */
   List<Mark> markHistory(String key);
-
-  /** Returns the mark that a key had after a step, by its {@link #markHistory}. */
-  default Optional<String> markAfter(long step, String key) {
-    return SourceMarks.valueIn(markHistory(key), step);
-  }
 
   /**
    * Visits, in order, each key with a prefix that was ever marked. The visitor must not call this.
@@ -134,7 +124,6 @@ public interface Intake {
    * @param step the batch after which it goes on, which for a reload is 0
    * @param left how far it had read
    * @param reflected how much of that the input has
-   * @param reflectedStep the batch that ended at {@code reflected}
    * @param wasLost whether the position had been {@linkplain #lost lost}
    * @param skipped for a reload, the steps whose records an operator left out after a rollback
    * @param corrected the files that the operator has named as corrected
@@ -143,7 +132,6 @@ public interface Intake {
       long step,
       Map<String, String> left,
       Map<String, String> reflected,
-      long reflectedStep,
       boolean wasLost,
       List<Steps> skipped,
       List<String> corrected) {}

@@ -1,0 +1,150 @@
+package dev.deltaforge.kafka;
+
+import dev.deltaforge.connect.source.Intake;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Makes sure that one read misses no tombstone.
+ *
+ * <p>A removed tombstone leaves a gap in the offsets, as do an overwritten value and a transaction.
+ * So a read passes a gap only if it lags by less than half of the topic's {@code
+ * delete.retention.ms}. Kafka keeps no history of that setting, so for the time between two reads
+ * the operator must declare it. See {@code journal/kafka-declarations.md}.
+ */
+final class Compaction {
+  /** How often a quiet topic's time is saved within its retention. */
+  private static final int RENEWALS = 8;
+
+  private static final Duration SHORTEST_RENEWAL = Duration.ofSeconds(5);
+
+  private final Intake intake;
+  private final Topic topic;
+  private final MessageFormat format;
+  private final long startMillis;
+  private final long startRetentionMillis;
+  private final boolean isMirror;
+
+  /** Whether the read depends on nothing from before it: a reload, or the filling of an input. */
+  private final boolean isFresh;
+
+  private long caughtUpMillis;
+  private long retentionMillis;
+  private boolean owesProof;
+  private long messages;
+
+  /** Counts the messages that the topic now has in the range that was read. */
+  interface Recount {
+    long messages() throws InterruptedException, ExecutionException;
+  }
+
+  /** {@code caughtUpMillis} is that of the intake's position, or later. */
+  Compaction(
+      Intake intake, Topic topic, MessageFormat format, long caughtUpMillis, long startMillis)
+      throws InterruptedException, ExecutionException {
+    this.intake = intake;
+    this.topic = topic;
+    this.format = format;
+    this.startMillis = startMillis;
+    startRetentionMillis = askRetentionMillis();
+    Notes saved = Notes.in(intake.position());
+    Map<String, String> left = intake.rewind().map(Intake.Rewind::left).orElse(intake.position());
+    boolean fillsInput = !Offsets.hasBegun(intake.position()) && !intake.mayHaveRecords();
+    isFresh = fillsInput || (intake.position().isEmpty() && intake.reloads());
+    isMirror =
+        fillsInput
+            || (intake.position().isEmpty()
+                ? Notes.in(left).isMirror() && topic.isThatOf(left)
+                : saved.isMirror());
+    this.caughtUpMillis = isFresh ? startMillis : caughtUpMillis;
+    retentionMillis = startRetentionMillis;
+    if (!isFresh) {
+      lowerRetention(Math.min(saved.retentionMillis(), Notes.in(left).retentionMillis()));
+    }
+    if (saved.owesProof()) {
+      throw intake.lost("an earlier read of the compacted topic ended before its last check");
+    }
+  }
+
+  Notes notes() {
+    return new Notes(caughtUpMillis, retentionMillis, isMirror, owesProof);
+  }
+
+  /** Throws unless the batch may be accepted, with the {@link #notes} that hold afterwards. */
+  void check(Offsets from, TopicReader.Fetched batch)
+      throws InterruptedException, ExecutionException {
+    messages += batch.messages().size();
+    if (batch.to().sum() - from.sum() > batch.messages().size()) {
+      passGap();
+    }
+    if (batch.isLast() && batch.heldUp() == null) {
+      caughtUp();
+    }
+  }
+
+  /**
+   * Ends a read. Compaction removes a key's values before its tombstone, so a fresh read that was
+   * too slow has still missed none if all that it took is there.
+   */
+  void prove(Recount recount) throws InterruptedException, ExecutionException {
+    if (owesProof && recount.messages() != messages) {
+      throw intake.lost(
+          "the topic was compacted during a read that took over half of its delete.retention.ms, so raise that first");
+    }
+    owesProof = false;
+  }
+
+  /** Says that the source has all that the topic had when this read began. */
+  void caughtUp() {
+    caughtUpMillis = startMillis;
+    retentionMillis = startRetentionMillis;
+  }
+
+  /**
+   * Returns whether to save the notes, lest the next process take a quiet topic for an unread one.
+   */
+  boolean outdates(Notes saved) {
+    return saved.owesProof() != owesProof
+        || saved.retentionMillis() != retentionMillis
+        || (format.leastRetentionMillis().isPresent()
+            && caughtUpMillis - saved.caughtUpMillis()
+                >= Math.max(SHORTEST_RENEWAL.toMillis(), retentionMillis / RENEWALS));
+  }
+
+  private void passGap() throws InterruptedException, ExecutionException {
+    lowerRetention(askRetentionMillis());
+    if (retentionMillis == Notes.FOREVER || !format.takesTombstones()) {
+      return;
+    }
+    long lagMillis = System.currentTimeMillis() - caughtUpMillis;
+    boolean isLate = lagMillis < 0 || lagMillis > retentionMillis / 2;
+    if (isFresh) {
+      owesProof |= isLate;
+    } else if (isLate) {
+      throw intake.lost(
+          "compaction may have removed tombstones that the input lacks, since the source has not caught up within half of the topic's delete.retention.ms");
+    } else if (format.leastRetentionMillis().isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          The compacted topic has a gap in its unread offsets, which hides a delete if \
+          delete.retention.ms was lowered meanwhile. The source has stopped. To declare that the \
+          setting is never lower, %s. Otherwise use `source sync --reload`."""
+              .formatted(Stops.addAgainWith(MessageFormat.RETENTION + "=" + retentionMillis)));
+    }
+  }
+
+  private void lowerRetention(long millis) {
+    retentionMillis = Math.min(retentionMillis, millis);
+  }
+
+  private long askRetentionMillis() throws InterruptedException, ExecutionException {
+    Topic.Cleanup cleanup = topic.cleanup();
+    return Math.min(
+        cleanup.compacts() ? cleanup.tombstoneMillis() : Notes.FOREVER,
+        format.leastRetentionMillis().orElse(Notes.FOREVER));
+  }
+}

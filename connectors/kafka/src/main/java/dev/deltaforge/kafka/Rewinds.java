@@ -1,0 +1,64 @@
+package dev.deltaforge.kafka;
+
+import dev.deltaforge.connect.source.Intake;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+
+/** Decides what a replay or reload cannot bring back, and asks the operator about all of it. */
+record Rewinds(Intake intake, Intake.Rewind rewind, Topic topic, MessageFormat format) {
+  /**
+   * Returns whether a reload deletes the keys that the topic no longer has. Only a tombstone can
+   * have removed them if nothing expires, and if every message has its record's key.
+   */
+  boolean replacesInput(Notes notes, Offsets earliest)
+      throws InterruptedException, ExecutionException {
+    Topic.Cleanup cleanup = topic.cleanup();
+    return intake.reloads()
+        && notes.isMirror()
+        && cleanup.compacts()
+        && !cleanup.expires()
+        && earliest.sum() == 0
+        && format.takesTombstones()
+        && !TopicHistory.hasOtherKeys(new Marks(intake::mark))
+        && intake.isOnlyWriter();
+  }
+
+  /** Throws unless nothing is missing, or the operator has accepted that. */
+  void askAboutMissing(Offsets earliest, boolean replacesInput)
+      throws InterruptedException, ExecutionException {
+    List<String> missing = new ArrayList<>();
+    boolean isSameTopic = topic.isThatOf(rewind.left());
+    boolean wasInOtherTopic = !isSameTopic && !rewind.left().isEmpty();
+    boolean goesOn = !intake.reloads() && !intake.position().isEmpty();
+    // A table is the sum of all its events, and other topics need only what the input lacks.
+    Map<String, String> had =
+        goesOn ? intake.position() : format.isDebezium() ? Map.of() : rewind.reflected();
+    String expired = format.unskipped(earliest.reachedBy(had).rangesUpTo(earliest));
+    if (!expired.isEmpty() && (goesOn || isSameTopic || format.isDebezium())) {
+      missing.add("Kafka has deleted the messages at the offsets " + expired);
+    }
+    if (wasInOtherTopic && !rewind.reflected().equals(rewind.left())) {
+      missing.add("The input lacks messages of an earlier topic");
+    }
+    if (isSameTopic && !rewind.skipped().isEmpty()) {
+      missing.add(
+          "It cannot leave out again the messages that were skipped after a rollback, unless the option 'skip' names them");
+    }
+    if ((wasInOtherTopic || rewind.wasLost()) && !format.skipped().isEmpty()) {
+      missing.add(
+          "The option 'skip' leaves out the offsets %s, which may now be those of other messages. To take them, remove the source, and add it without that option"
+              .formatted(format.skipped()));
+    }
+    boolean mayLackKeys =
+        wasInOtherTopic || rewind.wasLost() || earliest.sum() > 0 || topic.cleanup().compacts();
+    if (intake.reloads() && !replacesInput && mayLackKeys && intake.mayHaveRecords()) {
+      missing.add(
+          "Keys that the topic no longer has stay in the input, even if they were deleted. To be rid of them, first empty the input with a snapshot");
+    }
+    if (!missing.isEmpty()) {
+      intake.missing(String.join(". ", missing));
+    }
+  }
+}
