@@ -12,8 +12,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Seen: the runbook's way to an older version's quarantined records fails if the backup's newer job cannot process that version. No test shows that an explicit `--keep` overrides the hold on a restored store, though it does.
 - Read: an upgrade on a disk without free inodes can use up clean-up's reserve.
 - Read: only a later list deletes the lists in `refetch/`. A day's lists share a folder, which HDFS limits to a million names.
-- Read: an unconfirmed snapshot that races constant refetches gets 503 after 20 checks. That check is quadratic for a dump that changes most order values.
-- Read: a snapshot does not repair a damaged set of order values.
 - Seen: once a batch is accepted for a job that is then cancelled, its field types can refuse batches until the live job is deployed again.
 - Read: if the live job can never load again, the newest job publishes through an ordinary run. One approval covers at most 4,000 rows of an `isEmpty` table that changes before the cutover.
 - Read: a target that is restored to before a takeover pauses its sink.
@@ -33,7 +31,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: an Iceberg catalog that is restored more than about eight versions back names deleted metadata, and its tables must be dropped.
 - The README in the archive links to files that only a checkout has.
 - Read: beside a deployment's build, a run gets a quarter of the cores, and so takes over four times as long.
-- For each upload with revisits, the leader [scans a hash of every pending line](revisit-owners.md#what-stays-on-the-leader), and one process reads all keys of a snapshot that is not confirmed. `backup` runs on one machine.
+- For each upload with revisits, the leader [scans a hash of every pending line](revisit-owners.md#what-stays-on-the-leader), and one process reads all keys of a snapshot that needs a check. `backup` runs on one machine.
 - A stalled upload gets 503 if its keys change and its markers' basis expires. Sending a page again does not repair its damaged kept body.
 - A slice that fails in a reducer or a retraction, or on over 1,000 poison records, makes the run take all later slices at once.
 - Read: only a full run maps small inputs first. A sliced batch that brings a join's guard last is tried in one piece if it fills a scratch disk, but not if it fills the store's.

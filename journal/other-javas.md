@@ -22,3 +22,6 @@ Since Java 20, `URL` refuses more hosts and user names. `-Djdk.net.url.delayPars
 
 `OtherJavasTest` compares every code point, and odd hosts in links and bases, with the definition on Java 17. It found two cases that reading had missed: a newer letter before a colon makes a scheme, and a refused `ftp:` base changes how absolute links are cleaned.
 One difference is known to be left: on a newer Java, a start tag matches an end tag that differs only in the case of a newer letter.
+
+Four alternating runs of `Page.parse` on a busy machine took 231 to 318 ms before and 205 to 285 ms after for 248 real pages, and 159 to 228 against 130 to 153 ms for Cyrillic text.
+A first version, which asked both Java and the ranges about each letter, was a quarter slower on that text. Now one table remembers the answers.

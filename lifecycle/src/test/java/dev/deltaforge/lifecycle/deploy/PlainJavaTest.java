@@ -217,6 +217,17 @@ class PlainJavaTest {
     assertThat(words.publish(Mode.INCREMENTAL).mode()).isEqualTo(Mode.INCREMENTAL);
   }
 
+  @Test
+  void aWorkerWithOtherZoneRulesIsRefused() throws IOException {
+    assertPublishes("Asia/Almaty", "java.time.ZoneId.of(\"Asia/Almaty\")");
+    JobCode job = words.deployments.publisher().orElseThrow();
+    Dependencies.Report ofWorker = Dependencies.Report.of(job.graph());
+    addZone("Test/" + UUID.randomUUID());
+
+    assertThatThrownBy(() -> new Dependencies(job, words.store.state(0)).add(ofWorker))
+        .hasMessageContaining("same release of Java");
+  }
+
   private static void addZone(String id) {
     ZoneRulesProvider.registerProvider(
         new ZoneRulesProvider() {

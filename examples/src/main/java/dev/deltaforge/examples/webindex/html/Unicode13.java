@@ -17,9 +17,12 @@ public final class Unicode13 {
 
   private Unicode13() {}
 
-  /** Is loaded only for a letter beyond the Latin script. */
+  /** Is loaded only for a character beyond the Latin script. */
   private static final class Assigned {
     static final BitSet ALL = read();
+
+    /** For each char, whether it is a letter or a digit: 1 if so, -1 if not, 0 until it is met. */
+    static final byte[] KINDS = new byte[1 << 16];
 
     /** The file has the start and the exclusive end of each range, in hexadecimal. */
     private static BitSet read() {
@@ -42,7 +45,15 @@ public final class Unicode13 {
   }
 
   public static boolean isLetterOrDigit(int codePoint) {
-    return Character.isLetterOrDigit(codePoint) && has(codePoint);
+    if (codePoint < FIRST_GAP || codePoint > Character.MAX_VALUE) {
+      return Character.isLetterOrDigit(codePoint) && has(codePoint);
+    } else if (Assigned.KINDS[codePoint] == 0) {
+      // Threads may race, as they write the same.
+      boolean is = Character.isLetterOrDigit(codePoint) && has(codePoint);
+      Assigned.KINDS[codePoint] = (byte) (is ? 1 : -1);
+      return is;
+    }
+    return Assigned.KINDS[codePoint] > 0;
   }
 
   public static String toLowerCase(String text) {
