@@ -55,8 +55,8 @@ public record ConnectorStatus(
    * How far a source has come.
    *
    * @param position in the source's own terms
-   * @param batches how many batches have moved the position
-   * @param at when the last of them was made
+   * @param batches how often the position was saved, which is mostly with a batch
+   * @param at when the last batch was made
    * @param rolledBack whether the source waits for the operator to choose between replay and skip
    */
   public record SourceState(

@@ -2,6 +2,7 @@ package dev.deltaforge.server;
 
 import static dev.deltaforge.protocol.ConnectorSpec.Kind.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.client.Client;
 import dev.deltaforge.errors.ErrorCode;
@@ -96,20 +97,37 @@ class SourceRaceTest extends ServerCase {
   }
 
   @Test
-  void theReloadOfAUsersSourceAsksOnceAnotherWriterHasUsedItsInput() throws Exception {
+  void aReloadUndoesNoBatchThatCameAfterItsCheck() throws Exception {
     Client client = Rig.client(rig.start());
-    QueueSource.TEXTS.add("queued");
+    land("1.jsonl", "old");
+    addFolder(client);
+    client.syncConnector(SOURCE, "files", Resume.NONE);
+    var reload = new FutureTask<>(() -> client.syncConnector(SOURCE, "files", Resume.RELOAD));
+    var wake = freezeBeforeTheCommitOf(new Thread(reload)::start);
+    Rig.submit(client, "1", "corrected");
+    wake.call();
+
+    assertThatThrownBy(reload::get).hasMessageContaining("--confirm overwrite");
+    client.run("auto");
+    assertThat(words(client)).containsOnlyKeys("corrected");
+  }
+
+  @Test
+  void theReloadOfAUsersSourceIsOneBatchAndAsksAboutOtherWriters() throws Exception {
+    Client client = Rig.client(rig.start());
+    QueueSource.TEXTS.addAll(List.of("oldest", "old", "new"));
     client.addConnector(ConnectorSpec.source("queue", "list:texts"), null);
     client.syncConnector(SOURCE, "queue", Resume.NONE);
     client.syncConnector(SOURCE, "queue", Resume.RELOAD);
-    Rig.submit(client, "1", "submitted");
+    assertThat(client.status().accepted()).isEqualTo(4);
+    Rig.submit(client, "only", "submitted");
 
     assertRefused(ErrorCode.BAD_USAGE, () -> client.syncConnector(SOURCE, "queue", Resume.RELOAD))
         .hasMessageContaining("--confirm overwrite");
     client.syncConnector(
         SOURCE, "queue", SyncRequest.of(Resume.RELOAD).confirming(SyncRequest.Consent.OVERWRITE));
     client.run("auto");
-    assertThat(words(client)).containsKey("queued");
+    assertThat(words(client)).containsOnlyKeys("new");
   }
 
   @AfterEach
@@ -141,7 +159,7 @@ class SourceRaceTest extends ServerCase {
     Thread thread = held.join();
     return () -> {
       wake.complete(null);
-      await(() -> !isIn(thread, "StoreIntake.accept"));
+      await(() -> !isIn(thread, "StoreIntake.commit"));
       return null;
     };
   }

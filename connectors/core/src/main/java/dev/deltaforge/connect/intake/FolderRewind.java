@@ -53,7 +53,8 @@ final class FolderRewind {
   void run() throws IOException {
     marks.keepContentsAndPlaces();
     marks.forEachLeft(this::sort);
-    if (undone.isEmpty() && rewind.left().containsKey(FolderBatch.FILES) && marks.areLost()) {
+    boolean hasTakenFiles = !rewind.left().getOrDefault(FolderBatch.FILES, "0").equals("0");
+    if (hasTakenFiles && undone.isEmpty() && marks.areLost()) {
       planAllFiles();
     }
     plan();

@@ -14,11 +14,11 @@ import java.util.stream.Stream;
 /**
  * How much of a source the inputs reflect. Each version records one for each source.
  *
- * @param step how many batches had moved the source. It selects the source's marks of that time
+ * @param step how often the source had moved. It selects the source's marks of that time
  * @param position in the source's own terms; empty at the start
- * @param reloads whether the operator has asked to start over, and nothing has been taken since
- * @param of the kind of URL and the input that it is a position of; null at the start, in format 6,
- *     and while a table's reload from that format waits for a new order
+ * @param reloads whether an earlier release began a reload here, and took nothing
+ * @param of the kind of URL and the input that it is a position of; null at the start, and in
+ *     format 6
  * @param pausedAfter the steps at which the source stood when the inputs were returned to this
  *     point. The step after each is the operator's answer
  */
