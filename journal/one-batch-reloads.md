@@ -16,6 +16,8 @@ Three scripts showed wrong answers without any fault. A reload of 5,000 files pu
 
 **A stopped source saves its files' places in a log entry without a batch,** as a fence does.
 
+**A writer that the server might not see stops the source,** unless the operator vouches for renames. A quiet minute used to pass for the end of its file, which was a guess.
+
 These options were reasoned about, and not built.
 
 | option | why not |
@@ -30,5 +32,7 @@ These options were reasoned about, and not built.
 ## What went wrong on the way
 
 At first a bare `--skip` or `--replay` also answered a changed file. An old test showed why not: an operator who repeats the answer to a rollback would skip a change unasked. So that needs `--confirm changed`.
+
+Consent to overwrite also reset an ordered input at first. A review found that, and it now has its own word.
 
 A step without a batch is in no version, which hid a skip from a later replay. Such steps now have a mark.

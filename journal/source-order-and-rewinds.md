@@ -60,7 +60,6 @@ A table that starts over counts as a new source, since it brings only its presen
 
 ## What remains
 
-- A writer that the server cannot see, and that pauses for a minute at a line end, looks like one that has finished.
 - A replay of a compacted topic cannot tell which tombstones Kafka has dropped.
 - A restored broker goes unnoticed if no look saw the loss, the epoch is the same, and the last taken message's offset now has no readable message.
 - Moves to another input left no trace in format 6. Its skips are [found in the receipts](upgraded-sources.md).

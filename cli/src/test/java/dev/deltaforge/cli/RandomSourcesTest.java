@@ -311,7 +311,9 @@ class RandomSourcesTest extends SourceCase {
 
   private void deploy(Path target) throws IOException {
     Path jar = folder.resolve(++clock + ".jar");
-    Jars.sizes(jar, !coloured.remove(target) && coloured.add(target) ? Shop.COLOURED : Shop.PLAIN);
+    // The name of a dropped field cannot be used again.
+    String wide = Shop.COLOURED + clock;
+    Jars.sizes(jar, !coloured.remove(target) && coloured.add(target) ? wide : Shop.PLAIN);
     json("deploy", target, "--jar", jar);
   }
 

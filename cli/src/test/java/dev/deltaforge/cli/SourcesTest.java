@@ -290,7 +290,8 @@ class SourcesTest extends SourceCase {
     sync(store, "--skip", "--replay").failed(2, "only one");
     sync(store, "--skip", MISSING).failed(2, "a replay or a reload");
     sync(store, "--reload", CHANGED).failed(2, "a replay or a skip");
-    sync(store, "--reload", "--confirm=all").failed(2, "missing, overwrite or changed");
+    sync(store, "--reload", "--confirm=all")
+        .failed(2, "missing, overwrite, reset-order or changed");
 
     write("a.jsonl", "a=1");
     synced(store);

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.protocol.ConnectorSpec;
-import dev.deltaforge.protocol.ConnectorStatus;
 import dev.deltaforge.protocol.Resume;
+import dev.deltaforge.protocol.SyncRequest;
 import dev.deltaforge.server.service.LocalService;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Inbox;
@@ -38,23 +38,24 @@ class UnseenWritersTest extends SourceCase {
   }
 
   @Test
-  void newerFilesWaitBehindOneInItsQuietMinute() throws IOException {
-    long later = System.currentTimeMillis() / 1000 + 3600;
-    write("1.jsonl", "a=1", later);
-    write("2.jsonl", "a=2", later + 1);
+  void newerFilesWaitBehindOneWhoseWriterMayBeUnseen() throws IOException {
+    arrive("1.jsonl", "a=1");
+    arrive("2.jsonl", "a=2");
     unseen.add("1.jsonl");
-    assertThat(sync().notices().waiting().toString())
-        .contains("1.jsonl changed", "2.jsonl comes after");
-    assertThat(synced(store)).isEqualTo("a=2");
+    assertThatThrownBy(this::sync).hasMessageContaining("1.jsonl may have a writer");
+    assertThat(accepted(store)).isZero();
+
+    sync(SyncRequest.of(Resume.REPLAY).confirming(SyncRequest.Consent.CHANGED));
+    assertThat(published(store)).isEqualTo("a=2");
   }
 
   @Test
-  void aQuietTableThatEndsWithinALineIsNotTaken() throws IOException {
+  void aQuietFileIsNotTakenForAFinishedOne() throws IOException {
     Files.setLastModifiedTime(
-        Files.writeString(drop.resolve("a.csv"), "id,size\na,12"), FileTime.fromMillis(0));
+        Files.writeString(drop.resolve("a.csv"), "id,size\na,12\n"), FileTime.fromMillis(0));
     unseen.add("a.csv");
     assertThatThrownBy(this::sync)
-        .hasMessageContainingAll("a.csv ends within a line", "renamed=true");
+        .hasMessageContainingAll("a.csv may have a writer", "renamed=true");
     assertThat(accepted(store)).isZero();
 
     Cli.json("source", "remove", store, "in");
@@ -63,10 +64,14 @@ class UnseenWritersTest extends SourceCase {
     assertThat(published(store)).isEqualTo("a=12");
   }
 
-  private ConnectorStatus sync() {
+  private void sync() {
+    sync(SyncRequest.of(Resume.NONE));
+  }
+
+  private void sync(SyncRequest request) {
     try (Store opened = Store.open(amended(Storage.class, Storage.at(store.toString())));
         var service = LocalService.withoutRunner(opened, () -> Jobs.accepting(opened))) {
-      return service.syncConnector(ConnectorSpec.Kind.SOURCE, "in", Resume.NONE);
+      service.syncConnector(ConnectorSpec.Kind.SOURCE, "in", request);
     }
   }
 

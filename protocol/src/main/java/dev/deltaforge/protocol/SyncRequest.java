@@ -19,6 +19,8 @@ public record SyncRequest(Resume choice, List<Consent> confirmed, List<String> c
     MISSING,
     /** To write over, or delete, records that may be newer. */
     OVERWRITE,
+    /** To replace an ordered input by older records, and to forget all its deletes. */
+    RESET_ORDER,
     /** To replay or skip what has changed since it was taken, and not what a rollback undid. */
     CHANGED;
 
@@ -30,13 +32,13 @@ public record SyncRequest(Resume choice, List<Consent> confirmed, List<String> c
           .orElseThrow(
               () ->
                   refusal(
-                      "'confirm' must be missing, overwrite or changed, but is '%s'."
+                      "'confirm' must be missing, overwrite, reset-order or changed, but is '%s'."
                           .formatted(word)));
     }
 
     /** Returns the value of {@code --confirm} that gives it. */
     public String word() {
-      return name().toLowerCase(Locale.ROOT);
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
   }
 
@@ -48,8 +50,7 @@ public record SyncRequest(Resume choice, List<Consent> confirmed, List<String> c
       throw refusal("'confirm changed' goes with a replay or a skip.");
     } else if (!retakes
         && !(corrected.isEmpty() && confirmed.stream().allMatch(Consent.CHANGED::equals))) {
-      throw refusal(
-          "'corrected', 'confirm missing' and 'confirm overwrite' go with a replay or a reload.");
+      throw refusal("'corrected', and any 'confirm' but 'changed', go with a replay or a reload.");
     }
   }
 

@@ -37,7 +37,7 @@ final class SyncSourceCommand extends WorkCommand {
       names = "--confirm",
       paramLabel = "WHAT",
       description =
-          "What the source has asked for. `missing` goes on without what is gone, `overwrite` may undo newer records, and `changed` replays or skips the files that have changed or are repeats.")
+          "What the source has asked for. `missing` goes on without what is gone, `overwrite` may undo newer records, `reset-order` forgets an ordered input's deletes, and `changed` replays or skips the files that have changed or are repeats.")
   List<String> confirmed = new ArrayList<>();
 
   @Option(

@@ -129,7 +129,7 @@ final class FolderRead {
         List<Readiness> states = readinessOf(unplaced);
         List<Entry> finished =
             IntStream.range(0, unplaced.size())
-                .filter(i -> states.get(i) != Readiness.OPEN && states.get(i) != Readiness.RECENT)
+                .filter(i -> states.get(i) != Readiness.OPEN)
                 .mapToObj(unplaced::get)
                 .toList();
         finished.forEach(it -> marks.reserve(it.path(), it.place()));
@@ -165,7 +165,7 @@ final class FolderRead {
   }
 
   private boolean isReady(Entry entry, Readiness state) {
-    return state == Readiness.FINISHED || (state == Readiness.UNENDED && isVouchedFor(entry));
+    return state == Readiness.FINISHED || (state == Readiness.UNSEEN && isVouchedFor(entry));
   }
 
   private boolean isVouchedFor(Entry entry) {
@@ -175,10 +175,10 @@ final class FolderRead {
   private void stopAt(List<Entry> rest, Readiness state) throws IOException {
     String path = rest.get(0).path();
     batch.accept();
-    if (state == Readiness.UNENDED) {
+    if (state == Readiness.UNSEEN) {
       throw new DeltaForgeException(
           ErrorCode.BAD_INPUT,
-          "%s %s, so the source has stopped. If the file is whole, end its last line, or take it with `source sync --replay --confirm changed`. If writers always rename finished files, add the source again with --option %s=true."
+          "%s %s, so the source has stopped. Have writers use a hidden name and rename each finished file, and add the source again with --option %s=true. If all files there are finished, `source sync --replay --confirm changed` takes them now."
               .formatted(folder.nameOf(path), state.reason, WatchedFolder.RENAMED));
     }
     waiting.add(path, state.reason);

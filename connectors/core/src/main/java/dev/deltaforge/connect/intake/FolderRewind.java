@@ -155,7 +155,7 @@ final class FolderRewind {
   private void checkFinished(List<Found> files) {
     List<Readiness> states = folder.readinessOf(files);
     for (int i = 0; i < files.size(); i++) {
-      if (states.get(i) != Readiness.FINISHED && states.get(i) != Readiness.UNENDED) {
+      if (states.get(i) != Readiness.FINISHED && states.get(i) != Readiness.UNSEEN) {
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE,
             "%s %s, so nothing has changed. Try again."

@@ -87,7 +87,7 @@ final class JoinedBatch implements AutoCloseable {
     String message =
         failure
             .getMessage()
-            .replace("submit it again with --reset-order", "reload with --confirm overwrite");
+            .replace("submit it again with --reset-order", "reload with --confirm reset-order");
     for (SpooledLines spool : spools) {
       message = message.replace(spool.name(), records);
     }

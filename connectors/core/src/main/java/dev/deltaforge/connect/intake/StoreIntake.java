@@ -522,7 +522,7 @@ final class StoreIntake implements Intake, AutoCloseable {
     if (!reloads()) {
       return Submission.Kind.SNAPSHOT;
     }
-    return isConfirmed(Consent.OVERWRITE)
+    return isConfirmed(Consent.RESET_ORDER)
         ? Submission.Kind.CONFIRMED_RESET
         : Submission.Kind.CONFIRMED_SNAPSHOT;
   }

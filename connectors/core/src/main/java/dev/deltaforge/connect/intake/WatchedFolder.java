@@ -8,20 +8,16 @@ import dev.deltaforge.formats.source.LocalFile;
 import dev.deltaforge.formats.source.StoredFile;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.store.io.FileStatus;
+import dev.deltaforge.store.io.Inbox;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -41,18 +37,9 @@ record WatchedFolder(Storage storage, boolean isRenamed) {
   private static final Pattern UNFINISHED_PARTITION =
       Pattern.compile("(?i)\\.(tmp|inprogress|_COPYING_)$");
 
-  /** In any other file, a record that is cut short cannot be parsed. */
-  private static final Pattern PLAIN_TABLE = Pattern.compile("(?i)\\.(csv|tsv|tab|txt)$");
-
   private static final Pattern UNFINISHED =
       Pattern.compile(
           "(?i)\\.(tmp|temp|part|partial|filepart|open|inprogress|crdownload|_COPYING_)$");
-
-  /**
-   * A file whose writer this process might not see counts as finished after so long without a
-   * change.
-   */
-  private static final Duration QUIET = Duration.ofMinutes(1);
 
   /** A file as it was at one moment. */
   record Found(String path, FileStatus status) {}
@@ -62,8 +49,7 @@ record WatchedFolder(Storage storage, boolean isRenamed) {
     FINISHED("is finished"),
     OPEN("is open for writing"),
     CHANGING("changed while the folder was listed"),
-    RECENT("changed less than a minute ago, and this process might not see its writer"),
-    UNENDED("ends within a line, and this process might not see its writer");
+    UNSEEN("may have a writer that this process cannot see");
 
     /** Follows a file's name in a message. */
     final String reason;
@@ -132,30 +118,20 @@ record WatchedFolder(Storage storage, boolean isRenamed) {
     List<Found> unsure = files.stream().filter(it -> !closed.contains(it.path)).toList();
     Set<String> open =
         new HashSet<>(storage.openForWriting(unsure.stream().map(Found::path).toList()));
-    long recent = TimeUnit.MILLISECONDS.toNanos(Instant.now().minus(QUIET).toEpochMilli());
-    Map<String, Readiness> doubts = new HashMap<>();
-    for (Found file : isRenamed ? List.<Found>of() : unsure) {
-      if (file.status.modifiedNanos() > recent) {
-        doubts.put(file.path, Readiness.RECENT);
-      } else if (endsWithinALine(file)) {
-        doubts.put(file.path, Readiness.UNENDED);
-      }
+    Set<String> unseen = new HashSet<>();
+    if (!isRenamed && storage.inbox().isPresent()) {
+      Inbox local = storage.inbox().get();
+      unseen.addAll(local.mayHaveUnseenWriters(unsure.stream().map(Found::path).toList()));
+      // A writer may have closed its file since the first check.
+      local.surelyClosed(List.copyOf(unseen)).forEach(unseen::remove);
     }
-    doubts
-        .keySet()
-        .retainAll(
-            Set.copyOf(
-                storage
-                    .inbox()
-                    .map(it -> it.mayHaveUnseenWriters(List.copyOf(doubts.keySet())))
-                    .orElse(List.of())));
     return storage.each(
         files,
         file ->
             open.contains(file.path)
                 ? Readiness.OPEN
                 : isAsFound(file)
-                    ? doubts.getOrDefault(file.path, Readiness.FINISHED)
+                    ? unseen.contains(file.path) ? Readiness.UNSEEN : Readiness.FINISHED
                     : Readiness.CHANGING);
   }
 
@@ -235,25 +211,6 @@ record WatchedFolder(Storage storage, boolean isRenamed) {
     return find(file.path)
         .filter(now -> now.status.id() == file.status.id() && stampOf(now).equals(stampOf(file)))
         .isPresent();
-  }
-
-  private boolean endsWithinALine(Found file) {
-    if (BatchFiles.isUrl(storage.location())
-        || file.status.bytes() < 2
-        || !PLAIN_TABLE.matcher(file.path).find()) {
-      return false;
-    }
-    try (var bytes = new RandomAccessFile(nameOf(file.path), "r")) {
-      bytes.seek(file.status.bytes() - 2);
-      int before = bytes.read();
-      int last = bytes.read();
-      // UTF-16 may have a zero after the character.
-      int end = last == 0 ? before : last;
-      return end != '\n' && end != '\r';
-    } catch (IOException e) {
-      // Its parser will say why it cannot be read.
-      return false;
-    }
   }
 
   private void walk(String folder, Consumer<Found> visitor, Consumer<String> unfinished) {
