@@ -116,6 +116,22 @@ class KafkaSourceIT {
   }
 
   @Test
+  void onlyItsOwnConsentLetsAReloadResetAnOrderedInput() throws Exception {
+    library.deploy(Input.of("books", Library.Book.class, "id").orderedBy("seen"));
+    followCompacted(3_600_000);
+    String line = "{\"id\": \"a\", \"text\": \"%s\", \"seen\": %s}";
+    send(0, "a", line.formatted("newer", 2));
+    assertThat(synced(Resume.NONE)).isEqualTo("a=newer");
+    followCompacted(3_600_000);
+    send(0, "a", line.formatted("older", 1));
+
+    assertThatThrownBy(() -> synced(Resume.RELOAD, MISSING, OVERWRITE))
+        .hasMessageContaining("--confirm reset-order");
+    assertThat(published()).isEqualTo("a=newer");
+    assertThat(synced(Resume.RELOAD, MISSING, Consent.RESET_ORDER)).isEqualTo("a=older");
+  }
+
+  @Test
   void valuesAreUpsertsAndTombstonesAreDeletes() throws Exception {
     for (String id : List.of("a", "b", "c", "d", "e")) {
       put(0, id, "1");
