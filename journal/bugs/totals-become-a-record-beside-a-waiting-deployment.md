@@ -11,3 +11,5 @@
 **Test.** `WaitingJobTest.totalsAreRefusedInAColumnThatTheJobsReadInTwoTypes`.
 
 **Cost.** None.
+
+**Since then,** totals are [no longer looked for](../doubtful-csv.md#what-was-given-up), and that test is gone.
