@@ -122,13 +122,12 @@ class KafkaSourceIT {
     String line = "{\"id\": \"a\", \"text\": \"%s\", \"seen\": %s}";
     send(0, "a", line.formatted("newer", 2));
     assertThat(synced(Resume.NONE)).isEqualTo("a=newer");
-    followCompacted(3_600_000);
-    send(0, "a", line.formatted("older", 1));
+    overwriteUntilCompacted(0, "a", line.formatted("older", 1));
 
-    assertThatThrownBy(() -> synced(Resume.RELOAD, MISSING, OVERWRITE))
+    assertThatThrownBy(() -> synced(Resume.RELOAD, OVERWRITE))
         .hasMessageContaining("--confirm reset-order");
     assertThat(published()).isEqualTo("a=newer");
-    assertThat(synced(Resume.RELOAD, MISSING, Consent.RESET_ORDER)).isEqualTo("a=older");
+    assertThat(synced(Resume.RELOAD, Consent.RESET_ORDER)).isEqualTo("a=older");
   }
 
   @Test
