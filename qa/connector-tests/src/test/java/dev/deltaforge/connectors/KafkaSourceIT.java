@@ -415,7 +415,7 @@ class KafkaSourceIT {
     String value = kind.equals("debezium") ? "{\"op\": \"c\", \"after\": %s}" : "%s";
     add(Map.of("format", kind.equals("debezium") ? kind : "records"));
     send(0, "a", value.formatted(book("a", "1")));
-    leavePositionOfFormat6("1", "0");
+    leavePositionAfterOneMessage(Map.of());
     send(0, "b", value.formatted(book("b", "1")));
     if (kind.equals("plain")) {
       assertThat(synced(Resume.NONE)).isEqualTo("b=1");
@@ -424,6 +424,16 @@ class KafkaSourceIT {
       assertThat(synced(Resume.RELOAD)).isEqualTo("a=1 b=1");
       assertThat(synced(Resume.NONE)).isEqualTo("a=1 b=1");
     }
+  }
+
+  @Test
+  void aSlowFirstReadThatEndedBeforeItsProofStopsUntilItIsReloaded() throws Exception {
+    followCompacted(604800000);
+    put(0, "a", "1");
+    leavePositionAfterOneMessage(
+        Map.of("caught_up", "" + System.currentTimeMillis(), "owes_proof", "true"));
+    stops("before its last check", "--reload");
+    assertThat(synced(Resume.RELOAD)).isEqualTo("a=1");
   }
 
   @Test
@@ -920,10 +930,11 @@ class KafkaSourceIT {
         .hasMessageContainingAll(KEYS_STAY, "--confirm missing");
   }
 
-  /** Such a position has no notes and no marks. */
-  private void leavePositionOfFormat6(String offsets, String epochs) throws Exception {
+  /** Format 6 had no notes. */
+  private void leavePositionAfterOneMessage(Map<String, String> notes) throws Exception {
     var id = kafka.admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).topicId();
-    var position = Map.of("topic_id", "" + id, "offsets", offsets, "epochs", epochs);
+    var position = new HashMap<>(Map.of("topic_id", "" + id, "offsets", "1", "epochs", "0"));
+    position.putAll(notes);
     var point = new SourcePoint(1, position, false, null, List.of());
     String batch = SourceMove.idPrefixOf("in") + Folders.uniqueName(1);
     var to =
