@@ -21,6 +21,8 @@ final class Compaction {
 
   private static final Duration SHORTEST_RENEWAL = Duration.ofSeconds(5);
 
+  private static final int MOST_REPEATS = 3;
+
   private final Intake intake;
   private final Topic topic;
   private final MessageFormat format;
@@ -35,6 +37,7 @@ final class Compaction {
   private long retentionMillis;
   private boolean owesProof;
   private long messages;
+  private int repeats;
 
   /** Counts the messages that the topic now has in the range that was read. */
   interface Recount {
@@ -83,6 +86,21 @@ final class Compaction {
     if (batch.isLast() && batch.heldUp() == null) {
       caughtUp();
     }
+  }
+
+  /** A read of one batch gives its proof before it accepts anything, and so can start over. */
+  boolean mustRepeat(TopicReader.Fetched batch, Recount recount)
+      throws InterruptedException, ExecutionException {
+    boolean isWholeRead = batch.isLast() && messages == batch.messages().size();
+    if (!owesProof || !isWholeRead || repeats++ == MOST_REPEATS) {
+      return false;
+    }
+    owesProof = false;
+    if (recount.messages() == messages) {
+      return false;
+    }
+    messages = 0;
+    return true;
   }
 
   /**

@@ -223,6 +223,9 @@ final class KafkaSource implements Source {
         throw intake.mismatch("the topic was made anew while it was read");
       }
       compaction.check(at, batch);
+      if (compaction.mustRepeat(batch, () -> count(from, batch.to()))) {
+        return take(intake, topic, from, to, compaction);
+      }
       // Even an empty topic gets a position, so that the expiry of its first messages would show.
       if (!intake.position().entrySet().containsAll(batch.to().position().entrySet())) {
         Map<String, String> position =
