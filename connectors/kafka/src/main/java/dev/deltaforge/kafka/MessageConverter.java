@@ -210,26 +210,26 @@ final class MessageConverter {
   /** Returns false for a partial update that the operator has chosen to skip. */
   private boolean isComplete(Change change, JsonSpan row, boolean doubtsNulls)
       throws DoubtException {
+    String problem = null;
     for (Map.Entry<String, JsonSpan> column : row.fields().entrySet()) {
-      JsonSpan value = column.getValue();
-      if ((value.isNull() ? doubtsNulls : format.isPlaceholder(value))
-          && lines.shapeOf(column.getKey()) != null) {
-        if (format.skipsPartialUpdates()) {
-          logSkip(change);
-          return false;
-        }
-        throw new DoubtException(
-            "has %s the unchanged column '%s'"
-                .formatted(
-                    value.isNull()
-                        ? "no old row, so its null may stand for"
-                        : "Debezium's placeholder in place of",
-                    column.getKey()),
-            "Give the table REPLICA IDENTITY FULL, and have Debezium snapshot it again. To go on without such updates, "
-                + Stops.addAgainWith("partial_updates=skip"));
+      String name = column.getKey();
+      if (format.isPlaceholder(column.getValue()) && lines.shapeOf(name) != null) {
+        problem = "has Debezium's placeholder in place of the unchanged column '" + name + "'";
+        break;
+      } else if (doubtsNulls && column.getValue().isNull() && lines.shapeOf(name) != null) {
+        problem = "has no old row, so its null may stand for the unchanged column '" + name + "'";
       }
     }
-    return true;
+    if (problem == null) {
+      return true;
+    } else if (format.skipsPartialUpdates()) {
+      logSkip(change);
+      return false;
+    }
+    throw new DoubtException(
+        problem,
+        "Give the table REPLICA IDENTITY FULL, and have Debezium snapshot it again. To go on without such updates, "
+            + Stops.addAgainWith("partial_updates=skip"));
   }
 
   private static void requireObject(byte[] json) throws IOException {
