@@ -1,16 +1,13 @@
 package dev.deltaforge.lifecycle;
 
 import dev.deltaforge.engine.Engine;
-import dev.deltaforge.engine.input.QuarantineUpgrade;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.Phases;
-import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.RunPhase;
 import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.run.RunResult;
-import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DamagedFileException;
@@ -73,7 +70,6 @@ public final class Lifecycle implements Phases {
   @Override
   public RunPhase inEachAttempt() {
     return RunPhase.NONE
-        .then(Lifecycle::upgradeIsDue, Lifecycle::upgradeQuarantines)
         .then(start -> start.has(Batch.Kind.ROLLBACK), RollbackPhase::around)
         .then(Lifecycle::involvesAnswers, SavedAnswers::around)
         .then(
@@ -111,21 +107,8 @@ public final class Lifecycle implements Phases {
         .anyMatch(it -> !start.job().hasInput(it.input()));
   }
 
-  private static boolean upgradeIsDue(Start start) {
-    return start.state().sets().keySet().stream().anyMatch(SetNames::isQuarantined)
-        && QuarantineUpgrade.isDue(start.state());
-  }
-
   private static boolean involvesAnswers(Start start) {
     return start.hasCostlyMaps() || !AnswerSets.in(start.state()).isEmpty();
-  }
-
-  private static RunResult upgradeQuarantines(Start start, Function<Start, RunResult> rest) {
-    Run run = start.run();
-    return rest.apply(
-        start.with(
-            QuarantineUpgrade.applyTo(
-                start.state(), run.runner(), run.job(), run.tracker(), start.destination())));
   }
 
   private static RunResult saveSignaturesIfFull(Start start, Function<Start, RunResult> rest) {

@@ -33,7 +33,7 @@ final class JobUnderTest {
   private enum Loading {
     GUARDED,
     UNGUARDED,
-    /** The engine's own tests also run jobs that only earlier releases would deploy. */
+    /** The engine's own tests need no labels on their costly maps. */
     UNCHECKED
   }
 

@@ -1,6 +1,5 @@
 package dev.deltaforge.engine.compaction;
 
-import dev.deltaforge.engine.input.InputCompaction;
 import dev.deltaforge.engine.state.DeadBytes;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.model.State;
@@ -46,7 +45,6 @@ enum CompactionPolicy {
         .forEach(
             (set, segments) ->
                 overlaps.addAll(OverlappingSegments.allOf(set, segments, firstPartition)));
-    overlaps.removeIf(overlap -> !InputCompaction.allowsCompaction(state, overlap.set()));
     CompactionSelection selection =
         new CompactionSelection(state, budgetBytes, thresholds.jobBytes());
     overlaps.stream()

@@ -4,7 +4,6 @@ import dev.deltaforge.engine.report.ShardRunner;
 import dev.deltaforge.engine.shuffle.Shards;
 import dev.deltaforge.engine.state.DeadBytes;
 import dev.deltaforge.engine.state.Destination;
-import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.blob.BlobFile;
@@ -44,13 +43,6 @@ public final class InputCompaction {
     List<BlobCompactionJob> all = new ArrayList<>();
     state.blobs().forEach((set, files) -> all.add(BlobCompactionJob.of(state, set, files)));
     return new InputCompaction(state, all);
-  }
-
-  /**
-   * Returns whether the set's rows are known to be small enough for a compaction of its segments.
-   */
-  public static boolean allowsCompaction(State state, String set) {
-    return !SetNames.isQuarantined(set) || !QuarantineUpgrade.isDue(state, set);
   }
 
   public boolean isEmpty() {

@@ -46,6 +46,6 @@ public final class CostlyCopies {
   }
 
   private static List<String> keysOf(List<CostlyMap<?, ?>> maps) {
-    return maps.stream().map(map -> CostlyVersions.keyOf(map, maps)).toList();
+    return maps.stream().map(CostlyVersions::keyOf).toList();
   }
 }

@@ -8,6 +8,7 @@ import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.UnfitJobException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,8 +20,8 @@ import java.util.Set;
 
 /**
  * Says which saved answers belong to a costly map. A version is a hash of the map's two types and
- * its label, unless the job's {@link JobBinding} names another, as it does for a map that was
- * deployed without a label.
+ * its label, unless the job's {@link JobBinding} names another, as it does for a label that has
+ * adopted answers.
  *
  * <p>Versions are part of the store's format: to compute them otherwise makes every store ask for
  * all its answers again.
@@ -40,19 +41,25 @@ public final class CostlyVersions {
     return usesIn(graph).stream().distinct().toList();
   }
 
-  /** Throws unless each costly map has a label, and shares its answers with no other function. */
-  public static void checkLabels(Graph graph) {
-    Map<String, Object> functions = new HashMap<>();
+  /** Throws unless each costly map has a label. */
+  public static void requireLabels(Graph graph) {
     for (CostlyMap<?, ?> map : mapsOf(graph)) {
       if (map.version().isEmpty()) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE,
+        throw new UnfitJobException(
             """
             The costly map '%s' has no version label, which says when its saved answers stop being \
-            right. Nothing was deployed. Add one, such as the model's name: .version("small-3"). \
-            If the live job has this map without a label, its first label keeps the saved answers."""
+            right. Add one, such as the model's name: .version("small-3"). If the live job has \
+            this map without a label, deploy with --keep-answers '%<s' to keep them."""
                 .formatted(map.name()));
       }
+    }
+  }
+
+  /** Throws unless each costly map has a label, and shares its answers with no other function. */
+  public static void checkLabels(Graph graph) {
+    requireLabels(graph);
+    Map<String, Object> functions = new HashMap<>();
+    for (CostlyMap<?, ?> map : mapsOf(graph)) {
       String answers = AnswerSets.of(map.name(), of(map));
       if (!functions.computeIfAbsent(answers, first -> map.function()).equals(map.function())) {
         throw new DeltaForgeException(
@@ -67,7 +74,7 @@ public final class CostlyVersions {
   }
 
   /** Returns the map of each costly step, in the order in which the steps are planned. */
-  public static List<CostlyMap<?, ?>> usesIn(Graph graph) {
+  private static List<CostlyMap<?, ?>> usesIn(Graph graph) {
     Set<Node<?>> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     List<CostlyMap<?, ?>> maps = new ArrayList<>();
     graph.tables().forEach(table -> collect(table.rows(), seen, maps));
@@ -77,19 +84,15 @@ public final class CostlyVersions {
   /** Returns the versions that a binding gives to the maps of a graph. */
   static Map<CostlyMap<?, ?>, String> boundBy(JobBinding binding, Graph graph) {
     Map<CostlyMap<?, ?>, String> versions = new IdentityHashMap<>();
-    List<CostlyMap<?, ?>> maps = mapsOf(graph);
-    for (CostlyMap<?, ?> map : maps) {
-      versions.put(map, binding.answers().getOrDefault(keyOf(map, maps), declaredBy(map)));
+    for (CostlyMap<?, ?> map : mapsOf(graph)) {
+      versions.put(map, binding.answers().getOrDefault(keyOf(map), declaredBy(map)));
     }
     return versions;
   }
 
-  /**
-   * A label has the same key in every job. Maps without one may share a name, so they go by place.
-   */
-  public static String keyOf(CostlyMap<?, ?> map, List<CostlyMap<?, ?>> all) {
-    return map.name()
-        + (map.version().isPresent() ? "-" + declaredBy(map) : "#" + all.indexOf(map));
+  /** A label has the same key in every job. */
+  public static String keyOf(CostlyMap<?, ?> map) {
+    return map.name() + "-" + declaredBy(map);
   }
 
   public static String declaredBy(CostlyMap<?, ?> map) {

@@ -49,26 +49,22 @@ public final class FetchStamps {
   /**
    * Returns the stamp of a fetch that gave a page, or a definite answer that there is none. A 304
    * stands for a success, so it must not match the tags of an error or a redirect.
-   *
-   * @param tagsAnyStatus as release 0.3.0 did, whose batches may be repeated
    */
-  static Stamp ofAnswer(
-      MessageHeaders warc, WarcCapture capture, WarcDates dates, boolean tagsAnyStatus) {
+  static Stamp ofAnswer(MessageHeaders warc, WarcCapture capture) {
     Head head = capture.head();
-    boolean hasTags = tagsAnyStatus || head.status() < 300;
+    boolean hasTags = head.status() < 300;
     long digest = digestOf(warc);
     return stampOf(
         warc,
-        dates,
         digest,
         capture.kind() == WarcCapture.Kind.PAGE ? decoded(digest, head) : 0,
         hasTags ? etagOf(head.headers().first("ETag")) : 0,
         hasTags ? modifiedOf(head) : 0,
-        fetchedAt(dates.timeIn(warc, "WARC-Date").orElse(Instant.EPOCH)));
+        fetchedAt(WarcDates.timeIn(warc, "WARC-Date").orElse(Instant.EPOCH)));
   }
 
   /** Returns the stamp of a revisit record or a 304. */
-  static Stamp ofRevisit(MessageHeaders warc, Head head, boolean isOfOtherUrl, WarcDates dates) {
+  static Stamp ofRevisit(MessageHeaders warc, Head head, boolean isOfOtherUrl) {
     boolean isPage = WarcCapture.HTML.contains(WarcCapture.mediaType(head.headers()));
     // A 304 may have a server's default type, and the digest of its own empty body.
     boolean isFull = head.status() == 200;
@@ -76,14 +72,13 @@ public final class FetchStamps {
     long ofAPage = isFull && isPage ? OF_A_PAGE : 0;
     long named = isFull && isPage ? decoded(digest, head) : digest;
     if (named != 0 || isOfOtherUrl) {
-      return stampOf(warc, dates, named, ofAPage, isOfOtherUrl ? OF_OTHER_URL : 0);
+      return stampOf(warc, named, ofAPage, isOfOtherUrl ? OF_OTHER_URL : 0);
     }
     long etag = etagOf(head.headers().first("ETag").or(() -> warc.first("WARC-Etag")));
     return stampOf(
         warc,
-        dates,
         etag != 0 ? etag : modifiedOf(head),
-        dates.timeIn(warc, "WARC-Refers-To-Date").map(FetchStamps::fetchedAt).orElse(0L),
+        WarcDates.timeIn(warc, "WARC-Refers-To-Date").map(FetchStamps::fetchedAt).orElse(0L),
         ofAPage);
   }
 
@@ -134,9 +129,8 @@ public final class FetchStamps {
   }
 
   /** A validator of 0 is left out. */
-  private static Stamp stampOf(MessageHeaders warc, WarcDates dates, long... validators) {
-    return dates
-        .timeIn(warc, "WARC-Date")
+  private static Stamp stampOf(MessageHeaders warc, long... validators) {
+    return WarcDates.timeIn(warc, "WARC-Date")
         .map(Stamp::ofTime)
         .orElse(Stamp.NONE)
         .withValidators(LongStream.of(validators).filter(it -> it != 0).toArray());

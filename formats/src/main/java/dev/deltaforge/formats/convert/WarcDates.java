@@ -17,13 +17,8 @@ import java.util.Locale;
 import java.util.Optional;
 import org.netpreserve.jwarc.MessageHeaders;
 
-/** The spellings in which the dates of a web archive are read. */
-enum WarcDates {
-  /** As up to release 0.3.0. */
-  WITH_OFFSET,
-  /** The format's dates are in UTC, and may have any precision. */
-  ANY;
-
+/** Reads the dates of a web archive, which are in UTC and may have any precision. */
+final class WarcDates {
   private static final List<DateTimeFormatter> SPELLINGS =
       List.of(
           DateTimeFormatter.ISO_OFFSET_DATE_TIME,
@@ -36,6 +31,8 @@ enum WarcDates {
           inUtc(new DateTimeFormatterBuilder().appendPattern("uuuuMMddHHmmss")),
           DateTimeFormatter.RFC_1123_DATE_TIME);
 
+  private WarcDates() {}
+
   private static DateTimeFormatter inUtc(DateTimeFormatterBuilder spelling) {
     return spelling
         .parseDefaulting(MONTH_OF_YEAR, 1)
@@ -47,8 +44,8 @@ enum WarcDates {
   }
 
   /** Returns nothing if the header is missing, or in no such spelling. */
-  Optional<Instant> timeIn(MessageHeaders warc, String header) {
-    for (DateTimeFormatter spelling : this == ANY ? SPELLINGS : SPELLINGS.subList(0, 1)) {
+  static Optional<Instant> timeIn(MessageHeaders warc, String header) {
+    for (DateTimeFormatter spelling : SPELLINGS) {
       try {
         return warc.first(header).map(text -> OffsetDateTime.parse(text, spelling).toInstant());
       } catch (DateTimeParseException otherSpelling) {
@@ -59,9 +56,7 @@ enum WarcDates {
   }
 
   /** Returns whether a fetch has a date that cannot be read. Without it, the fetch would win. */
-  boolean isGarbledIn(MessageHeaders warc) {
-    return this == ANY
-        && !warc.first("WARC-Date").orElse("").isBlank()
-        && timeIn(warc, "WARC-Date").isEmpty();
+  static boolean isGarbledIn(MessageHeaders warc) {
+    return !warc.first("WARC-Date").orElse("").isBlank() && timeIn(warc, "WARC-Date").isEmpty();
   }
 }

@@ -41,8 +41,6 @@ public final class WarcPages implements FieldChunker.Records {
   private final String deleteMarker;
   private final Consumer<SkippedRecords> onSkipped;
   private final HeapLimits limits;
-  private boolean deletesOnlyMissingPages;
-  private boolean isOfEarlierRelease;
   private InputStream in;
   private WarcRecord.Reader archive;
   private final DistantRequests requests = new DistantRequests();
@@ -112,22 +110,6 @@ public final class WarcPages implements FieldChunker.Records {
     this.onSkipped = onSkipped;
   }
 
-  /** If asked, a redirect or an image gives no line, so that only a 404 or a 410 deletes. */
-  public WarcPages deletingOnlyMissingPages(boolean isAsked) {
-    deletesOnlyMissingPages = isAsked;
-    return this;
-  }
-
-  /** If asked, it ignores a request's headers and a date without an offset, as 0.3.0 did. */
-  public WarcPages ofEarlierRelease(boolean isAsked) {
-    isOfEarlierRelease = isAsked;
-    return this;
-  }
-
-  private WarcDates dates() {
-    return isOfEarlierRelease ? WarcDates.WITH_OFFSET : WarcDates.ANY;
-  }
-
   @Override
   public List<NamedValue> next(Runnable outgrow) throws IOException {
     try {
@@ -180,7 +162,7 @@ public final class WarcPages implements FieldChunker.Records {
               .readNBytes((int) Math.min(record.body().size(), WarcRequest.LONGEST_HEADER)));
     }
     WarcRequest request = WarcRequest.of(check.start());
-    return new Entry(record, check, isOfEarlierRelease ? request.byMethodAlone() : request);
+    return new Entry(record, check, request);
   }
 
   /**
@@ -268,13 +250,8 @@ public final class WarcPages implements FieldChunker.Records {
     WarcRequest nearest = isResponse ? nearestRequestOf(record) : WarcRequest.FOR_A_PAGE;
     capture = (nearest.isKnown() ? nearest : distantRequestOf(record, url, capture)).judge(capture);
     if ((capture.kind() == WarcCapture.Kind.PAGE || capture.kind() == WarcCapture.Kind.GONE)
-        && dates().isGarbledIn(record.headers())) {
+        && WarcDates.isGarbledIn(record.headers())) {
       capture = WarcCapture.failed("its WARC-Date cannot be read");
-    }
-    if (deletesOnlyMissingPages
-        && capture.kind() == WarcCapture.Kind.GONE
-        && !List.of(404, 410).contains(capture.head().status())) {
-      capture = WarcCapture.SILENT;
     }
     return lineOf(record, url, key, capture);
   }
@@ -292,18 +269,16 @@ public final class WarcPages implements FieldChunker.Records {
     return switch (capture.kind()) {
       case PAGE ->
           List.of(
-              key.stamped(FetchStamps.ofAnswer(warc, capture, dates(), isOfEarlierRelease)),
+              key.stamped(FetchStamps.ofAnswer(warc, capture)),
               NamedValue.ofText("html", capture.html()));
       case GONE ->
           List.of(
-              key.stamped(FetchStamps.ofAnswer(warc, capture, dates(), isOfEarlierRelease)),
-              NamedValue.ofTrue(deleteMarker));
+              key.stamped(FetchStamps.ofAnswer(warc, capture)), NamedValue.ofTrue(deleteMarker));
       case UNCHANGED -> {
         onSkipped.accept(SkippedRecords.ofUnchanged(capture.reason(), url));
         boolean isOfOtherUrl =
             !urlsIn(record, "WARC-Refers-To-Target-URI").stream().allMatch(url::equals);
-        yield List.of(
-            key.stamped(FetchStamps.ofRevisit(warc, capture.head(), isOfOtherUrl, dates())));
+        yield List.of(key.stamped(FetchStamps.ofRevisit(warc, capture.head(), isOfOtherUrl)));
       }
       case FAILED -> {
         onSkipped.accept(SkippedRecords.ofFailed(capture.reason(), url));

@@ -87,10 +87,6 @@ record WarcRequest(String method, Wish wish) {
     return method.equals("GET") && (wish == Wish.PAGE || wish == Wish.RATHER_JSON);
   }
 
-  WarcRequest byMethodAlone() {
-    return new WarcRequest(method, Wish.PAGE);
-  }
-
   /** Returns what its answer says of the page. */
   WarcCapture judge(WarcCapture answer) {
     if (!method.equals("GET")) {

@@ -82,7 +82,7 @@ record Repeat(Receipt first) {
 
   Reading reading() {
     return !first.content().contains(READ_NOW)
-        ? Reading.REPEAT_OF_RELEASE_0_2
+        ? Reading.REPEAT_IN_EXACT_CASE
         : ContentNotes.in(first.content(), ContentNotes.CASE)
             .map(it -> it.equals("any") ? Reading.REPEAT_IN_ANY_CASE : Reading.REPEAT_IN_EXACT_CASE)
             .orElse(Reading.REPEAT);

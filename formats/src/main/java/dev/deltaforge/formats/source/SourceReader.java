@@ -97,10 +97,7 @@ public final class SourceReader implements Closeable {
       }
       case WARC ->
           new FieldChunker(
-              () ->
-                  new WarcPages(bytes, source::gather, input.deleteMarker(), onSkipped, limits)
-                      .ofEarlierRelease(reading.isOfEarlierRelease())
-                      .deletingOnlyMissingPages(reading == Reading.REPEAT_OF_RELEASE_0_2),
+              () -> new WarcPages(bytes, source::gather, input.deleteMarker(), onSkipped, limits),
               buffers,
               borrower);
       case PARQUET ->

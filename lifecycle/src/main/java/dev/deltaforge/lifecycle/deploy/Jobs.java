@@ -110,16 +110,12 @@ public final class Jobs {
   private static void bind(Store store, CandidateJob job, String revision) {
     Map<String, String> adopted =
         Deployment.of(store).map(last -> last.bound().answers()).orElse(Map.of());
-    Optional<JobCode> live =
-        CostlyVersions.mapsOf(job.graph()).isEmpty() ? Optional.empty() : live(store);
-    Map<String, String> answers =
-        live.map(it -> UnlabelledMaps.adoptedBy(job.graph(), it, adopted, store)).orElse(adopted);
     job.bind(
         store.atHead(
             head ->
                 new JobBinding(
                     revision,
-                    UnlabelledMaps.vouchedFor(job, answers, store, head),
+                    UnlabelledMaps.vouchedFor(job, adopted, store, head),
                     AnswerHistory.of(store, head).givenBy())));
   }
 
@@ -296,10 +292,11 @@ public final class Jobs {
           JobCode job =
               JobLoader.define(
                   store.storage(), deployed.className(), deployed.bundle(), deployed.bound());
+          CostlyVersions.requireLabels(job.graph());
           deployed.checkInputsOf(job.graph());
           StandIns.forget(store, deployed);
           ((JobLoader) job.graph().loader()).deployedAt(deployed.deployedAtMillis());
-          return UnlabelledMaps.withSavedAnswers(job, deployed, store);
+          return job;
         });
   }
 

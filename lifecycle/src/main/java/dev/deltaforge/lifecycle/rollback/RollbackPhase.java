@@ -3,7 +3,6 @@ package dev.deltaforge.lifecycle.rollback;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.input.InputDifference;
 import dev.deltaforge.engine.input.OrderSweep;
-import dev.deltaforge.engine.input.QuarantineUpgrade;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.ProgressTracker;
 import dev.deltaforge.engine.report.ShardRunner;
@@ -72,7 +71,7 @@ public record RollbackPhase(Store store, Runner runner, JobCode job, ProgressTra
     // The head as it was published shares more segments with its past than a compacted one does.
     State published = store.state(start.base().number());
     State from = keepsTheSame(published, state) ? published : state;
-    State to = QuarantineUpgrade.applyTo(store.state(version), runner, job, tracker, destination);
+    State to = store.state(version);
     List<InputDifference> differences = differences(from, state, to);
     Restored restored;
     try {

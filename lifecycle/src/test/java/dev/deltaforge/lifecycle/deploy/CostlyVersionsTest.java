@@ -7,7 +7,6 @@ import com.sun.net.httpserver.HttpServer;
 import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.engine.job.CostlyVersions;
 import dev.deltaforge.engine.job.Declarations;
-import dev.deltaforge.engine.job.JobBinding;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.local.ThreadRunner;
@@ -16,7 +15,6 @@ import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.deploy.Deployment.JobOrigin;
 import dev.deltaforge.protocol.Mode;
-import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.zset.BlockCache;
@@ -25,7 +23,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -402,67 +399,12 @@ class CostlyVersionsTest {
   }
 
   @Test
-  void aStoredJobWithoutALabelGoesOnWithItsAnswers() throws IOException {
-    storeAsEarlierReleases(SOURCE, "00000000000000bb");
-    storeAsEarlierReleases(edit(SOURCE, "body"), "00000000000000aa");
-    String before = words.words();
-    String identity = store.head().job();
+  void aJobWithoutALabelStopsAndOnlyItsFirstLabelAdoptsItsAnswers() throws IOException {
+    String answers = storeAsEarlierReleases(SOURCE);
+    assertThatThrownBy(words::run).hasMessageContaining("--keep-answers 'ask'");
+    assertRefused(labelled(SOURCE, "one"));
 
-    words.put("notes", "1", "owl");
-    assertThat(words.run().reason()).doesNotContain("the job changed");
-    assertThat(takeCalls()).isEqualTo(1);
-    store.rollBack("undo", 2, true);
-    words.publish(Mode.FULL);
-
-    assertThat(words.words()).endsWith(before.substring(before.indexOf("\"rows\"")));
-    assertThat(store.head().job()).isEqualTo(identity);
-    for (long version = 1; version <= 4; version++) {
-      words.verify(version);
-    }
-    assertThat(takeCalls()).isZero();
-  }
-
-  @Test
-  void itDoesSoEvenIfItsIdentityCannotBeRestored() throws IOException {
-
-    String source =
-        SOURCE
-            .replace("Model model", "long suffix = System.nanoTime(); Model model")
-            .replace("\"downstream\"", "suffix");
-    storeAsEarlierReleases(source, "00000000000000aa");
-
-    assertThat(words.run().reason()).contains("another plan");
-    assertThat(takeCalls()).isZero();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void mapsThatShareANameEachKeepTheirOwn(boolean planHashChanges) throws IOException {
-    storeAsEarlierReleases(LOOP, "06", "02", "04", "01", "05", "03");
-    String rows = rows();
-    JobCode job = Jobs.current(store);
-    assertThat(job.identity()).isEqualTo(store.head().job());
-
-    if (planHashChanges) {
-      // An upgrade has this effect: the head names the same code with a hash that no try gives.
-      publishAs(job, job.identity().replaceFirst("state\\d+", "state0") + "0");
-      words.editDeployment(record -> record.put("deployedAtMillis", 0));
-      assertThat(words.run().reason()).contains("the job changed");
-    }
-    words.publish(Mode.FULL);
-    assertThat(rows()).isEqualTo(rows);
-
-    labelled(LOOP.replace("a b c d e f", "f e d c b a"), "one \" + language + \"").deployTo(store);
-    assertThat(words.run().reason()).contains("the job changed");
-    assertThat(rows()).isEqualTo(rows);
-    assertThat(takeCalls()).isZero();
-  }
-
-  @Test
-  void itsFirstLabelAdoptsThemAndNoOtherDoes() throws IOException {
-    storeAsEarlierReleases(SOURCE, "00000000000000aa");
-
-    labelled(SOURCE, "one").deployTo(store);
+    labelled(SOURCE, "one").keepingAnswersOf(List.of("ask")).deployTo(store);
     assertThat(words.run().reason()).contains("the job changed");
     assertThat(takeCalls()).isZero();
 
@@ -475,25 +417,12 @@ class CostlyVersionsTest {
     assertThat(takeCalls()).isZero();
     assertThat(Plan.of(JobName.of(back).load(store.storage())).planNodes())
         .as("an executor's plan")
-        .anyMatch(it -> it.operator().sets().contains(AnswerSets.of("ask", "00000000000000aa")));
-  }
-
-  @Test
-  void aSecondLabelDoesNotAdoptThemEvenIfTheFirstNeverWentLive() throws IOException {
-    storeAsEarlierReleases(SOURCE, "00000000000000aa");
-    labelled(SOURCE, "one").deployTo(store);
-    labelled(SOURCE, "two").deployTo(store);
-
-    words.run();
-
-    assertThat(takeCalls()).isEqualTo(1);
+        .anyMatch(it -> it.operator().sets().contains(answers));
   }
 
   @Test
   void mapsThatShareANameAdoptNothingFromAJobThatCannotBeLoaded() throws IOException {
-    storeAsEarlierReleases(LOOP, "06", "02", "04", "01", "05", "03");
-    Files.delete(folder.resolve("store").resolve(Jobs.deployed(store).jars().get(0)));
-    words.editDeployment(record -> record.put("deployedAtMillis", 0).remove("deleteMarkers"));
+    storeAsEarlierReleases(LOOP);
     String label = "one \" + language + \"";
 
     assertThatThrownBy(() -> labelled(LOOP, label).keepingAnswersOf(List.of("ask")).deployTo(store))
@@ -513,34 +442,20 @@ class CostlyVersionsTest {
     assertThat(CostlyVersions.of(map.version("one"))).isEqualTo("0e034e22e2511a14");
   }
 
-  /** They named the answers after a hash of the function's code, and recorded it nowhere else. */
-  private void storeAsEarlierReleases(String source, String... hashes) throws IOException {
+  /** Returns the set of the answers. The deployment records neither it nor a delete marker. */
+  private String storeAsEarlierReleases(String source) throws IOException {
     CandidateJob job =
         new CandidateJob(
             JobOrigin.of("Mine", List.of(jar(source.replace("LABEL", ""))), parameters()));
-    Map<String, String> versions = new HashMap<>();
-    for (String hash : hashes) {
-      versions.put("ask#" + versions.size(), "0".repeat(16 - hash.length()) + hash);
-    }
-    job.bind(new JobBinding("", versions));
     Jobs.deploy(store, job);
     words.put("notes", "1", "fox");
-    words.run();
-    assertThat(takeCalls()).isEqualTo(hashes.length);
-    assertThat(AnswerSets.in(store.state(store.head().number())))
-        .contains("answers/ask-" + versions.get("ask#0"));
-    words.editDeployment(record -> record.remove("binding"));
-  }
-
-  private void publishAs(JobCode job, String identity) {
     try (var runner = new ThreadRunner(store.storage(), 1, BlockCache.NONE)) {
-      JobCode earlier = new JobCode(identity, job.graph(), job.className(), job.jars());
-      Lifecycle.engine(store, runner).run(() -> earlier, Mode.FULL, Progress.IGNORED);
+      Lifecycle.engine(store, runner).run(job.asJob(), Mode.FULL);
     }
-  }
-
-  private String rows() {
-    return words.words().replaceFirst(".*\"rows\"", "");
+    assertThat(takeCalls()).isPositive();
+    words.editDeployment(
+        record -> record.put("deployedAtMillis", 0).remove(List.of("binding", "deleteMarkers")));
+    return AnswerSets.in(store.state(store.head().number())).get(0);
   }
 
   private void build(Deployer job) throws IOException {

@@ -5,12 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Pipeline;
-import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.engine.compaction.Compactor;
-import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
-import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Task;
@@ -32,12 +28,10 @@ import dev.deltaforge.zset.SegmentReader;
 import java.io.IOException;
 import java.io.Serializable;
 import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
@@ -142,73 +136,28 @@ class QuarantinedBodiesTest {
    * released c and quarantined it again.
    */
   @Test
-  void aStoreWithInlineBodiesIsReadAsItIsAndUpgradedByItsFirstRun() throws IOException {
+  void aStoreWithInlineBodiesGoesOnAsItIs() throws IOException {
     start(unzip("store-with-inline-quarantine.zip"));
     List<QuarantineList.Entry> before = listed();
     assertThat(before).hasSize(4);
     assertThat(record("c")).contains(html("c"));
-    Compactor compactor = new Compactor(runner, driver.job(), store.partitions());
-    State compacted =
-        compactor
-            .worthwhile(state(), Long.MAX_VALUE, Destination.NOWHERE)
-            .map(Compactor.Round::state)
-            .orElseGet(this::state);
-    assertThat(compacted.segments(SET)).isEqualTo(state().segments(SET));
 
-    driver.run();
+    driver.run(Mode.FULL);
 
     assertThat(listed()).isEqualTo(before);
-    assertQuarantined("b", "c", "d", "e");
+    assertReadable("b", "c", "d", "e");
 
     rollBackTo(2);
     store.clean(1);
-    assertQuarantined("a", "b", "c", "e");
+    assertReadable("a", "b", "c", "e");
 
     quarantines.releaseAll(QuarantineRequest.of("crawl", List.of()));
     assertThat(driver.run().records()).isEqualTo(6);
     assertThat(driver.engine().verify(driver.job(), store.head().number()).ok()).isTrue();
   }
 
-  @Test
-  void aJobThatDoesNotDeclareTheInputUpgradesItToo() throws IOException {
-    start(unzip("store-with-inline-quarantine.zip"));
-    Graph other =
-        Pipeline.graphOf(
-            pipeline ->
-                pipeline.output(
-                    "memos", pipeline.input(Input.of("memos", Page.class, "url")), "url"),
-            Map.of());
-    Graph borrowing = other.borrowing(driver.job().graph().storedInputs());
-
-    driver.engine().run(new JobCode("other", borrowing, "Other", List.of()), Mode.AUTO);
-
-    assertThat(state().blobFiles(SET)).isNotEmpty();
-    driver.run();
-    assertQuarantined("b", "c", "d", "e");
-  }
-
-  /**
-   * Commit e80d6dd2 would retract a row and keep its body counted, which no later run could fix.
-   */
-  @Test
-  void theUpgradeIsPublishedInAFormatThatTheEarlierBuildRefuses() throws IOException {
-    start(unzip("store-with-inline-quarantine.zip"));
-    int earlier = formatOfHead();
-
-    driver.run(Mode.FULL);
-
-    assertThat(state().blobFiles(SET)).isNotEmpty();
-    assertThat(formatOfHead()).isGreaterThan(earlier);
-  }
-
-  private int formatOfHead() throws IOException {
-    Path entry = folder.resolve("logs/versions/0/" + store.head().number());
-    return ByteBuffer.wrap(Files.readAllBytes(entry)).getInt(Integer.BYTES);
-  }
-
   private void assertQuarantined(String... urls) {
-    assertThat(listed()).map(it -> it.key().get("url").asText()).containsExactlyInAnyOrder(urls);
-    Stream.of(urls).forEach(url -> assertThat(record(url)).contains('"' + html(url) + '"'));
+    assertReadable(urls);
     try (SegmentReader reader = new SegmentReader(store.storage())) {
       for (Segment segment : state().segments(SET)) {
         for (Cursor row = reader.cursor(segment); row.next(); ) {
@@ -216,6 +165,11 @@ class QuarantinedBodiesTest {
         }
       }
     }
+  }
+
+  private void assertReadable(String... urls) {
+    assertThat(listed()).map(it -> it.key().get("url").asText()).containsExactlyInAnyOrder(urls);
+    Stream.of(urls).forEach(url -> assertThat(record(url)).contains('"' + html(url) + '"'));
     Verification found = driver.engine().verify(driver.job(), store.head().number());
     assertThat(found.ok()).as("%s", found).isTrue();
   }
