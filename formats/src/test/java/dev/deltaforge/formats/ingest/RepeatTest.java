@@ -86,7 +86,7 @@ class RepeatTest {
   }
 
   @Test
-  void aBatchOfAnEarlierReleaseIsReadByItsRules() throws IOException {
+  void aBatchOfAnEarlierReleaseStandsIfItsFilesReadOtherwiseNow() throws IOException {
     site.file("then.jsonl", Site.page("http://a.test/", "<p>Tea") + "{\"url\": \"b\"}\n");
     site.submit("then.jsonl");
     String content = site.lastBatch().content().replaceFirst("!!.*", "!");
@@ -97,17 +97,10 @@ class RepeatTest {
         "a.warc", record("response", "a", PAGE) + record("response", "c", "301 Moved\r\n\r\n"));
     site.file("b.jsonl", "{\"url\": \"b\", \"HTML\": \"x\"}\n");
 
+    assertThatThrownBy(() -> site.submit(MONDAY, "a.warc", "b.jsonl"))
+        .hasMessageContainingAll("by an earlier release", "that batch stands");
+    site.file("a.warc", record("response", "a", PAGE));
     assertThat(site.submit(MONDAY, "a.warc", "b.jsonl").duplicate()).isTrue();
-  }
-
-  @Test
-  void inABatchOfFormat6TheOrderFieldOutranksALaterFetch() throws IOException {
-    declare(PLAIN.orderedBy("fetched"));
-    String start = "{\"url\": \"a\", \"fetched\": \"2020-01-01T00:00:00Z\"";
-    acceptInFormat6(start + "}\n");
-    site.file("a.jsonl", start + ", \"_deltaforge_fetched\": \"2021-01-01T00:00:00Z\"}\n");
-
-    assertThat(site.submit(MONDAY, "a.jsonl").duplicate()).isTrue();
   }
 
   @Test

@@ -447,8 +447,10 @@ class CostlyVersionsTest {
     CandidateJob job =
         new CandidateJob(
             JobOrigin.of("Mine", List.of(jar(source.replace("LABEL", ""))), parameters()));
-    Jobs.deploy(store, job);
+    labelled(source, "any").deployTo(store);
     words.put("notes", "1", "fox");
+    // This passes over the deployer's own check, and so stores the job before it fails to load it.
+    assertThatThrownBy(() -> Jobs.deploy(store, job)).hasMessageContaining("no version label");
     try (var runner = new ThreadRunner(store.storage(), 1, BlockCache.NONE)) {
       Lifecycle.engine(store, runner).run(job.asJob(), Mode.FULL);
     }

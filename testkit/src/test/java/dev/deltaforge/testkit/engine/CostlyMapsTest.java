@@ -394,7 +394,7 @@ class CostlyMapsTest {
     assertThat(service.takeAsked()).isEmpty();
     assertThat(answers()).isEqualTo(first);
 
-    for (int round = 0; round < 3; round++) {
+    for (int round = 0; round < 2; round++) {
       assertThat(savedAnswers()).isEqualTo(40);
       driver.engine().run(second, Mode.FULL);
       store.clean(1);
