@@ -8,6 +8,6 @@
 
 **Fix.** For such a receipt only 404 and 410 delete, and names in JSON Lines match exactly. Files that 0.2.0 misread in other ways still get 409, with word that the batch stands.
 
-**Test.** `RepeatTest.aBatchOfAnEarlierReleaseIsReadByItsRules`.
+**Since then** [a refusal](../released-stores.md#what-earlier-releases-still-cost) has replaced this.
 
 **Cost.** None.

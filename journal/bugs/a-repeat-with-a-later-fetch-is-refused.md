@@ -8,6 +8,6 @@
 
 **Fix.** Such a repeat is read by that release's rule.
 
-**Test.** `RepeatTest.inABatchOfFormat6TheOrderFieldOutranksALaterFetch`.
+**Since then** [a refusal](../released-stores.md#what-earlier-releases-still-cost) has replaced this.
 
 **Cost.** None.

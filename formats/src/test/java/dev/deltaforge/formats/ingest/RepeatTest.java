@@ -146,15 +146,6 @@ class RepeatTest {
     assertStands("store/inbox/monday-?", "store/inbox/*/*");
   }
 
-  private void acceptInFormat6(String lines) throws IOException {
-    site.file("then.jsonl", lines);
-    site.submit("then.jsonl");
-    String content = ContentNotes.without(site.lastBatch().content());
-    try (Upload upload = site.store.upload()) {
-      upload.accept(new Batch("monday", "pages", content, false, Instant.now(), List.of()));
-    }
-  }
-
   private void assertStands(String... names) {
     assertThatThrownBy(() -> site.submit(MONDAY, names)).hasMessageContaining("That batch stands");
   }

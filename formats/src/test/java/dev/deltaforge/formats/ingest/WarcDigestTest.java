@@ -89,12 +89,16 @@ class WarcDigestTest {
     threads.close();
   }
 
-  /** The checksums are those of release 0.4. If one changes, so must {@code Repeat.RULES_NOW}. */
+  /**
+   * The checksums are from release 0.2, which agreed with the reader that went through JSON. Three
+   * have changed since, as a delete without a valid key is now passed over, and one as the text 1.5
+   * now fills a number.
+   */
   static Stream<Arguments> inputs() {
     return Stream.of(
-        arguments(PAGES, "68e62ab4"),
+        arguments(PAGES, "7414e80c"),
         arguments(
-            PAGES.checkingKeys(key -> refuseIf(key.toString().length() % 3 == 0)), "db1745b3"),
+            PAGES.checkingKeys(key -> refuseIf(key.toString().length() % 3 == 0)), "b34854e4"),
         arguments(
             PAGES.checkingRecords(page -> refuseIf(page.html().hashCode() % 3 == 0)), "4c44a33a"),
         arguments(PAGES.deletedWhen("html"), "6a645cf0"),
@@ -111,7 +115,7 @@ class WarcDigestTest {
 
   @ParameterizedTest
   @MethodSource("inputs")
-  void archivesGiveWhatTheyGaveAtTheRelease(Input<?> input, String checksum) {
+  void archivesGiveWhatTheyGaveThroughJson(Input<?> input, String checksum) {
     Random random = new Random(1);
     CRC32 outcomes = new CRC32();
     for (int i = 0; i < 60; i++) {

@@ -447,7 +447,7 @@ class CostlyVersionsTest {
     CandidateJob job =
         new CandidateJob(
             JobOrigin.of("Mine", List.of(jar(source.replace("LABEL", ""))), parameters()));
-    labelled(source, "any").deployTo(store);
+    labelled(SOURCE, "any").deployTo(store);
     words.put("notes", "1", "fox");
     // This passes over the deployer's own check, and so stores the job before it fails to load it.
     assertThatThrownBy(() -> Jobs.deploy(store, job)).hasMessageContaining("no version label");
