@@ -11,10 +11,10 @@ import java.util.function.Function;
 
 /**
  * Writes and reads values of one type. There are codecs for {@code boolean}, {@code int}, {@code
- * long}, {@code float}, {@code double}, their boxes, {@code String}, {@code BigDecimal}, {@code
- * LocalDate}, {@code Instant}, {@code UUID}, {@code byte[]}, enums, and records of these, of other
- * records, and of {@code List}s, {@code Set}s, {@code Map}s and {@code Optional}s of them. Nothing
- * may be null, and nothing may change once it is in a row.
+ * long}, {@code float}, {@code double}, their boxes, {@code String}, {@link Utf8}, {@code
+ * BigDecimal}, {@code LocalDate}, {@code Instant}, {@code UUID}, {@code byte[]}, enums, and records
+ * of these, of other records, and of {@code List}s, {@code Set}s, {@code Map}s and {@code
+ * Optional}s of them. Nothing may be null, and nothing may change once it is in a row.
  *
  * <p>Strings sort by their UTF-8 bytes, and an unpaired surrogate becomes U+FFFD. Decimals keep
  * their scale and sort by number; as for {@code equals}, 1.5 and 1.50 are two values. Records and

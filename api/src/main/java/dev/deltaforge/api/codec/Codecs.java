@@ -43,6 +43,10 @@ final class Codecs {
               String.class,
               Codec.from(Scalar.STRING, RowWriter::writeString, RowReader::readString)),
           Map.entry(
+              Utf8.class,
+              Codec.<Utf8>from(
+                  Scalar.STRING, (out, text) -> text.writeTo(out), RowReader::readText)),
+          Map.entry(
               BigDecimal.class,
               Codec.from(Scalar.DECIMAL, RowWriter::writeDecimal, RowReader::readDecimal)),
           Map.entry(

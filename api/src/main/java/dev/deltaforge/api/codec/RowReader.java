@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.UUID;
 
 /** Reads what a {@link RowWriter} wrote. It trusts the bytes, which checksums guard. */
@@ -125,6 +126,21 @@ public final class RowReader {
     RowWriter utf8 = new RowWriter();
     readUtf8(utf8);
     return new String(utf8.bytes(), 0, utf8.length(), StandardCharsets.UTF_8);
+  }
+
+  /** Reads a string without decoding it. */
+  Utf8 readText() {
+    if (inversion == 0) {
+      int start = position;
+      int end = Bytes.indexOfZeroOrOne(bytes, start, bytes.length);
+      if (bytes[end] == 0) {
+        position = end + 1;
+        return new Utf8(Arrays.copyOfRange(bytes, start, end));
+      }
+    }
+    RowWriter utf8 = new RowWriter();
+    readUtf8(utf8);
+    return new Utf8(utf8.toArray());
   }
 
   /** Reads a string, and appends it to {@code utf8} as plain UTF-8. */

@@ -162,12 +162,17 @@ public final class RowWriter {
         return;
       }
     }
+    byte[] utf8 = utf8Of(value);
+    writeUtf8(utf8, 0, utf8.length);
+  }
+
+  static byte[] utf8Of(String value) {
     byte[] utf8 = value.getBytes(StandardCharsets.UTF_8);
     // The JDK turns an unpaired surrogate into '?', which must not pass for the real one.
     if (Bytes.indexOf(utf8, 0, utf8.length, '?') < utf8.length && hasSurrogate(value)) {
-      utf8 = mendSurrogates(value).getBytes(StandardCharsets.UTF_8);
+      return mendSurrogates(value).getBytes(StandardCharsets.UTF_8);
     }
-    writeUtf8(utf8, 0, utf8.length);
+    return utf8;
   }
 
   /** Appends a string that is given as valid UTF-8. */

@@ -1,5 +1,6 @@
 package dev.deltaforge.api.graph;
 
+import dev.deltaforge.api.codec.Utf8;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -56,6 +57,7 @@ final class RowClass {
   private static final Set<Class<?>> VALUES =
       Set.of(
           String.class,
+          Utf8.class,
           Boolean.class,
           Character.class,
           Byte.class,

@@ -48,6 +48,31 @@ class CodecTest {
 
   record Opaque(Object anything) {}
 
+  record Texts(String plain, @Descending String reversed) {}
+
+  record Undecoded(Utf8 plain, @Descending Utf8 reversed) {}
+
+  @Test
+  void utf8IsSavedAsAStringIs() {
+    assertThat(Codec.of(Undecoded.class).shape()).isEqualTo(Codec.of(Texts.class).shape());
+    for (String first : LETTERS) {
+      for (String second : List.of("", "\0", "é?", "\uD800?")) {
+        String text = first + second;
+        Undecoded row = new Undecoded(Utf8.of(text), Utf8.of(text));
+        RowWriter asStrings = new RowWriter();
+        RowWriter asUtf8 = new RowWriter();
+        Codec.of(Texts.class).write(asStrings, new Texts(text, text));
+        Codec.of(Undecoded.class).write(asUtf8, row);
+
+        Undecoded read = Codec.of(Undecoded.class).read(new RowReader().reset(asUtf8.bytes(), 0));
+
+        assertThat(asUtf8.toArray()).isEqualTo(asStrings.toArray());
+        assertThat(read).isEqualTo(row);
+        assertThat(read.plain().toString()).isEqualTo(text.replace('\uD800', '\uFFFD'));
+      }
+    }
+  }
+
   @Test
   void longsKeepTheirOrder() {
     holds(Codec.of(Long.class), CodecTest::anyLong, Comparator.naturalOrder());

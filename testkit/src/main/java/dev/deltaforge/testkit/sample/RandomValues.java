@@ -1,5 +1,6 @@
 package dev.deltaforge.testkit.sample;
 
+import dev.deltaforge.api.codec.Utf8;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
@@ -89,6 +90,7 @@ public final class RandomValues {
       case "double", "java.lang.Double" -> Double.valueOf(integer() / 10.0);
       case "java.math.BigDecimal" -> BigDecimal.valueOf(integer(), random.nextInt(3));
       case "java.lang.String" -> text();
+      case "dev.deltaforge.api.codec.Utf8" -> Utf8.of(text());
       case "float", "java.lang.Float" -> Float.valueOf(anyFloat());
       case "java.time.LocalDate" -> SOME_DAY.plusDays(integer());
       case "java.time.Instant" ->

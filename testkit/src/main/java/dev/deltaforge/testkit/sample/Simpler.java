@@ -1,5 +1,6 @@
 package dev.deltaforge.testkit.sample;
 
+import dev.deltaforge.api.codec.Utf8;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
@@ -72,6 +73,8 @@ public final class Simpler {
     } else if (value instanceof String text) {
       return shorter(text.codePoints().mapToObj(Character::toString).toList())
           .map(letters -> String.join("", letters));
+    } else if (value instanceof Utf8 text) {
+      return than(text.toString()).map(simpler -> Utf8.of((String) simpler));
     } else if (value instanceof Long number) {
       return Stream.of(0L, number / 10, number / 2);
     } else if (value instanceof Integer number) {
