@@ -1,5 +1,6 @@
 package dev.deltaforge.examples.webindex;
 
+import dev.deltaforge.api.codec.Utf8;
 import dev.deltaforge.api.input.CaseSensitive;
 import dev.deltaforge.api.input.ReplacesSurrogates;
 import dev.deltaforge.examples.webindex.html.Html;
@@ -15,7 +16,7 @@ public record Extract(String url, String text, List<Outlink> links) {
   /** Reads the page at {@code url}, which must have a normal form. */
   public static Extract of(String url, String html) {
     String source = Surrogates.mend(url);
-    Html read = Html.read(html, source);
+    Html read = Html.read(Utf8.of(html), source);
     List<Outlink> links =
         Page.anchorsByTarget(read, source, Page.normalForm(source)).entrySet().stream()
             .map(link -> new Outlink(link.getKey(), link.getValue()))

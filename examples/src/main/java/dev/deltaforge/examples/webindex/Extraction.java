@@ -3,6 +3,7 @@ package dev.deltaforge.examples.webindex;
 import dev.deltaforge.api.JobModule;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.codec.Utf8;
 import dev.deltaforge.api.input.CaseSensitive;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.input.ReplacesSurrogates;
@@ -13,7 +14,7 @@ import java.util.Optional;
 public final class Extraction implements JobModule<Counts> {
   @CaseSensitive
   @ReplacesSurrogates
-  record Fetched(String url, String html) {}
+  record Fetched(String url, Utf8 html) {}
 
   @Override
   public Counts define(Pipeline pipeline) {

@@ -1,5 +1,6 @@
 package dev.deltaforge.examples.webindex;
 
+import dev.deltaforge.api.codec.Utf8;
 import dev.deltaforge.examples.webindex.html.Html;
 import dev.deltaforge.examples.webindex.html.Html.Anchor;
 import java.util.ArrayList;
@@ -18,13 +19,13 @@ public record Page(String domain, List<String> terms, List<Link> links) {
       Pattern.compile("(?i)(?<![^ \t\n\f\r])nofollow(?![^ \t\n\f\r])");
 
   /** Reads the page at {@code url}, which must have a normal form. */
-  public static Page parse(String url, String html) {
+  public static Page parse(String url, Utf8 html) {
     return Parsed.of(url, html).page();
   }
 
   /** A page's text and anchors. A new token in a script or in a comment leaves them the same. */
   record Parsed(String source, Html read) {
-    static Parsed of(String url, String html) {
+    static Parsed of(String url, Utf8 html) {
       String source = Surrogates.mend(url);
       return new Parsed(source, Html.read(html, source));
     }

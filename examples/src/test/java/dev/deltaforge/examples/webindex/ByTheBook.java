@@ -30,7 +30,7 @@ final class ByTheBook {
     String source = mend(url);
     Document document;
     try {
-      document = Jsoup.parse(html, source);
+      document = Jsoup.parse(mend(html), source);
     } catch (RuntimeException e) {
       return new Page(domain(source), List.of(), List.of());
     }

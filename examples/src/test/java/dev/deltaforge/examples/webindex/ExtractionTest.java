@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatRuntimeException;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.deltaforge.api.codec.Utf8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,7 +63,7 @@ class ExtractionTest {
     String html =
         "<a href='/&#xD800;'>&#xDC00;</a> <a href='/&#xD801;'>2</a> <a href='/me&#xD802;'>3</a>";
 
-    assertThat(Page.parse("http://a.com/me\udfff", html).links())
+    assertThat(Page.parse("http://a.com/me\udfff", Utf8.of(html)).links())
         .extracting(Link::source, Link::target, Link::anchor, Link::weight)
         .containsExactly(
             tuple("http://a.com/me\uFFFD", "http://a.com/\uFFFD", "\uFFFD", 1_000_000L));
@@ -74,8 +75,9 @@ class ExtractionTest {
     Element odd = Jsoup.parse(html, "http://a.com/").expectFirst("a");
 
     assertThatRuntimeException().isThrownBy(() -> odd.absUrl("href"));
-    assertThat(Page.parse("http://a.com/", html)).isEqualTo(ByTheBook.page("http://a.com/", html));
-    assertThat(Page.parse("http://a.com/", html).links())
+    assertThat(Page.parse("http://a.com/", Utf8.of(html)))
+        .isEqualTo(ByTheBook.page("http://a.com/", html));
+    assertThat(Page.parse("http://a.com/", Utf8.of(html)).links())
         .extracting(Link::target)
         .containsExactly("http://a.com/b");
   }
@@ -86,7 +88,7 @@ class ExtractionTest {
     String html = "some words <a href='http://b.com/'>link</a>" + markup.repeat(times);
 
     assertThatRuntimeException().isThrownBy(() -> Jsoup.parse(html, "http://a.com/"));
-    assertThat(Page.parse("http://a.com/", html))
+    assertThat(Page.parse("http://a.com/", Utf8.of(html)))
         .isEqualTo(new Page("a.com", List.of(), List.of()))
         .isEqualTo(ByTheBook.page("http://a.com/", html));
   }
@@ -105,7 +107,7 @@ class ExtractionTest {
       }
       int times = 100 + random.nextInt(500);
       String html = item.toString().repeat(times);
-      assertThat(Page.parse("http://a.com/", html))
+      assertThat(Page.parse("http://a.com/", Utf8.of(html)))
           .as("%d times %s", times, item)
           .isEqualTo(ByTheBook.page("http://a.com/", html));
     }
@@ -155,7 +157,7 @@ class ExtractionTest {
       String url = fuzz.absoluteUrl();
       String html = fuzz.html();
       if (ByTheBook.normalForm(url).isPresent()) {
-        assertThat(Page.parse(url, html))
+        assertThat(Page.parse(url, Utf8.of(html)))
             .as("%s at %s", html, url)
             .isEqualTo(ByTheBook.page(url, html));
       }
@@ -177,7 +179,7 @@ class ExtractionTest {
     for (Path file : files) {
       String url = "https://docs.example.org" + file.toUri().getRawPath();
       String html = new String(Files.readAllBytes(file), UTF_8);
-      assertThat(Page.parse(url, html)).as(url).isEqualTo(ByTheBook.page(url, html));
+      assertThat(Page.parse(url, Utf8.of(html))).as(url).isEqualTo(ByTheBook.page(url, html));
     }
   }
 }

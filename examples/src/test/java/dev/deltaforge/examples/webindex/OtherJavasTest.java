@@ -3,6 +3,7 @@ package dev.deltaforge.examples.webindex;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.api.codec.Utf8;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -76,7 +77,7 @@ class OtherJavasTest {
     private Reader() {}
 
     public static void main(String[] arguments) throws IOException {
-      write(Path.of(arguments[0]), Page::parse);
+      write(Path.of(arguments[0]), (url, html) -> Page.parse(url, Utf8.of(html)));
     }
   }
 

@@ -5,6 +5,7 @@ import static dev.deltaforge.testkit.Change.upsert;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.api.codec.Utf8;
 import dev.deltaforge.examples.Drivers;
 import dev.deltaforge.examples.webindex.Extraction.Fetched;
 import dev.deltaforge.protocol.Mode;
@@ -35,8 +36,7 @@ class WebIndexTest {
       for (int version = 1; version <= 6; version++) {
         List<Change> batch = new ArrayList<>();
         for (int line = 0; line < 100; line++) {
-          Fetched page =
-              new Fetched(urls.get(random.nextInt(urls.size())), Surrogates.mend(fuzz.html()));
+          Fetched page = new Fetched(urls.get(random.nextInt(urls.size())), Utf8.of(fuzz.html()));
           batch.add(random.nextInt(4) == 0 ? delete(page) : upsert(page));
         }
         job.submit("crawl", batch);
@@ -52,7 +52,7 @@ class WebIndexTest {
   void evenADeleteNeedsAUrlWithANormalForm() {
     try (JobDriver job = Drivers.start(new WebIndex(), folder)) {
       assertThatThrownBy(
-              () -> job.submit("crawl", List.of(delete(new Fetched("ftp://a.com/", "")))))
+              () -> job.submit("crawl", List.of(delete(new Fetched("ftp://a.com/", Utf8.of(""))))))
           .hasMessageContaining("http:// or https://");
     }
   }

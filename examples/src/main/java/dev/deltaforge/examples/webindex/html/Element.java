@@ -11,7 +11,7 @@ final class Element extends Node {
   Node last;
 
   /** Each is null if it is absent, or if the tag has no use for it. */
-  String href, rel, type;
+  Node.Run href, rel, type;
 
   /** Where all its attributes lie in the page. */
   int attributesStart, attributesEnd;

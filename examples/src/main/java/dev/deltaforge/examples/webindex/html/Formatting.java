@@ -3,6 +3,7 @@ package dev.deltaforge.examples.webindex.html;
 import static dev.deltaforge.examples.webindex.html.Unsupported.require;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -16,13 +17,13 @@ final class Formatting {
   /** These limits are the standard's. */
   private static final int MOST_ALIKE = 3, MOST_ROUNDS = 8, MOST_COPIES = 3;
 
-  private final String html;
+  private final byte[] html;
   private final OpenElements open;
 
   /** A null is a marker: those before it are outside the current cell, object or template. */
   private final List<Element> active = new ArrayList<>();
 
-  Formatting(String html, OpenElements open) {
+  Formatting(byte[] html, OpenElements open) {
     this.html = html;
     this.open = open;
   }
@@ -165,9 +166,13 @@ final class Formatting {
   }
 
   private boolean haveSameAttributes(Element one, Element other) {
-    int length = one.attributesEnd - one.attributesStart;
-    return length == other.attributesEnd - other.attributesStart
-        && html.regionMatches(one.attributesStart, html, other.attributesStart, length);
+    return Arrays.equals(
+        html,
+        one.attributesStart,
+        one.attributesEnd,
+        html,
+        other.attributesStart,
+        other.attributesEnd);
   }
 
   private int firstClosed() {

@@ -1,5 +1,7 @@
 package dev.deltaforge.examples.webindex.html;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 /**
  * A node of a page's tree. One that is neither an {@link Element} nor a run of text is a comment.
  */
@@ -8,16 +10,23 @@ class Node {
   Node previous;
   Node next;
 
-  /** A run of text. It points into the page, unless it had character references. */
+  /**
+   * A run of text, or an attribute's value. It points into the page, unless it had character
+   * references.
+   */
   static final class Run extends Node {
-    final String source;
+    final byte[] source;
     final int end;
     int start;
 
-    Run(String source, int start, int end) {
+    Run(byte[] source, int start, int end) {
       this.source = source;
       this.start = start;
       this.end = end;
+    }
+
+    String decode() {
+      return new String(source, start, end - start, UTF_8);
     }
 
     boolean isBlank() {
@@ -26,7 +35,7 @@ class Node {
 
     int firstNonSpace() {
       int at = start;
-      while (at < end && Characters.isSpace(source.charAt(at))) {
+      while (at < end && Characters.is(source[at], Characters.SPACE)) {
         at++;
       }
       return at;

@@ -86,6 +86,8 @@ final class Tag {
 
   private static final Map<String, Tag> BY_NAME = new HashMap<>();
   private static final Tag[] BY_CODE = new Tag[1024];
+  private static final int WORD_SLOT_BITS = 11;
+  private static final Tag[] BY_WORD = new Tag[1 << WORD_SLOT_BITS];
 
   static {
     String sections =
@@ -159,6 +161,7 @@ final class Tag {
   final Kind kind;
   private int traits;
   private long code;
+  private long word;
 
   /** Makes a tag that has no rules of its own, such as that of a custom element. */
   Tag(String name) {
@@ -180,6 +183,12 @@ final class Tag {
     return BY_CODE[slotOf(code)];
   }
 
+  /** Returns the tag with this short name in lower case, or null. It may miss a known one. */
+  static Tag ofWord(long word) {
+    Tag tag = BY_WORD[slotOfWord(word)];
+    return tag != null && tag.word == word ? tag : null;
+  }
+
   int traits() {
     return traits;
   }
@@ -196,6 +205,10 @@ final class Tag {
       for (char next : name.toCharArray()) {
         tag.code = extend(tag.code, next);
       }
+      if (name.length() < Long.BYTES && BY_WORD[slotOfWord(Words.of(name))] == null) {
+        tag.word = Words.of(name);
+        BY_WORD[slotOfWord(tag.word)] = tag;
+      }
       BY_NAME.put(name, tag);
       BY_CODE[slotOf(tag.code)] = tag;
     }
@@ -209,6 +222,10 @@ final class Tag {
 
   private static Tag named(String name) {
     return BY_NAME.get(name);
+  }
+
+  private static int slotOfWord(long word) {
+    return (int) (word * 0x9E3779B97F4A7C15L >>> Long.SIZE - WORD_SLOT_BITS);
   }
 
   private static int slotOf(long code) {

@@ -1,5 +1,7 @@
 package dev.deltaforge.examples.webindex.html;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.deltaforge.examples.webindex.html.Html.Anchor;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,9 +9,12 @@ import java.util.List;
 
 /** Gathers a tree's text and anchors, with a space wherever jsoup's {@code text()} puts one. */
 final class Text {
-  private static final char NO_BREAK_SPACE = '\u00a0';
-  private static final char SOFT_HYPHEN = '\u00ad';
-  private static final char ZERO_WIDTH_SPACE = '\u200b';
+  /** These characters in UTF-8, as {@link Words}. */
+  private static final long NO_BREAK_SPACE = 0xA0C2,
+      SOFT_HYPHEN = 0xADC2,
+      ZERO_WIDTH_SPACE = 0x8B80E2;
+
+  private static final long FIRST_FLAG = 0x80;
 
   /** An element such as {@code <pre>} keeps the spaces of text that is up to this far below it. */
   private static final int KEPT_LEVELS = 6;
@@ -21,7 +26,7 @@ final class Text {
   private final List<Started> started = new ArrayList<>();
 
   /** The text so far, after a space that spares the checks for its start. */
-  private char[] chars = new char[2048];
+  private byte[] chars = new byte[2048];
 
   private int length = 1;
 
@@ -80,8 +85,12 @@ final class Text {
     keepers -= element.is(Tag.KEEPS_SPACES) ? 1 : 0;
     if (isAnchor(element)) {
       Started anchor = started.remove(started.size() - 1);
-      String rel = element.rel == null ? "" : element.rel;
-      anchors.set(anchor.index(), new Anchor(base, element.href, rel, since(anchor.textStart())));
+      String rel = element.rel == null ? "" : element.rel.decode();
+      anchors.set(
+          anchor.index(), new Anchor(base, element.href.decode(), rel, since(anchor.textStart())));
+    }
+    if (chars[length - 1] == ' ') {
+      return;
     }
     boolean followed = element.next instanceof Element || element.next instanceof Node.Run;
     if (followed && (element.is(Tag.BLOCK | Tag.WIDGET) || hasBlockChild(element))) {
@@ -90,31 +99,64 @@ final class Text {
   }
 
   private void append(Node.Run run) {
-    int end = length + run.end - run.start;
-    makeRoom(end);
-    run.source.getChars(run.start, run.end, chars, length);
-    length = keepers > 0 && keepsSpaces(run) ? end : normalize(chars, length, end);
+    makeRoom(length + run.end - run.start + Long.BYTES);
+    if (keepers > 0 && keepsSpaces(run)) {
+      System.arraycopy(run.source, run.start, chars, length, run.end - run.start);
+      length += run.end - run.start;
+    } else {
+      length = normalize(run.source, run.start, run.end, chars, length);
+    }
   }
 
-  /** Drops invisible marks, makes one space of each run of white space, and returns the new end. */
-  private static int normalize(char[] chars, int start, int end) {
-    int kept = start;
-    char before = chars[start - 1];
-    for (int at = start; at < end; at++) {
-      char c = chars[at];
-      if (c < ' ' || c >= NO_BREAK_SPACE) {
-        if (c == SOFT_HYPHEN || c == ZERO_WIDTH_SPACE) {
-          continue;
-        }
-        // A call here would have the engine check the heap at every character.
-        c = c == NO_BREAK_SPACE || c == '\n' || c == '\t' || c == '\r' || c == '\f' ? ' ' : c;
+  /**
+   * Drops invisible marks, makes one space of each run of white space, and returns the new end. The
+   * source must go on for a word after its end.
+   */
+  private static int normalize(byte[] source, int start, int end, byte[] out, int outStart) {
+    int kept = outStart;
+    long afterSpace = out[kept - 1] == ' ' ? FIRST_FLAG : 0;
+    for (int at = start; at < end; ) {
+      long word = Words.at(source, at);
+      long spaces = Words.every(word, ' ');
+      // Second spaces, controls, and the bytes 0xC2 and 0xE2, with which the marks start.
+      long odd =
+          (spaces & (spaces << Byte.SIZE | afterSpace))
+              | Words.below(word, ' ')
+              | Words.first(word | 0x20 * Words.ONES, 0xE2);
+      if ((odd & FIRST_FLAG) == 0) {
+        Words.put(out, kept, word);
+        int size = Math.min(end - at, Words.before(odd));
+        at += size;
+        kept += size;
+        afterSpace = spaces >>> Byte.SIZE * (size - 1) & FIRST_FLAG;
+        continue;
       }
-      chars[kept] = c;
-      // This adds 1 unless both are spaces. A branch would be mispredicted at every word.
-      kept += -((c ^ ' ') | (before ^ ' ')) >>> 31;
-      before = c;
+      int white = leadingWhiteSpace(word, spaces);
+      if (white > 0) {
+        out[kept] = ' ';
+        kept += afterSpace == 0 ? 1 : 0;
+        afterSpace = FIRST_FLAG;
+        at += white;
+      } else if (Words.head(word, 2) == SOFT_HYPHEN) {
+        at += 2;
+      } else if (Words.head(word, 3) == ZERO_WIDTH_SPACE) {
+        at += 3;
+      } else {
+        out[kept++] = source[at++];
+        afterSpace = 0;
+      }
     }
     return kept;
+  }
+
+  /** Returns 0 unless the word starts with white space, and else how much of that to skip. */
+  private static int leadingWhiteSpace(long word, long spaces) {
+    // A tab and a carriage return differ in one bit.
+    long white = spaces | Words.every(word, '\n') | Words.every(word | 4 * Words.ONES, '\r');
+    int size = Words.before(~white & Words.FLAGS);
+    return size > 0
+        ? size
+        : (byte) word == '\f' ? 1 : Words.head(word, 2) == NO_BREAK_SPACE ? 2 : 0;
   }
 
   private void space() {
@@ -133,13 +175,13 @@ final class Text {
   /** Returns the text from there on, trimmed. */
   private String since(int start) {
     int end = length;
-    while (start < end && chars[start] <= ' ') {
+    while (start < end && (chars[start] & 0xFF) <= ' ') {
       start++;
     }
-    while (start < end && chars[end - 1] <= ' ') {
+    while (start < end && (chars[end - 1] & 0xFF) <= ' ') {
       end--;
     }
-    return new String(chars, start, end - start);
+    return new String(chars, start, end - start, UTF_8);
   }
 
   private static boolean isAnchor(Element element) {

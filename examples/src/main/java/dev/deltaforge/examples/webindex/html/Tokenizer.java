@@ -1,7 +1,9 @@
 package dev.deltaforge.examples.webindex.html;
 
 import static dev.deltaforge.examples.webindex.html.Unsupported.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.api.codec.Utf8;
 import dev.deltaforge.examples.webindex.html.TreeBuilder.Content;
 import java.util.HashMap;
 import java.util.Locale;
@@ -12,80 +14,80 @@ final class Tokenizer extends Characters {
   /** jsoup drops those beyond 512. */
   private static final int MOST_ATTRIBUTES = 500;
 
+  private static final long HREF = Words.of("href");
+
   private final TreeBuilder tree;
   private final Map<String, Tag> otherTags = new HashMap<>();
 
-  /** Where the last search found an {@code &}, and a {@code -->}. So nothing is searched twice. */
-  private int nextReference = -1, nextCommentEnd = -1;
+  /** Where the last search found a {@code -->}. So nothing is searched twice. */
+  private int nextCommentEnd = -1;
 
-  Tokenizer(String html, String url) {
-    super(html);
+  Tokenizer(Utf8 page, String url) {
+    super(page);
     tree = new TreeBuilder(html, url);
   }
 
   Html read() {
-    // jsoup drops or replaces the first, and takes the second for the end of the page.
-    require(html.indexOf(END) < 0 && html.indexOf(0xFFFF) < 0);
-    while (at < html.length()) {
-      if (!startsMarkup(at)) {
-        readText();
-      } else if (isLetter(charAt(++at))) {
-        readStartTag();
-      } else if (peek() == '/' && isLetter(charAt(at + 1))) {
-        tree.end(readEndTag());
-      } else {
-        readDeclaration();
-      }
+    require(hasUsualCharacters());
+    while (at < length) {
+      readToken();
     }
     return tree.finish();
   }
 
-  private boolean startsMarkup(int index) {
-    if (charAt(index) != '<') {
-      return false;
+  private void readToken() {
+    if (html[at] != '<' || !is(html[at + 1], MARKUP)) {
+      readText();
+      if (at == length) {
+        return;
+      }
     }
-    char second = charAt(index + 1);
-    return isLetter(second) || second == '/' || second == '!' || second == '?';
+    if (is(html[++at], LETTER)) {
+      readStartTag();
+    } else if (html[at] == '/' && is(html[at + 1], LETTER)) {
+      tree.end(readEndTag());
+    } else {
+      readDeclaration();
+    }
   }
 
   private void readText() {
+    boolean hasReference = false;
     int end = at;
-    do {
-      end = next('<', end + 1);
-    } while (end < html.length() && !startsMarkup(end));
-    tree.text(runUpTo(end));
-  }
-
-  private Node.Run runUpTo(int end) {
-    int start = at;
+    while (true) {
+      long word = Words.at(html, end);
+      long stops = Words.below(word, 1) | Words.first(word, '<') | Words.first(word, '&');
+      if (stops == 0) {
+        end += Long.BYTES;
+        continue;
+      }
+      end += Words.before(stops);
+      if (html[end] == '<' ? is(html[end + 1], MARKUP) : end == length) {
+        break;
+      }
+      hasReference |= html[end++] == '&';
+    }
+    tree.text(hasReference ? References.decode(html, at, end, false) : new Node.Run(html, at, end));
     at = end;
-    if (nextReference < start) {
-      nextReference = next('&', start);
-    }
-    if (nextReference >= end) {
-      return new Node.Run(html, start, end);
-    }
-    String decoded = References.inText(html.substring(start, end));
-    return new Node.Run(decoded, 0, decoded.length());
   }
 
   /** Reads a comment, a doctype, or anything else that counts as a comment. */
   private void readDeclaration() {
     int start = at - 1;
-    if (html.startsWith("<!--", start)) {
+    if (startsWith("<!--", start)) {
       do {
         at = next('>', at + 1);
-      } while (at < html.length()
-          && !html.startsWith("--", at - 2)
-          && !(at >= start + "<!----!".length() && html.startsWith("--!", at - 3)));
+      } while (at < length
+          && !startsWith("--", at - 2)
+          && !(at >= start + "<!----!".length() && startsWith("--!", at - 3)));
     } else {
-      require(!html.startsWith("</>", start));
-      require(!html.startsWith("<![CDATA[", start) || !tree.isInForeignContent());
+      require(!startsWith("</>", start));
+      require(!startsWith("<![CDATA[", start) || !tree.isInForeignContent());
       at = find('>', at);
     }
     at++;
-    if (charAt(start + 1) == '!' && hasWord(start + 2, "doctype")) {
-      tree.doctype(html.substring(start, at));
+    if (html[start + 1] == '!' && hasWord(start + 2, "doctype")) {
+      tree.doctype(new String(html, start, at - start, UTF_8));
     } else {
       tree.comment();
     }
@@ -111,14 +113,14 @@ final class Tokenizer extends Characters {
 
   private void readContent(Tag tag, Content content) {
     if (content == Content.PREFORMATTED || content == Content.TEXT_AREA) {
-      require(!html.startsWith("&#", at) && !html.startsWith("&NewLine", at));
+      require(!startsWith("&#", at) && !startsWith("&NewLine", at));
       take('\r');
       take('\n');
     }
     if (content != Content.PREFORMATTED) {
       int end = content == Content.SCRIPT ? endOfScript() : endOfData(tag);
       boolean isText = content == Content.TEXT || content == Content.TEXT_AREA;
-      tree.endContent(isText ? runUpTo(end) : null);
+      tree.endContent(isText ? run(at, end, false) : null);
       at = end + 1;
       readEndTag();
     }
@@ -126,7 +128,7 @@ final class Tokenizer extends Characters {
 
   private int endOfData(Tag tag) {
     int end = find('<', at);
-    while (charAt(end + 1) != '/' || !hasName(end + 2, tag)) {
+    while (html[end + 1] != '/' || !hasName(end + 2, tag)) {
       end = find('<', end + 1);
     }
     return end;
@@ -139,7 +141,7 @@ final class Tokenizer extends Characters {
     for (int end = find('<', at); ; end = find('<', end + 1)) {
       boolean inComment = end < commentEnd;
       hidden &= inComment;
-      char second = charAt(end + 1);
+      byte second = html[end + 1];
       if (second == '/' && hasName(end + 2, Tag.SCRIPT)) {
         if (!hidden) {
           return end;
@@ -147,10 +149,13 @@ final class Tokenizer extends Characters {
         hidden = false;
       } else if (inComment) {
         hidden |= hasName(end + 1, Tag.SCRIPT);
-      } else if (second == '!' && html.startsWith("<!--", end)) {
+      } else if (second == '!' && startsWith("<!--", end)) {
         if (nextCommentEnd < end) {
-          int found = html.indexOf("-->", end);
-          nextCommentEnd = found < 0 ? html.length() : found;
+          int found = next('>', end);
+          while (found < length && !startsWith("--", found - 2)) {
+            found = next('>', found + 1);
+          }
+          nextCommentEnd = found < length ? found - 2 : length;
         }
         commentEnd = nextCommentEnd;
       }
@@ -158,7 +163,7 @@ final class Tokenizer extends Characters {
   }
 
   private boolean hasName(int start, Tag tag) {
-    return hasWord(start, tag.name) && endsName(charAt(start + tag.name.length()));
+    return hasWord(start, tag.name) && is(html[start + tag.name.length()], ENDS_NAME);
   }
 
   /**
@@ -167,71 +172,110 @@ final class Tokenizer extends Characters {
    * @param element receives the attributes that matter, unless it is null
    */
   private boolean readAttributes(Element element) {
+    if (html[at] == '>') {
+      at++;
+      return false;
+    }
+    return readSomeAttributes(element);
+  }
+
+  private boolean readSomeAttributes(Element element) {
+    int i = at;
     for (int count = 0; count < MOST_ATTRIBUTES; count++) {
-      char first = skipSpace();
-      require(first != END);
-      int name = at++;
-      if (first == '>' || (first == '/' && take('>'))) {
+      int name = afterSpace(i);
+      byte first = html[name];
+      i = name + 1;
+      if (first == '>' || (first == '/' && html[i] == '>')) {
+        at = first == '/' ? i + 1 : i;
         return first == '/';
-      }
-      if (first == '/') {
+      } else if (first == '/') {
         continue;
       }
-      for (char c; (c = peek()) > '>' || (c != '=' && !endsName(c)); ) {
-        at++;
+      require(first != END);
+      i = endOfAttributeName(i);
+      int size = i - name;
+      i = afterSpace(i);
+      int start = i;
+      int end = i;
+      if (html[i] == '=') {
+        i = afterSpace(i + 1);
+        if (html[i] == '"' || html[i] == '\'') {
+          start = i + 1;
+          end = find(html[i], start);
+          i = end + 1;
+        } else {
+          for (start = i; !is(html[i], ENDS_VALUE); ) {
+            i++;
+          }
+          end = i;
+        }
       }
-      if (element == null) {
-        readValue(false);
-      } else if (element.href == null && spells(name, "href")) {
-        element.href = readValue(true);
-      } else if (element.rel == null && spells(name, "rel")) {
-        element.rel = readValue(true);
-      } else if (element.type == null && spells(name, "type") && html.startsWith("type", name)) {
-        // jsoup looks for a table's hidden inputs before it has lower-cased their attributes.
-        element.type = readValue(true);
-      } else {
-        readValue(false);
+      if (element != null && size <= 4) {
+        keep(element, name, size, start, end);
       }
     }
     throw new Unsupported();
   }
 
-  /** Passes an attribute's value, if it has one, and returns it if it is wanted. */
-  private String readValue(boolean wanted) {
-    if (skipSpace() != '=') {
-      return "";
-    }
-    at++;
-    char quote = skipSpace();
-    int start = at;
-    int end;
-    if (quote == '"' || quote == '\'') {
-      end = find(quote, ++start);
-      at = end + 1;
-    } else {
-      for (char c; (c = peek()) != '>' && c != END && !isSpace(c); ) {
-        at++;
+  private int endOfAttributeName(int from) {
+    for (int end = from; ; end++) {
+      // Whatever ends a name is below '?'. The last byte is a candidate in any case.
+      end += Words.before(Words.below(Words.at(html, end), '?') | Long.MIN_VALUE);
+      if (is(html[end], ENDS_ATTRIBUTE)) {
+        return end;
       }
-      end = at;
     }
-    return wanted ? References.inAttribute(html.substring(start, end)) : "";
+  }
+
+  private void keep(Element element, int name, int size, int start, int end) {
+    if (size == 4 && element.href == null && ((int) Words.at(html, name) | 0x20202020) == HREF) {
+      element.href = run(start, end, true);
+    } else if (size == 3 && element.rel == null && hasWord(name, "rel")) {
+      element.rel = run(start, end, true);
+    } else if (size == 4 && element.type == null && startsWith("type", name)) {
+      // jsoup looks for a table's hidden inputs before it has lower-cased their attributes.
+      element.type = run(start, end, true);
+    }
+  }
+
+  /** It may see a {@code &} just beyond the end, which does no harm. */
+  private Node.Run run(int start, int end, boolean inAttribute) {
+    long references = 0;
+    for (int i = start; i < end; i += Long.BYTES) {
+      references |= Words.first(Words.at(html, i), '&');
+    }
+    return references == 0
+        ? new Node.Run(html, start, end)
+        : References.decode(html, start, end, inAttribute);
   }
 
   private Tag readName() {
-    int start = at;
-    long code = 0;
-    char c;
-    for (; isLetterOrDigit(c = peek()); at++) {
-      code = Tag.extend(code, c);
+    // Most names are short, in lower case, and end in a space or a '>'.
+    long word = Words.at(html, at);
+    int size = Words.before(Words.below(word, '0') | Words.first(word, '>')) % Long.BYTES;
+    Tag known = Tag.ofWord(Words.head(word, size));
+    if (known != null && is(html[at + size], ENDS_NAME)) {
+      at += size;
+      return known;
     }
-    Tag known = endsName(c) && at - start <= Tag.LONGEST_CODED_NAME ? Tag.of(code) : null;
+    return readRareName(at);
+  }
+
+  private Tag readRareName(int start) {
+    long code = 0;
+    for (; is(html[at], ALPHANUMERIC); at++) {
+      code = Tag.extend(code, (char) html[at]);
+    }
+    Tag known =
+        is(html[at], ENDS_NAME) && at - start <= Tag.LONGEST_CODED_NAME ? Tag.of(code) : null;
     return known != null ? known : readOtherName(start);
   }
 
   private Tag readOtherName(int start) {
-    for (char c; !endsName(c = peek()); at++) {
+    for (byte c; !is(c = html[at], ENDS_NAME); at++) {
       require(c > ' ' && c <= '~');
     }
-    return otherTags.computeIfAbsent(html.substring(start, at).toLowerCase(Locale.ROOT), Tag::new);
+    return otherTags.computeIfAbsent(
+        new String(html, start, at - start, UTF_8).toLowerCase(Locale.ROOT), Tag::new);
   }
 }

@@ -42,7 +42,7 @@ final class TreeBuilder {
   /** While this is open, jsoup nests tags just as they come, and repairs nothing. */
   private Element noscript;
 
-  TreeBuilder(String html, String url) {
+  TreeBuilder(byte[] html, String url) {
     this.url = url;
     Formatting formatting = new Formatting(html, open);
     body = new BodyRules(open, formatting);
@@ -116,7 +116,7 @@ final class TreeBuilder {
     } else if (tag.kind == Tag.Kind.FOREIGN) {
       foreign.enter(element, selfClosing);
     } else if (tag == Tag.BASE && element.href != null && base.isEmpty()) {
-      base = Html.resolve(url, element.href);
+      base = Html.resolve(url, element.href.decode());
     } else if (tag.is(Tag.DATA)) {
       return tag == Tag.SCRIPT ? Content.SCRIPT : Content.DATA;
     } else if (tag.is(Tag.TEXT_ONLY)) {

@@ -3,6 +3,7 @@ package dev.deltaforge.examples.webindex.html;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.api.codec.Utf8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -117,7 +118,7 @@ class HtmlTest {
     for (int i = 0; i < 2 * CASES; i++) {
       assertThat(
               isSupportedAndReadRightly(
-                  pages.grow(html -> Html.readQuickly(html, URL).isPresent())))
+                  pages.grow(html -> Html.readQuickly(Utf8.of(html), URL).isPresent())))
           .isTrue();
     }
   }
@@ -146,8 +147,10 @@ class HtmlTest {
   }
 
   private static boolean isSupportedAndReadRightly(String html) {
-    Optional<Html> quick = Html.readQuickly(html, URL);
-    quick.ifPresent(read -> assertThat(read).as("%s", html).isEqualTo(Html.askJsoup(html, URL)));
+    Utf8 page = Utf8.of(html);
+    Optional<Html> quick = Html.readQuickly(page, URL);
+    quick.ifPresent(
+        read -> assertThat(read).as("%s", html).isEqualTo(Html.askJsoup(page.toString(), URL)));
     return quick.isPresent();
   }
 }

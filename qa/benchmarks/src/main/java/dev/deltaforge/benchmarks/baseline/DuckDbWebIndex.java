@@ -2,6 +2,7 @@ package dev.deltaforge.benchmarks.baseline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.api.codec.Utf8;
 import dev.deltaforge.examples.webindex.Link;
 import dev.deltaforge.examples.webindex.Page;
 import java.nio.file.Path;
@@ -137,7 +138,7 @@ final class DuckDbWebIndex implements AutoCloseable {
   }
 
   private static String extract(String url, String html) {
-    Page page = Page.parse(url, html);
+    Page page = Page.parse(url, Utf8.of(html));
     StringBuilder packed = new StringBuilder(4096).append(page.domain()).append("#1");
     packed.append(String.join(" ", page.terms())).append("#1");
     packed.append(page.links().isEmpty() ? 0 : page.links().get(0).weight()).append("#1");

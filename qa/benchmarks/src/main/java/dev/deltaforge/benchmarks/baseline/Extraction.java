@@ -1,6 +1,7 @@
 package dev.deltaforge.benchmarks.baseline;
 
 import com.google.common.net.InternetDomainName;
+import dev.deltaforge.api.codec.Utf8;
 import dev.deltaforge.examples.webindex.Link;
 import dev.deltaforge.examples.webindex.Page;
 import org.apache.spark.api.java.function.MapFunction;
@@ -40,7 +41,7 @@ final class Extraction {
   }
 
   private static Row page(Row fetched) {
-    Page page = Page.parse(fetched.getString(0), fetched.getString(1));
+    Page page = Page.parse(fetched.getString(0), Utf8.of(fetched.getString(1)));
     Row[] links = page.links().stream().map(Extraction::link).toArray(Row[]::new);
     return RowFactory.create(
         fetched.getString(0), page.domain(), String.join(" ", page.terms()), links);
