@@ -11,15 +11,15 @@ import java.util.stream.IntStream;
  * in ten to a live page is its death, so the crawl keeps its size for ever.
  */
 final class History {
-  private static final int TICKS_A_DAY = 48;
+  private static final int TICKS_A_DAY = Load.MOST_TICKS_A_DAY;
   private static final long TICK_S = 30 * 60;
-  private static final int EVERY_SLOT = -1;
+  private static final double STATIC_PAGES = 0.25;
   private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
 
-  /** A load. A page's slot is its number modulo 48, and a tick visits one slot. */
-  private record Step(int number, Load load, int slot, long key, double chance) {
+  /** A load. A page's slot is its number modulo 48, and a tick visits the next slots. */
+  private record Step(int number, Load load, int firstSlot, long key, double chance) {
     boolean visits(int pageSlot) {
-      return slot == EVERY_SLOT || slot == pageSlot;
+      return Math.floorMod(pageSlot - firstSlot, TICKS_A_DAY) < load.slots();
     }
 
     boolean changes(long page) {
@@ -36,17 +36,17 @@ final class History {
     seed = Dice.mix(corpus.seed(), 0);
     addresses = corpus.pages() + corpus.pages() / 10;
     steps = new Step[corpus.loads().size()];
-    int ticks = 0;
+    int slot = 0;
     for (int i = 0; i < steps.length; i++) {
       Load load = corpus.loads().get(i);
-      int slot = load.visitsOneSlot() ? ticks++ % TICKS_A_DAY : EVERY_SLOT;
       steps[i] = new Step(i + 1, load, slot, Dice.mix(~seed, i), chance(load));
+      slot = (slot + load.slots()) % TICKS_A_DAY;
     }
     IntStream.range(0, TICKS_A_DAY)
         .forEach(
-            slot ->
-                stepsBySlot[slot] =
-                    Arrays.stream(steps).filter(step -> step.visits(slot)).toArray(Step[]::new));
+            each ->
+                stepsBySlot[each] =
+                    Arrays.stream(steps).filter(step -> step.visits(each)).toArray(Step[]::new));
   }
 
   /** Returns how many pages there can be, numbered from 0: the live ones and the vacant. */
@@ -67,13 +67,22 @@ final class History {
       revision.change(0, Dice.mix(seed, page));
     }
     for (Step step : stepsBySlot[slotOf(page)]) {
-      if (step.changes(page)) {
+      if (step.load().kind() == Load.Kind.REALISTIC) {
+        refetch(step, page, revision);
+      } else if (step.changes(page)) {
         revision.change(step.number(), Dice.mix(~step.key(), page));
       } else if (step.load().renewsTokens() && revision.isLive()) {
         revision.touch(step.number(), Dice.mix(~step.key(), page));
       }
     }
     return revision;
+  }
+
+  /** The same pages are static every day, and no page is born or dies. */
+  private void refetch(Step step, long page, Revision revision) {
+    if (revision.isLive() && Dice.fraction(Dice.mix(~seed, ~page)) >= STATIC_PAGES) {
+      revision.refetch(step.number(), Dice.mix(~step.key(), page), step.changes(page));
+    }
   }
 
   /**
@@ -88,7 +97,9 @@ final class History {
    */
   private static double chance(Load load) {
     double churn = load.percent() / 100;
-    return churn / (1 + (1 - churn) / 10);
+    return load.kind() == Load.Kind.REALISTIC
+        ? churn / (1 - STATIC_PAGES)
+        : churn / (1 + (1 - churn) / 10);
   }
 
   private static int slotOf(long page) {

@@ -6,7 +6,8 @@ package dev.deltaforge.corpus;
  *
  * <p>Each token is an attribute of a start tag. A page's layout decides how many there are and
  * where. Their letters and their lengths are new whenever the page changes, so the bytes between
- * two tokens move too.
+ * two tokens move too. A realistic refetch also has tokens in fragments, and empty elements that
+ * come and go.
  */
 record Noise(PageWriter pages, Text out) implements PageWriter {
   private static final int FEWEST_TOKENS = 3;
@@ -29,6 +30,11 @@ record Noise(PageWriter pages, Text out) implements PageWriter {
         int count = FEWEST_LETTERS + letters.below(MOST_LETTERS - FEWEST_LETTERS + 1);
         out.insert(at, "data-nonce-" + part + "=" + Boilerplate.id(letters, count) + " ");
       }
+    }
+    if (revision.isRestless()) {
+      // A fifth of the pages always has a token in a link's fragment.
+      out.html(places.below(5) == 0 ? "<a href=#" + Boilerplate.id(letters, 16) + "></a>" : "");
+      out.html(letters.below(10) == 0 ? "<div hidden><span></span></div>" : "");
     }
   }
 }

@@ -16,6 +16,7 @@ final class Revision {
   private final long[] paragraphSeeds = new long[EDITED_APART];
   private final long[] linkSeeds = new long[EDITED_APART];
   private boolean live;
+  private boolean isRestless;
   private int changedIn = -1;
   private long layoutSeed;
   private long invisibleSeed;
@@ -39,7 +40,19 @@ final class Revision {
     } else if (roll >= 80) {
       editLinks(dice);
     } else if (roll >= 46) {
-      paragraphSeeds[dice.below(Math.min(paragraphs, EDITED_APART))] = dice.next();
+      editText(dice);
+    }
+  }
+
+  /** Gives the page noise of every kind, and perhaps an edit of one paragraph or link. */
+  void refetch(int step, long seed, boolean isEdited) {
+    Dice dice = new Dice(seed);
+    touch(step, seed);
+    isRestless = true;
+    if (isEdited && dice.below(2) == 0) {
+      editLinks(dice);
+    } else if (isEdited) {
+      editText(dice);
     }
   }
 
@@ -51,6 +64,11 @@ final class Revision {
 
   boolean isLive() {
     return live;
+  }
+
+  /** Returns whether its noise reaches into links and the tree, and not only attributes. */
+  boolean isRestless() {
+    return isRestless;
   }
 
   boolean changedIn(int step) {
@@ -103,6 +121,10 @@ final class Revision {
     firstLinks = links;
     Arrays.fill(paragraphSeeds, 0);
     Arrays.fill(linkSeeds, 0);
+  }
+
+  private void editText(Dice dice) {
+    paragraphSeeds[dice.below(Math.min(paragraphs, EDITED_APART))] = dice.next();
   }
 
   /** Replaces a link, or adds or drops one, which changes the weight of all the others. */

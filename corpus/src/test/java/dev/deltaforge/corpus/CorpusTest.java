@@ -50,7 +50,8 @@ class CorpusTest {
 
   @Test
   void webBatchesAddUpToTheFinalCrawl() throws IOException {
-    replay(new Corpus(60, 2, List.of(), Profile.WEB), "tick:50x3,noisyx3,storm,recrawl");
+    replay(
+        new Corpus(60, 2, List.of(), Profile.WEB), "tick:50x3,noisyx3,realistic/2x3,storm,recrawl");
   }
 
   @Test
@@ -90,6 +91,36 @@ class CorpusTest {
         });
     assertThat(noisy)
         .anySatisfy((url, html) -> assertThat(html.length()).isLessThan(plain.get(url).length()));
+  }
+
+  @Test
+  void realisticDayFetchesEachPageOnceAndEditsATenth() throws IOException {
+    Corpus corpus = new Corpus(800, 9, List.of(), Profile.WEB);
+    Map<String, String> before = pagesOf(corpus);
+    Map<String, String> day = new HashMap<>();
+    for (Load load : Load.parse("realistic/4x4")) {
+      corpus = corpus.then(load);
+      Map<String, String> tick = new HashMap<>();
+      apply(text(corpus.lastBatch()), tick);
+      assertThat(tick.keySet()).hasSizeBetween(180, 220).noneMatch(day::containsKey);
+      day.putAll(tick);
+    }
+
+    Pattern noise =
+        Pattern.compile(TOKEN + "|<a href=#[\\w-]+></a>|<div hidden><span></span></div>");
+    int equal = 0;
+    int edited = 0;
+    for (Map.Entry<String, String> page : day.entrySet()) {
+      String old = before.get(page.getKey());
+      equal += old.equals(page.getValue()) ? 1 : 0;
+      edited +=
+          noise.matcher(old).replaceAll("").equals(noise.matcher(page.getValue()).replaceAll(""))
+              ? 0
+              : 1;
+    }
+    assertThat(day.keySet()).isEqualTo(before.keySet());
+    assertThat(equal).isBetween(170, 230);
+    assertThat(edited).isBetween(60, 100);
   }
 
   /** Published figures can be compared only while the same seed gives the lines that 0.1 wrote. */

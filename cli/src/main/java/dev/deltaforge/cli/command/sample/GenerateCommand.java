@@ -61,7 +61,7 @@ public final class GenerateCommand extends Subcommand {
       names = "--loads",
       paramLabel = "LIST",
       description = {
-        "What follows the first crawl: tick, noisy, day, recrawl, storm or cosmetic, each with an optional :PERCENT changed and xTIMES.",
+        "What follows the first crawl: tick, noisy, realistic, day, recrawl, storm or cosmetic, each with an optional :PERCENT changed and xTIMES.",
         "Default: ${DEFAULT-VALUE}."
       })
   String loads = "tickx3,day,recrawl,storm:25";

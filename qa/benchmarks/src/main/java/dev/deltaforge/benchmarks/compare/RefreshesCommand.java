@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,7 +34,7 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false,
-    description = "Measure ticks, days and recrawls as shares of another checkout's.")
+    description = "Measure ticks, days and recrawls, alone or as shares of another checkout's.")
 public final class RefreshesCommand implements Callable<Integer> {
   private static final int FILES = 8;
 
@@ -42,9 +43,20 @@ public final class RefreshesCommand implements Callable<Integer> {
   @Option(
       names = "--against",
       paramLabel = "FOLDER",
-      required = true,
-      description = "Another checkout or distribution.")
+      description = "Another checkout or distribution, which takes each batch in turn.")
   Path against;
+
+  @Option(
+      names = "--of",
+      paramLabel = "FOLDER",
+      description = "The checkout or distribution to measure, if not this one.")
+  Path measured;
+
+  @Option(names = "--ignore-noise", description = "Give it, but not the other, noise=ignore.")
+  boolean ignoresNoise;
+
+  @Option(names = "--idle", paramLabel = "SECONDS", description = "Measure the idle servers last.")
+  int idleS;
 
   @Option(
       names = "--loads",
@@ -57,16 +69,22 @@ public final class RefreshesCommand implements Callable<Integer> {
   @Option(names = "--warm-builds", description = "Then empty the stores and build, so many times.")
   int warmBuilds;
 
-  private record Running(Path store, Meter meter, ServerDriver driver, List<Cost> costs) {
+  private record Running(
+      Path store, Meter meter, ServerDriver driver, boolean ignoresNoise, List<Cost> costs) {
+    double send(Step step) {
+      return driver.send(ignoresNoise ? step.uncounted() : step);
+    }
+
     double meanCoreS() {
       return costs.stream().mapToDouble(Cost::coreS).average().orElseThrow();
     }
 
     String summary() {
       return Report.format(
-          "%.3f core-s, %.2f s, %d MB of memory, %d MB of disk",
+          "%.3f core-s, %.2f s, %.1f MB written, %d MB of memory, %d MB of disk",
           meanCoreS(),
           costs.stream().mapToDouble(Cost::wallS).average().orElseThrow(),
+          costs.stream().mapToDouble(Cost::writtenBytes).average().orElseThrow() / 1e6,
           costs.get(costs.size() - 1).peakBytes() / 1_000_000,
           DataFolders.size(store.toFile()) / 1_000_000);
     }
@@ -77,7 +95,11 @@ public final class RefreshesCommand implements Callable<Integer> {
     Path logs = setup.newFolder();
     Path scratch = logs.resolve("data");
     Machine machine = setup.announce(logs);
-    List<Machine> builds = List.of(machine.running(against), machine);
+    List<Machine> builds = new ArrayList<>();
+    if (against != null) {
+      builds.add(machine.running(against));
+    }
+    builds.add(measured == null ? machine : machine.running(measured));
     try {
       Workload workload = setup.workload(loads, scratch, FILES, Compression.GZ);
       Map<String, Digest> tables = serve(builds, workload.writeSteps(0).iterator(), scratch);
@@ -101,28 +123,34 @@ public final class RefreshesCommand implements Callable<Integer> {
     try {
       for (Machine build : builds) {
         Path store = scratch.resolve("store-" + servers.size());
-        Machine.Server server = build.serve(store, List.of());
+        boolean ignores = ignoresNoise && servers.size() == builds.size() - 1;
+        Machine.Server server =
+            build.serve(store, ignores ? List.of("--param", "noise=ignore") : List.of());
         processes.add(server);
         Meter meter = server.meter();
         ServerDriver driver = new ServerDriver(server.url(), meter, "auto");
-        servers.add(new Running(store, meter, driver, new ArrayList<>()));
+        servers.add(new Running(store, meter, driver, ignores, new ArrayList<>()));
       }
-      Running theirs = servers.get(0);
-      Running ours = servers.get(1);
+      List<Running> inOrder = List.copyOf(servers);
+      Running ours = inOrder.get(inOrder.size() - 1);
       Step firstCrawl = steps.next();
       publish(firstCrawl, servers);
-      report("build", theirs, ours);
+      report("build", inOrder);
       for (String load : loads.split(",", -1)) {
         Load.parse(load).forEach(batch -> publish(steps.next(), servers));
-        report(load, theirs, ours);
+        report(load, inOrder);
+      }
+      if (idleS > 0) {
+        idle(inOrder);
       }
       ours.driver.verify();
       Map<String, Digest> tables = ours.driver.digests();
+      System.out.println("digest of all tables: " + Integer.toHexString(tables.hashCode()));
       Path noLines = Files.createFile(scratch.resolve("empty.jsonl"));
       for (int build = 0; build < warmBuilds; build++) {
         servers.forEach(server -> server.driver.empty(noLines));
         publish(firstCrawl, servers);
-        report("warm build", theirs, ours);
+        report("warm build", inOrder);
       }
       return tables;
     } finally {
@@ -132,7 +160,7 @@ public final class RefreshesCommand implements Callable<Integer> {
 
   /** A server is charged all that it has used since the batch before, its clean-up included. */
   private static void publish(Step step, List<Running> servers) {
-    double[] waitsS = servers.stream().mapToDouble(server -> server.driver.send(step)).toArray();
+    double[] waitsS = servers.stream().mapToDouble(server -> server.send(step)).toArray();
     servers.forEach(server -> DataFolders.awaitCleanUp(server.store));
     List<Cost> costs = Meter.sinceLastRest(servers.stream().map(Running::meter).toList(), waitsS);
     for (int i = 0; i < servers.size(); i++) {
@@ -145,12 +173,25 @@ public final class RefreshesCommand implements Callable<Integer> {
     Collections.reverse(servers);
   }
 
-  private static void report(String load, Running theirs, Running ours) {
+  private void idle(List<Running> servers) throws InterruptedException {
+    List<Meter> meters = servers.stream().map(Running::meter).toList();
+    TimeUnit.SECONDS.sleep(idleS);
+    List<Cost> costs = Meter.sinceLastRest(meters, new double[meters.size()]);
+    for (int i = 0; i < servers.size(); i++) {
+      servers.get(i).costs.add(costs.get(i));
+    }
+    report("idle for " + idleS + " s", servers);
+  }
+
+  private static void report(String load, List<Running> servers) {
+    Running first = servers.get(0);
+    Running ours = servers.get(servers.size() - 1);
     System.out.println(
-        Report.format(
-            "%s: share %.2f; old %s; new %s",
-            load, ours.meanCoreS() / theirs.meanCoreS(), theirs.summary(), ours.summary()));
-    theirs.costs.clear();
-    ours.costs.clear();
+        first == ours
+            ? load + ": " + ours.summary()
+            : Report.format(
+                "%s: share %.2f; old %s; new %s",
+                load, ours.meanCoreS() / first.meanCoreS(), first.summary(), ours.summary()));
+    servers.forEach(server -> server.costs.clear());
   }
 }

@@ -37,6 +37,11 @@ public record Workload(Corpus end, Path folder, int files, Compression compressi
   public record Step(String load, List<Path> files, long changed) {
     /** The generator does not count which of its changes a reader would see. */
     static final long UNKNOWN = -1;
+
+    /** Returns the batch for a job to which only visible changes count. */
+    public Step uncounted() {
+      return new Step(load, files, UNKNOWN);
+    }
   }
 
   /** Writes the first crawl and each load. The first {@code warmups} ticks are named apart. */
