@@ -19,9 +19,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.LocalTime;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -42,7 +45,12 @@ final class Crawlers {
 
   /** The seconds from the first upload's start, and those that the runs took. */
   record Times(
-      double acknowledgedS, double freshS, double runsS, double stagesS, double slowestTasksS) {}
+      double acknowledgedS, double freshS, double runsS, double stagesS, double slowestTasksS) {
+    /** Returns the seconds from the last acknowledgement until a reader saw the tick. */
+    double waitS() {
+      return freshS - acknowledgedS;
+    }
+  }
 
   Crawlers(List<String> servers, Corpus corpus, int count) {
     List<String> order = new ArrayList<>(servers);
@@ -95,17 +103,28 @@ final class Crawlers {
     double runsS = 0;
     double stagesS = 0;
     double slowestTasksS = 0;
+    var stages = new StringBuilder();
     while (checkedVersion < status.version()) {
       JsonNode run = reader.version(++checkedVersion).required("run");
       changed += run.required("changed_records").asLong();
       runsS += run.required("wall_s").asDouble();
       for (JsonNode stage : run.required("stages")) {
         stagesS += stage.required("wall_s").asDouble();
+        stages.append(String.format(Locale.ROOT, " %.2f", stage.required("wall_s").asDouble()));
         slowestTasksS += stage.required("slowest_task_s").asDouble();
       }
     }
     check(
         changed == sent.changed(), "%d pages changed, but runs found %d.", sent.changed(), changed);
+    System.err.printf(
+        Locale.ROOT,
+        "%tT.%<tL version %d: acknowledged after %.2f s, seen after %.2f s, runs %.2f s; stages%s%n",
+        LocalTime.now(ZoneId.systemDefault()),
+        checkedVersion,
+        sent.acknowledgedS(),
+        freshS,
+        runsS,
+        stages);
     return new Times(sent.acknowledgedS(), freshS, runsS, stagesS, slowestTasksS);
   }
 

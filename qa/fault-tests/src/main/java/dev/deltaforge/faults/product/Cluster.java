@@ -22,6 +22,7 @@ public final class Cluster implements Deployment {
 
   private List<String> poisonOptions = List.of();
   private List<String> storeOptions = List.of();
+  private List<String> zoneOptions = List.of();
   private final Cli cli;
   private final Path folder;
   private final Shape shape;
@@ -50,6 +51,13 @@ public final class Cluster implements Deployment {
     storeOptions = List.of("--store=" + url);
   }
 
+  /** Spreads the machines over zones, and returns false if the release has none. Call it first. */
+  public boolean useZones(int count) {
+    boolean hasZones = cli.attempt("cluster", "up", "--help").output().contains("--zones");
+    zoneOptions = hasZones ? List.of("--zones=" + count) : List.of();
+    return hasZones;
+  }
+
   /** Has this share of task attempts fail, under each server that starts from now on. */
   public void failTasks(double share) {
     failingShare = share;
@@ -69,6 +77,7 @@ public final class Cluster implements Deployment {
     up.add("--set=spark.deltaforge.faults.fail=" + failingShare);
     up.addAll(poisonOptions);
     up.addAll(storeOptions);
+    up.addAll(zoneOptions);
     status = cli.with(environment).json(up.toArray());
   }
 

@@ -2,8 +2,12 @@ package dev.deltaforge.faults.strike;
 
 import dev.deltaforge.faults.product.Daemon;
 import dev.deltaforge.faults.product.Shell;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -16,7 +20,19 @@ public final class Disks {
   private static final String PULL_THE_PLUG =
       "open F, '<', $ARGV[0] and ioctl F, 0x8004587D, $_ = pack 'I', 2 or die $!";
 
+  /** Ends with the disks thawed, once its input is closed. */
+  private static final String STALL =
+      """
+      while :; do
+        for disk; do fsfreeze -f $disk || exit; done
+        read -t 2; status=$?
+        for disk; do fsfreeze -u $disk; done
+        [ $status -gt 128 ] || exit 0
+        sleep .05
+      done""";
+
   private final Path images;
+  private final List<Path> added = new ArrayList<>();
 
   public Disks(Path folder) {
     images = folder.resolve("images");
@@ -27,6 +43,30 @@ public final class Disks {
   public void add(Path folder) {
     Shell.run("mkfs.ext4", "-q", "-m", 0, "-i", 131_072, "-J", "size=16", image(folder), SIZE);
     mount(folder);
+    added.add(folder);
+  }
+
+  public void removeAll() {
+    added.forEach(folder -> Shell.run("umount", "--lazy", folder));
+  }
+
+  /** Has each write wait for up to two seconds. */
+  public Cure stall(List<Daemon> victims) throws IOException {
+    List<String> command = new ArrayList<>(List.of("bash", "-c", STALL, "stall"));
+    for (Daemon victim : victims) {
+      // On any other folder, this would freeze the machine's own disk.
+      Missed.unless(added.contains(victim.folder()), victim + " has no disk of its own");
+      command.add(victim.folder().toString());
+    }
+    Process stalling = new ProcessBuilder(command).redirectError(Redirect.INHERIT).start();
+    return () -> {
+      try {
+        stalling.getOutputStream().close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      Missed.unless(stalling.onExit().join().exitValue() == 0, "the disks cannot be frozen");
+    };
   }
 
   public Cure fill(Daemon victim) {

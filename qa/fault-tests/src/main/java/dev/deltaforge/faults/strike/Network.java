@@ -67,10 +67,7 @@ public final class Network {
   }
 
   public Network(Path folder, List<String> servers) {
-    if (Shell.run("ip", "-o", "link", "show", "up").lines().count() != 1) {
-      throw new IllegalStateException(
-          "Network faults need a namespace of their own: use long-run.");
-    }
+    requireOwnNamespace();
     clientPorts =
         servers.stream().map(url -> "" + URI.create(url).getPort()).collect(joining(", "));
     cgroups = folder.resolve("cgroups");
@@ -78,16 +75,41 @@ public final class Network {
     Shell.run("tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb");
     addQueue("1:2", "1mbit");
     addQueue("1:3", "8mbit");
+    for (String way : List.of("1:4", "1:5")) {
+      addQueue(way, "1gbit");
+      Shell.run(
+          "sh",
+          "-c",
+          "tc qdisc add dev lo parent $0 tbf rate 256kbit burst 16k latency 200ms",
+          way);
+    }
+  }
+
+  public static void requireOwnNamespace() {
+    if (Shell.run("ip", "-o", "link", "show", "up").lines().count() != 1) {
+      throw new IllegalStateException(
+          "Network faults need a namespace of their own: use qa/fault-tests/isolated.");
+    }
   }
 
   public Cure harm(Harm harm, List<Daemon> victims) {
+    return harm(victims, clientPorts, harm.outward, harm.inward);
+  }
+
+  /** Leaves the victims 256 kbit/s each way, also toward the servers. It needs a small MTU. */
+  public Cure throttle(List<Daemon> victims) {
+    String queue = "counter meta priority set %s accept";
+    return harm(victims, "1", queue.formatted("1:4"), queue.formatted("1:5"));
+  }
+
+  private Cure harm(List<Daemon> victims, String sparedPorts, String outward, String inward) {
     List<Long> pids = Signals.processesOf(victims).stream().map(ProcessHandle::pid).toList();
     String name = freshName();
     int id = nextId();
     Path cgroup = cgroup(id);
     move(pids, cgroup);
     String addresses = String.join(", ", addressesOf(pids, Shell.run("ss", "-Htanp")));
-    load(RULES.formatted(name, addresses, clientPorts, id, harm.outward, harm.inward));
+    load(RULES.formatted(name, addresses, sparedPorts, id, outward, inward));
     return () -> {
       long packets = packetsCounted(name);
       Shell.run("nft", "delete", "table", "ip", name);
