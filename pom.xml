@@ -20,6 +20,7 @@
     <module>storage/hdfs</module>
     <module>storage/s3</module>
     <module>engine</module>
+    <module>cluster/worker</module>
     <module>formats</module>
     <module>lifecycle</module>
     <module>client</module>
@@ -122,6 +123,11 @@
       <dependency>
         <groupId>dev.deltaforge</groupId>
         <artifactId>deltaforge-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.deltaforge</groupId>
+        <artifactId>deltaforge-worker</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -17,6 +17,10 @@
       <artifactId>deltaforge-lifecycle</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-worker</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-core_2.13</artifactId>
       <version>${spark.version}</version>

@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-"""One record gets its process killed, as by the kernel for lack of memory. With a store on S3 and no Spark, the notes
-that lead to its quarantine lie in the temporary folder. If each start gets a new one, as in a new container, every
-process dies. In the control the folder stays."""
+"""One record gets its process killed, as by the kernel for lack of memory. The store is on S3, there is no Spark, and
+each start gets a new temporary folder, as in a new container. In the control the folder stays."""
 import os
 
-from common import WORK, attempt, broken, build, df, verdict, write
+from common import WORK, attempt, broken, build, df, rows, verdict, write
 from store_protocol_lib import MINIO, s3_env, start_minio
 
 JOB = """record Item(String id, long n) {}
@@ -29,6 +28,8 @@ def exit_codes(name: str, is_fresh: bool) -> list[int]:
         os.makedirs(folder, exist_ok=True)
         env = dict(os.environ, DELTAFORGE_JAVA_OPTS=f"-Xmx1g -Djava.io.tmpdir={folder}")
         codes.append(attempt("run", store, "--on-poison", "quarantine", env=env).returncode)
+    if 0 in codes and [row["id"] for row in rows(store, "out")] != ["tea"]:
+        verdict(True, "the table is wrong")
     return codes
 
 
@@ -36,7 +37,7 @@ os.environ.update(s3_env(MINIO), XDG_STATE_HOME=WORK)
 if not start_minio(f"{WORK}/minio"):
     broken("MinIO did not start")
 build("Kills", JOB)
-if (control := exit_codes("control", False))[0] == 0 or control[-1]:
+if (control := exit_codes("control", False))[-1]:
     broken("the control", control)
 fresh = exit_codes("fresh", True)
 verdict(fresh[-1], f"with a new temporary folder each time, the runs exit with {fresh}")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The kernel kills three runs on one large record, as a container's memory limit does. The operator lifts the limit. But no run tries the record again:
+"""The kernel kills three workers on one large record, as a container's memory limit does. The operator lifts the limit. But no run tries the record again:
 for a day each one fails at once, and blames it."""
 from common import *
 
@@ -40,14 +40,17 @@ df("init", "store", "--pipeline", "com.acme.Big", "--jar", JOB, "--partitions", 
 df("submit", "store", write("a.jsonl", [dict(id=0, text="large")]))
 df("run", "store")  # The control: with no limit, such a record is mapped.
 df("submit", "store", write("b.jsonl", [dict(id=1, text="large"), dict(id=2, text="small")]))
+run = subprocess.Popen([SCRIPT, "run", "store"], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+os.remove("peak")
 for _ in range(3):
-    os.remove("peak")
-    run = subprocess.Popen([SCRIPT, "run", "store"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     while run.poll() is None and not (os.path.exists("peak") and os.path.getsize("peak")):
         time.sleep(0.02)
     if run.poll() is not None:
         broken("the run did not reach the record")
-    os.kill(int(open("peak").read()), signal.SIGKILL)
-    run.wait()
+    worker = int(open("peak").read())
+    os.remove("peak")
+    os.kill(worker, signal.SIGKILL)
+if "died each time" not in run.communicate()[1]:
+    broken("the record was not blamed")
 runs = [attempt("run", "store", *more, timeout=300) for more in ((), (), ("--mode", "full"))]
 verdict(len(rows("store", "out")) != 3, f"with the fault gone, three runs ended with {[it.returncode for it in runs]}; " + said(runs[-1]))

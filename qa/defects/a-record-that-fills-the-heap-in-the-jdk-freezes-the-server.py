@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A record fills the heap inside one call of the JDK (a stream that is collected), where the job's rewritten code makes no check for headroom.
+"""A record fills the heap inside one call of the JDK (a stream that is collected).
 The server then answers nothing for half a minute or much longer, and does not exit. The control has the same clients, and a record that throws."""
 from common import *
 import threading
@@ -71,7 +71,8 @@ def run_beside_readers(server):
 
 def delay_the_watchdog(server):
     """As on an overloaded machine, the watchdog and the threads that it starts get a core late."""
-    threads = [int(path.split("/")[4]) for path in glob.glob(f"/proc/{server.process.pid}/task/*/comm") if name_in(path).startswith("deltaforge-watc")]
+    processes = [server.process.pid, *(int(pid) for path in glob.glob(f"/proc/{server.process.pid}/task/*/children") for pid in name_in(path).split())]
+    threads = [int(path.split("/")[4]) for pid in processes for path in glob.glob(f"/proc/{pid}/task/*/comm") if name_in(path).startswith(("deltaforge-watc", "deltaforge-heap"))]
     for thread in threads or broken("no watchdog"):
         os.sched_setaffinity(thread, BUSY_CORE)
         os.setpriority(os.PRIO_PROCESS, thread, 19)

@@ -36,6 +36,7 @@ class ArchitectureTest {
           entry("store-s3", List.of("errors", "protocol", "zset", "store")),
           entry("protocol", List.of("errors")),
           entry("engine", List.of("api", "errors", "guard", "zset", "store", "protocol")),
+          entry("worker", List.of("api", "errors", "zset", "store", "protocol", "engine")),
           entry(
               "formats", List.of("api", "errors", "guard", "zset", "store", "protocol", "engine")),
           entry(
@@ -52,7 +53,8 @@ class ArchitectureTest {
                   "protocol",
                   "engine",
                   "formats",
-                  "lifecycle")),
+                  "lifecycle",
+                  "worker")),
           entry("spark-standalone", List.of("spark")),
           entry("spark-yarn", List.of("spark")),
           entry("spark-kubernetes", List.of("spark")),
@@ -92,7 +94,8 @@ class ArchitectureTest {
                   "formats",
                   "lifecycle",
                   "connect",
-                  "client")),
+                  "client",
+                  "worker")),
           entry("launcher", List.of("errors")),
           entry("examples", List.of("api")),
           entry("corpus", List.of()));
@@ -313,10 +316,12 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
-  /** It takes any other frame for the job's, and would stop a thread that is in a shared cache. */
+  /**
+   * It takes any other frame for the job's, and would interrupt a thread that is in a shared cache.
+   */
   @Test
-  void aForcedStopKnowsEveryModuleThatATaskRuns() throws ReflectiveOperationException {
-    Field ours = Class.forName("dev.deltaforge.engine.watch.ForcedStop").getDeclaredField("OURS");
+  void theWatchdogKnowsEveryModuleThatATaskRuns() throws ReflectiveOperationException {
+    Field ours = Class.forName("dev.deltaforge.engine.watch.JobFrames").getDeclaredField("OURS");
     ours.setAccessible(true);
     assertThat((String[]) ours.get(null))
         .containsAll(
@@ -365,7 +370,7 @@ class ArchitectureTest {
         .replaceFirst("^connect-", "connectors/")
         .replaceFirst("^store$", "storage/store")
         .replaceFirst("^store-", "storage/")
-        .replaceFirst("^(spark|launcher)", "cluster/$1");
+        .replaceFirst("^(spark|launcher|worker)", "cluster/$1");
   }
 
   private static String packageOf(String module) {

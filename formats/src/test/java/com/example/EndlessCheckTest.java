@@ -2,15 +2,12 @@ package com.example;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.watch.CallTimer;
 import dev.deltaforge.formats.json.InputChecks;
 import dev.deltaforge.formats.json.LineReader;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -18,60 +15,73 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 
-/** It is in a job's package, since DeltaForge's own code is never stopped. */
+/** It is in a job's package, since DeltaForge's own code is never interrupted. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EndlessCheckTest {
   public record Note(String id) {}
 
+  private static final CompletableFuture<Void> END = new CompletableFuture<>();
+
+  @AfterAll
+  static void releaseThreads() {
+    END.complete(null);
+  }
+
   @Test
-  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aCheckThatReadsASilentSocketIsGivenUp() throws Exception {
-    var givenUp = new CompletableFuture<Void>();
     try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         var socket = new Socket(silent.getInetAddress(), silent.getLocalPort())) {
-      Input<Note> notes = Input.of("notes", Note.class, "id").checkingRecords(note -> read(socket));
-      InputSchema schema = InputSchema.of(notes);
-      byte[] text = "{\"id\":\"a\"}\n".getBytes(UTF_8);
-      var lines =
-          new LineReader(
-              notes, schema, Arrays.copyOf(text, text.length + LineReader.PADDING), text.length);
-      lines.next();
-      Thread checker =
-          new Thread(
-              () -> {
-                try (var timer = new CallTimer(InputChecks.class, Duration.ofSeconds(1))) {
-                  timer.onGivingUp(() -> givenUp.complete(null));
-                  new InputChecks<>(notes, schema, getClass().getClassLoader(), timer)
-                      .problemWith(lines);
-                }
-              });
-      checker.setDaemon(true);
-      checker.setUncaughtExceptionHandler((thread, refusal) -> {});
-      checker.start();
-
-      givenUp.get();
+      assertThat(outcomeOf(() -> socket.getInputStream().read())).isEqualTo("given up");
     }
   }
 
   private static final class Deadlocked {
     static {
-      new CompletableFuture<>().join();
+      END.join();
     }
 
     static void load() {}
   }
 
   @Test
-  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void aCheckWhoseStaticInitializerNeverEndsIsStopped() {
+  void aCheckWhoseStaticInitializerNeverEndsIsGivenUp() {
+    assertThat(outcomeOf(() -> Deadlocked.load())).isEqualTo("given up");
+  }
+
+  @Test
+  void aCheckThatLoopsIsGivenUp() {
+    Executable loop =
+        () -> {
+          while (!END.isDone()) {
+            Thread.onSpinWait();
+          }
+        };
+
+    assertThat(outcomeOf(loop)).isEqualTo("given up");
+  }
+
+  @Test
+  void aCheckThatSleepsRefusesItsLine() {
+    assertThat(outcomeOf(() -> Thread.sleep(Long.MAX_VALUE)))
+        .isEqualTo("makes the job's check take over 1 s");
+  }
+
+  private static String outcomeOf(Executable check) {
     Input<Note> notes =
         Input.of("notes", Note.class, "id")
             .checkingRecords(
                 note -> {
-                  Deadlocked.load();
-                  return Optional.empty();
+                  try {
+                    check.execute();
+                    return Optional.empty();
+                  } catch (Throwable e) {
+                    throw new IllegalStateException(e);
+                  }
                 });
     InputSchema schema = InputSchema.of(notes);
     byte[] text = "{\"id\":\"a\"}\n".getBytes(UTF_8);
@@ -80,45 +90,21 @@ class EndlessCheckTest {
             notes, schema, Arrays.copyOf(text, text.length + LineReader.PADDING), text.length);
     lines.next();
 
-    try (var timer = new CallTimer(InputChecks.class, Duration.ofMillis(100))) {
-      var checks = new InputChecks<>(notes, schema, getClass().getClassLoader(), timer);
-      assertThatThrownBy(() -> checks.problemWith(lines)).hasMessageContaining("check take over");
-    }
-  }
-
-  private static Optional<String> read(Socket socket) {
-    try {
-      return Optional.of("it said " + socket.getInputStream().read());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  @Test
-  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void aCheckThatNeverEndsRefusesItsLine() {
-    Input<Note> notes =
-        Input.of("notes", Note.class, "id")
-            .checkingRecords(
-                note -> {
-                  while (note.id().equals("endless")) {
-                    Thread.onSpinWait();
-                  }
-                  return Optional.empty();
-                });
-    InputSchema schema = InputSchema.of(notes);
-    byte[] text = "{\"id\":\"endless\"}\n".getBytes(UTF_8);
-    var lines =
-        new LineReader(
-            notes, schema, Arrays.copyOf(text, text.length + LineReader.PADDING), text.length);
-    lines.next();
-
-    try (var timer = new CallTimer(InputChecks.class, Duration.ofSeconds(1))) {
-      var checks = new InputChecks<>(notes, schema, getClass().getClassLoader(), timer);
-      assertThatThrownBy(() -> checks.problemWith(lines))
-          .hasMessage("makes the job's check take over 1 s");
-    }
-
-    assertThat(Thread.interrupted()).isFalse();
+    var outcome = new CompletableFuture<String>();
+    Thread checker =
+        new Thread(
+            () -> {
+              try (var timer = new CallTimer(InputChecks.class, Duration.ofSeconds(1))) {
+                timer.onGivingUp(() -> outcome.complete("given up"));
+                new InputChecks<>(notes, schema, EndlessCheckTest.class.getClassLoader(), timer)
+                    .problemWith(lines);
+                outcome.complete("passed");
+              } catch (RuntimeException e) {
+                outcome.complete(e.getMessage());
+              }
+            });
+    checker.setDaemon(true);
+    checker.start();
+    return outcome.join();
   }
 }

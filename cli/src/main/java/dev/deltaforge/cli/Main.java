@@ -1,5 +1,6 @@
 package dev.deltaforge.cli;
 
+import dev.deltaforge.cli.access.ProcessSetUp;
 import dev.deltaforge.cli.command.CompletionCommand;
 import dev.deltaforge.cli.command.cluster.ClusterCommand;
 import dev.deltaforge.cli.command.cluster.NodeCommand;
@@ -38,13 +39,9 @@ import dev.deltaforge.cli.command.sample.NewProjectCommand;
 import dev.deltaforge.cli.terminal.Output;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.Product;
-import dev.deltaforge.guard.Guard;
 import dev.deltaforge.store.metadata.VersionHighWaterMark;
-import java.io.PrintStream;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -103,8 +100,7 @@ public final class Main {
 
   public static void main(String[] args) {
     startGuardFor(args);
-    divertJobOutput();
-    bindLogger();
+    ProcessSetUp.separateJobOutput();
     VersionHighWaterMark.keepInHome();
     System.exit(run(Output.standard(), Output.standardError(), args));
   }
@@ -123,36 +119,7 @@ public final class Main {
               && !word.equals("-h");
     }
     if (loadsJob) {
-      Thread installer = new Thread(Guard::install, "guard-installer");
-      // Loading the job reports the failure.
-      installer.setUncaughtExceptionHandler((thread, failure) -> {});
-      installer.start();
-    }
-  }
-
-  /**
-   * What a job or its libraries print is a log, and must not land among the results. They may close
-   * the stream, which must leave standard error open.
-   */
-  private static void divertJobOutput() {
-    System.setOut(
-        new PrintStream(System.err, true, StandardCharsets.UTF_8) {
-          @Override
-          public void close() {
-            flush();
-          }
-        });
-  }
-
-  /**
-   * Beside a team's Spark, the start script names our logger by these properties. A job's own SLF4J
-   * must not read them too, since that logger is not among its classes.
-   */
-  private static void bindLogger() {
-    if (System.getProperty("slf4j.provider") != null) {
-      var unused = LoggerFactory.getILoggerFactory();
-      System.clearProperty("slf4j.provider");
-      System.clearProperty("slf4j.internal.verbosity");
+      ProcessSetUp.startGuard();
     }
   }
 

@@ -31,16 +31,18 @@ class FullHeapIT {
     process.destroyForcibly().waitFor();
   }
 
-  /** The JVM's own error could strike any thread. Here it would end the process. */
   @ParameterizedTest
   @ValueSource(strings = {"arrays", "buffers"})
-  void aRecordIsStoppedBeforeTheJvmRunsOutOfMemory(String behaviour) throws Exception {
-    assertBlamed(behaviour, "-XX:+UseSerialGC -Xms128m -Xmx128m -XX:+ExitOnOutOfMemoryError");
+  void aRecordIsNamedThoughItsLackOfMemoryEndsTheJvm(String behaviour) throws Exception {
+    assertBlamed(
+        behaviour,
+        "-XX:+UseSerialGC -Xms128m -Xmx128m -XX:+ExitOnOutOfMemoryError",
+        "the process died each time");
   }
 
   @Test
   void aRecordIsNamedThoughNativeCodeHoldsUpTheCollector() throws Exception {
-    assertBlamed("beside native code", "-XX:+UseG1GC");
+    assertBlamed("beside native code", "-XX:+UseG1GC", "it exhausted the heap");
   }
 
   @ParameterizedTest
@@ -71,7 +73,7 @@ class FullHeapIT {
     run.join().failed(1, "at key culprit: it exhausted the heap");
   }
 
-  private void assertBlamed(String behaviour, String options)
+  private void assertBlamed(String behaviour, String options, String detail)
       throws IOException, InterruptedException {
     Path store = folder.resolve("store");
     Path jar = folder.resolve("job.jar");
@@ -82,6 +84,6 @@ class FullHeapIT {
 
     process = Cli.startAfter("export _JAVA_OPTIONS='%s'".formatted(options), "run", store);
 
-    Cli.finish(process).failed(1, "at key culprit: it exhausted the heap");
+    Cli.finish(process).failed(1, "at key culprit: " + detail);
   }
 }

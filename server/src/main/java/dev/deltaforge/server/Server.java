@@ -37,9 +37,11 @@ import dev.deltaforge.server.schedule.Signal;
 import dev.deltaforge.server.schedule.UnsavedRetention;
 import dev.deltaforge.server.service.LocalService;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.worker.leader.Lease;
 import dev.deltaforge.zset.io.FileIO;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -53,6 +55,7 @@ public final class Server implements AutoCloseable {
    * What a server works with. All but the runners stay the caller's to close.
    *
    * @param files through which readers get the store's segments, such as a cache
+   * @param child parses the uploads, unless this process is to
    * @param job declares the inputs; it also makes the runs, unless the store has deployments
    * @param runners is asked once for each term as leader
    */
@@ -60,8 +63,19 @@ public final class Server implements AutoCloseable {
       Store store,
       FileIO files,
       Ingest ingest,
+      Optional<Supplier<Lease>> child,
       Supplier<JobCode> job,
-      Function<ExecutorWait, Runner> runners) {}
+      Function<ExecutorWait, Runner> runners) {
+    /** Makes one without a child. */
+    public Backend(
+        Store store,
+        FileIO files,
+        Ingest ingest,
+        Supplier<JobCode> job,
+        Function<ExecutorWait, Runner> runners) {
+      this(store, files, ingest, Optional.empty(), job, runners);
+    }
+  }
 
   private final Election election;
   private final HeadReader head;
@@ -89,7 +103,13 @@ public final class Server implements AutoCloseable {
     LocalService service = LocalService.withoutRunner(store, backend.job());
     uploads =
         new ServerUploads(
-            store, backend.ingest(), backend.job(), election, peers, settings.address().host());
+            store,
+            backend.ingest(),
+            backend.child(),
+            backend.job(),
+            election,
+            peers,
+            settings.address().host());
     routes =
         Stream.of(
                 List.of(BatchRoutes.inputs(backend.job(), limiters)),

@@ -26,6 +26,8 @@ import dev.deltaforge.server.service.LocalService;
 import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.worker.child.ChildRunner;
+import dev.deltaforge.worker.child.ChildWorker;
 import dev.deltaforge.zset.BlockCache;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,13 +53,24 @@ public final class CommandService extends LocalService {
   /** Only a command that runs takes the cluster from another, which may be frozen. */
   private final AtomicBoolean publishes;
 
-  /** Opens a store. Tasks run on the Spark cluster if one is given, and otherwise on threads. */
+  /**
+   * Makes a run without a cluster, so that a record which ends its process can be named. May be
+   * null.
+   */
+  private final ChildWorker child;
+
+  /**
+   * Opens a store. Tasks run on the Spark cluster if one is given, and otherwise on this machine.
+   *
+   * @param startsChild whether a run without a cluster gets a process of its own
+   */
   public CommandService(
       String location,
       Optional<String> sparkUrl,
       Optional<Duration> recordBudget,
-      PoisonPolicy poison) {
-    this(Store.open(Storage.at(location)), sparkUrl, recordBudget, poison, new AtomicBoolean());
+      PoisonPolicy poison,
+      boolean startsChild) {
+    this(Store.open(Storage.at(location)), sparkUrl, recordBudget, poison, startsChild);
   }
 
   private CommandService(
@@ -65,13 +78,31 @@ public final class CommandService extends LocalService {
       Optional<String> sparkUrl,
       Optional<Duration> recordBudget,
       PoisonPolicy poison,
-      AtomicBoolean publishes) {
+      boolean startsChild) {
+    // A command makes one run, so there is no later one to keep lookups warm for.
+    this(
+        store,
+        sparkUrl,
+        recordBudget,
+        poison,
+        new AtomicBoolean(),
+        startsChild && sparkUrl.isEmpty() ? WorkerMain.of(store, THREADS, 0) : null);
+  }
+
+  private CommandService(
+      Store store,
+      Optional<String> sparkUrl,
+      Optional<Duration> recordBudget,
+      PoisonPolicy poison,
+      AtomicBoolean publishes,
+      ChildWorker child) {
     super(
         store,
         () -> Jobs.accepting(store),
-        () -> runner(store, sparkUrl, recordBudget, publishes.get()),
+        () -> runner(store, sparkUrl, recordBudget, publishes.get(), child),
         poison);
     this.publishes = publishes;
+    this.child = child;
     this.store = store;
     hasCluster = sparkUrl.isPresent();
   }
@@ -86,6 +117,9 @@ public final class CommandService extends LocalService {
   @Override
   public RunReport run(Mode mode, Progress progress) {
     publishes.set(true);
+    if (child != null) {
+      child.start();
+    }
     Jobs.followUpgrade(store);
     try {
       return buildAndRun(mode, progress);
@@ -128,7 +162,8 @@ public final class CommandService extends LocalService {
 
   @Override
   public void close() {
-    try (store) {
+    try (store;
+        child) {
       super.close();
     }
   }
@@ -183,17 +218,19 @@ public final class CommandService extends LocalService {
   }
 
   private static Runner runner(
-      Store store, Optional<String> sparkUrl, Optional<Duration> recordBudget, boolean publishes) {
-    return sparkUrl
-        .map(
-            url ->
-                publishes
-                    ? RunnerProvider.find().connectForOneRun(url, store, recordBudget)
-                    : RunnerProvider.find().connectAsGuest(url, store, recordBudget))
-        .orElseGet(
-            () ->
-                // A command makes one run, so there is no later one to keep lookups warm for.
-                ThreadRunner.of(store, THREADS, BlockCache.NONE)
-                    .withRecordBudget(recordBudget.orElse(TaskSupervisor.DEFAULT_RECORD_BUDGET)));
+      Store store,
+      Optional<String> sparkUrl,
+      Optional<Duration> recordBudget,
+      boolean publishes,
+      ChildWorker child) {
+    if (sparkUrl.isPresent()) {
+      return publishes
+          ? RunnerProvider.find().connectForOneRun(sparkUrl.get(), store, recordBudget)
+          : RunnerProvider.find().connectAsGuest(sparkUrl.get(), store, recordBudget);
+    }
+    Duration budget = recordBudget.orElse(TaskSupervisor.DEFAULT_RECORD_BUDGET);
+    return publishes && child != null
+        ? new ChildRunner(child, store.storage(), budget)
+        : ThreadRunner.of(store, THREADS, BlockCache.NONE).withRecordBudget(budget);
   }
 }

@@ -1,6 +1,7 @@
 package dev.deltaforge.cli.command;
 
 import dev.deltaforge.cli.access.CommandService;
+import dev.deltaforge.cli.access.ProcessSetUp;
 import dev.deltaforge.client.Client;
 import dev.deltaforge.client.Service;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -76,7 +77,11 @@ public abstract class TargetCommand extends Subcommand {
           "There is no store at %s. If that is a server, write http://%s"
               .formatted(targetName, targetName));
       return new CommandService(
-          targetName, sparkUrl(), budget, poisonPolicy().orElse(PoisonPolicy.FAIL));
+          targetName,
+          sparkUrl(),
+          budget,
+          poisonPolicy().orElse(PoisonPolicy.FAIL),
+          ProcessSetUp.isOwnProcess());
     }
     require(
         poisonPolicy().isEmpty(),

@@ -22,7 +22,11 @@ class CommandServiceTest {
     try (Store store = Store.create(new LocalStorage(folder), 1);
         var service =
             new CommandService(
-                folder.toString(), Optional.empty(), Optional.empty(), PoisonPolicy.FAIL)) {
+                folder.toString(),
+                Optional.empty(),
+                Optional.empty(),
+                PoisonPolicy.FAIL,
+                /* startsChild= */ false)) {
       var retention = StoreLogs.open(store.storage()).retentionState();
 
       int pins =

@@ -52,6 +52,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
@@ -334,6 +335,14 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
     definition = new Definition(className, parameters);
     boolean isDefined = false;
     CallTimer timer = CallTimer.ofSetUp(JobLoader.class, SILENCE_OF_DEFINE);
+    Supplier<DeltaForgeException> endless =
+        () ->
+            new DeltaForgeException(
+                ErrorCode.UNAVAILABLE,
+                "Cannot load the job %s: its define did not return. Look for a deadlock or an endless loop there."
+                    .formatted(className));
+    TaskMonitor task = TaskMonitor.current();
+    timer.onGivingUp(() -> task.giveUp(endless.get()));
     timer.step();
     try (timer;
         var unused = ContextLoader.set(this)) {
@@ -365,19 +374,14 @@ public final class JobLoader extends ClassLoader implements JobClasses, GuardedL
       throw unfit(className, ours ? e.getMessage() : e.toString(), e);
     } catch (RuntimeException | LinkageError | JobHooks.ExitError e) {
       throw unfit(className, e.toString(), e);
-    } catch (ThreadDeath | OutOfMemoryError e) {
-      if (timer.hasStopped()) {
-        throw new DeltaForgeException(
-            ErrorCode.UNAVAILABLE,
-            "Cannot load the job %s: its define did not return. Look for a deadlock or an endless loop there."
-                .formatted(className),
-            e);
-      } else if (pools().directMemory().explains(e)) {
+    } catch (OutOfMemoryError e) {
+      if (pools().directMemory().explains(e)) {
         throw unfit(className, e.toString(), e);
       }
       throw e;
     } finally {
-      Optional<DeltaForgeException> noted = machineFault().or(this::refusal);
+      Optional<DeltaForgeException> noted =
+          timer.hasStopped() ? Optional.of(endless.get()) : machineFault().or(this::refusal);
       if (!isDefined || noted.isPresent()) {
         pools.close();
       }

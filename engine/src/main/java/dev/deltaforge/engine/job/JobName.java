@@ -47,9 +47,11 @@ public record JobName(
         .borrowing(borrowed);
   }
 
-  /** As {@link #load}, but spares the driver's own process a second copy of the job. */
+  /** As {@link #load}, but spares a process that has the store open a second copy of the job. */
   public Graph findOrLoad(FileIO files) {
-    return LoadedJobs.find(key).map(JobCode::graph).orElseGet(() -> load(files));
+    return LoadedJobs.find(key)
+        .map(job -> job.graph().borrowing(borrowed))
+        .orElseGet(() -> load(files));
   }
 
   /** The driver has loaded the same bundle, so a failure here tells of this machine. */

@@ -88,9 +88,12 @@ public final class LoadedJobs {
         + (job.graph().loader() instanceof JobLoader loader ? " " + loader.deployedAtMillis() : "");
   }
 
-  /** Returns the job with this key, if it is held for a deployment. */
-  static Optional<JobCode> find(String key) {
-    return held().stream().filter(it -> keyOf(it).equals(key) && !isTainted(it)).findAny();
+  /** Returns the job with this key if it is held for a deployment, and drops a task's copy. */
+  static synchronized Optional<JobCode> find(String key) {
+    Optional<JobCode> found =
+        held().stream().filter(it -> keyOf(it).equals(key) && !isTainted(it)).findAny();
+    found.ifPresent(any -> NAMED.remove(key));
+    return found;
   }
 
   /** Returns the keys of the jobs that are held for deployments. */

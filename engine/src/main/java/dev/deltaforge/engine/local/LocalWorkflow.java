@@ -4,15 +4,12 @@ import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobLoader;
 import dev.deltaforge.engine.job.JobName;
-import dev.deltaforge.engine.local.ThreadRunner.TaskThreads;
 import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
-import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.engine.task.WorkflowStatus;
-import dev.deltaforge.engine.watch.CrashReporter;
 import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.engine.watch.TaskSupervisor;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -20,10 +17,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.protocol.Machines;
 import dev.deltaforge.protocol.TaskCounts;
-import dev.deltaforge.zset.BlockCache;
-import dev.deltaforge.zset.io.FileIO;
 import java.io.Serializable;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,11 +26,10 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Stages on a thread pool. An attempt's blocks are delivered only once it has succeeded. */
 final class LocalWorkflow implements Workflow {
@@ -46,12 +39,9 @@ final class LocalWorkflow implements Workflow {
   private static final BinaryOperator<Throwable> EITHER = LocalWorkflow::either;
 
   private final TaskThreads pool;
-  private final ThreadRunner.Resources resources;
+  private final TaskHost.Lane lane;
   private final JobCode job;
   private final Duration recordBudget;
-
-  /** May be null. */
-  private final CrashLog crashLog;
 
   private final Map<Integer, StageBlocks> blocksByStage = new ConcurrentHashMap<>();
   private final AtomicReference<TaskCounts> counts = new AtomicReference<>(TaskCounts.NONE);
@@ -63,49 +53,21 @@ final class LocalWorkflow implements Workflow {
 
   private record SentBlock(int stage, int shard, ShuffleBlock block) {}
 
-  LocalWorkflow(
-      TaskThreads pool,
-      ThreadRunner.Resources resources,
-      JobCode job,
-      Duration recordBudget,
-      CrashLog crashLog) {
-    this.crashLog = crashLog;
-    this.pool = pool;
-    this.resources = resources;
+  LocalWorkflow(TaskHost.Lane lane, JobCode job, Duration recordBudget) {
+    this.pool = lane.threads();
+    this.lane = lane;
     this.job = job;
     this.recordBudget = recordBudget;
   }
 
   @Override
   public <R extends Serializable> List<R> run(Stage<R> stage) {
-    boolean isLogged = crashLog != null && stage.tasks().stream().anyMatch(Task::mapsRecords);
-    CrashLog.MapStage log = isLogged ? crashLog.begin(job.identity()) : null;
-    boolean succeeded = false;
-    try {
-      List<R> results = run(stage, log);
-      succeeded = true;
-      return results;
-    } finally {
-      if (log != null) {
-        log.end(succeeded);
-      }
-    }
-  }
-
-  private <R extends Serializable> List<R> run(Stage<R> stage, CrashLog.MapStage log) {
     AtomicReference<Throwable> failure = new AtomicReference<>();
     List<CompletableFuture<R>> results = new ArrayList<>();
     for (Task<R> task : stage.tasks()) {
       CompletableFuture<R> result = new CompletableFuture<>();
-      Consumer<RuntimeException> giveUp =
-          reason -> {
-            failure.accumulateAndGet(reason, EITHER);
-            pool.replaceThreads();
-            result.complete(null);
-          };
-      CrashReporter reporter = log == null ? null : log.reporter(results.size());
-      results.add(
-          result.completeAsync(() -> attempt(stage, task, failure, reporter, giveUp), pool));
+      results.add(result);
+      pool.execute(new Attempt<>(stage.number(), task, 1, failure, result));
     }
     // Every task is awaited, so that none still writes when the caller tidies up after a failure.
     List<R> done = results.stream().map(CompletableFuture::join).toList();
@@ -142,60 +104,6 @@ final class LocalWorkflow implements Workflow {
     blocksByStage.clear();
   }
 
-  /** Returns the task's result; or null, once this or another task has failed for good. */
-  private <R extends Serializable> R attempt(
-      Stage<R> stage,
-      Task<R> task,
-      AtomicReference<Throwable> failure,
-      CrashReporter reporter,
-      Consumer<RuntimeException> giveUp) {
-    for (int attempt = 1; !stopsOthers(failure.get()); attempt++) {
-      running.incrementAndGet();
-      try {
-        Context context = new Context(stage.number(), task.shard(), attempt > 1, failure);
-        R result =
-            supervise(
-                new TaskSupervisor(recordBudget, context::checkWanted, reporter, giveUp),
-                () -> {
-                  if (context.hasBegun && failure.get() != null) {
-                    // A failure taints the other tasks' classes. To repeat them gains nothing.
-                    throw new CancellationException("Another task has failed.");
-                  }
-                  context.hasBegun = true;
-                  context.sent.clear();
-                  return task.run(context);
-                });
-        deliver(context.sent);
-        counts.accumulateAndGet(
-            new TaskCounts(1, attempt - 1, 0, context.sent.size()), TaskCounts::plus);
-        return result;
-      } catch (RuntimeException | Error e) {
-        boolean isTransient =
-            e instanceof DeltaForgeException known
-                && known.code().blame() == ErrorCode.Blame.CIRCUMSTANCE;
-        if (!isTransient || attempt == ATTEMPTS) {
-          failure.accumulateAndGet(e, EITHER);
-          return null;
-        }
-      } finally {
-        running.decrementAndGet();
-      }
-    }
-    return null;
-  }
-
-  private static <R> R supervise(TaskSupervisor supervisor, Supplier<R> attempt) {
-    try {
-      return supervisor.run(attempt);
-    } catch (CrashLog.NeedsIsolation e) {
-      return supervisor.runIsolated(attempt);
-    } finally {
-      if (supervisor.crashReporter() != null) {
-        supervisor.crashReporter().outsideRecords();
-      }
-    }
-  }
-
   /** After a poison record the other tasks still run, so that one run names all such records. */
   private static boolean stopsOthers(Throwable failure) {
     return failure instanceof PoisonRecordException poison ? poison.isFull() : failure != null;
@@ -220,35 +128,84 @@ final class LocalWorkflow implements Workflow {
 
   private StageBlocks blocksOf(int stage) {
     return blocksByStage.computeIfAbsent(
-        stage,
-        number ->
-            new StageBlocks(
-                new Spool(resources.scratch(), resources.blockMemory()), new HashMap<>()));
+        stage, number -> new StageBlocks(lane.newSpool(), new HashMap<>()));
   }
 
-  private final class Context implements TaskContext {
+  /** Completes the task's result, with null once this or another task has failed for good. */
+  private final class Attempt<R extends Serializable> extends LaneContext implements Runnable {
     private final int stage;
-    private final int shard;
-    private final boolean isRetry;
+    private final Task<R> task;
+    private final int number;
     private final AtomicReference<Throwable> failure;
+    private final CompletableFuture<R> result;
     private final List<SentBlock> sent = new ArrayList<>();
+    private final AtomicBoolean hasEnded = new AtomicBoolean();
     private boolean hasBegun;
 
-    Context(int stage, int shard, boolean isRetry, AtomicReference<Throwable> failure) {
-      this.isRetry = isRetry;
-      this.failure = failure;
+    Attempt(
+        int stage,
+        Task<R> task,
+        int number,
+        AtomicReference<Throwable> failure,
+        CompletableFuture<R> result) {
+      super(lane);
       this.stage = stage;
-      this.shard = shard;
+      this.task = task;
+      this.number = number;
+      this.failure = failure;
+      this.result = result;
     }
 
     @Override
-    public FileIO files() {
-      return resources.files();
+    public void run() {
+      if (stopsOthers(failure.get())) {
+        result.complete(null);
+        return;
+      }
+
+      running.incrementAndGet();
+      try {
+        R done =
+            new TaskSupervisor(recordBudget, this::checkWanted, null, this::giveUp)
+                .run(this::runAfresh);
+        deliver(sent);
+        counts.accumulateAndGet(new TaskCounts(1, number - 1, 0, sent.size()), TaskCounts::plus);
+        running.decrementAndGet();
+        result.complete(done);
+      } catch (Throwable e) {
+        fail(e);
+      }
     }
 
-    @Override
-    public BlockCache lookupCache() {
-      return resources.lookupCache();
+    private R runAfresh() {
+      if (hasBegun && failure.get() != null) {
+        // A failure taints the other tasks' classes. To repeat them gains nothing.
+        throw new CancellationException("Another task has failed.");
+      }
+      hasBegun = true;
+      sent.clear();
+      return task.run(this);
+    }
+
+    private void giveUp(RuntimeException reason) {
+      pool.replace();
+      fail(reason);
+    }
+
+    private void fail(Throwable thrown) {
+      if (hasEnded.getAndSet(true)) {
+        return;
+      }
+
+      running.decrementAndGet();
+      if (number < ATTEMPTS
+          && thrown instanceof DeltaForgeException known
+          && known.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
+        pool.execute(new Attempt<>(stage, task, number + 1, failure, result));
+      } else {
+        failure.accumulateAndGet(thrown, EITHER);
+        result.complete(null);
+      }
     }
 
     @Override
@@ -263,23 +220,13 @@ final class LocalWorkflow implements Workflow {
     }
 
     @Override
-    public long memoryBytes() {
-      return resources.taskMemory();
-    }
-
-    @Override
-    public Path scratch() {
-      return resources.scratch();
-    }
-
-    @Override
     public List<ShuffleBlock> inbox() {
-      return blocksOf(stage).byShard().getOrDefault(shard, List.of());
+      return blocksOf(stage).byShard().getOrDefault(task.shard(), List.of());
     }
 
     @Override
     public boolean isRetry() {
-      return isRetry;
+      return number > 1;
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.engine.watch.Heap;
 import dev.deltaforge.engine.watch.OutOfHeapException;
 import dev.deltaforge.engine.watch.TaskMonitor;
+import dev.deltaforge.engine.watch.TaskStop;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
@@ -118,7 +119,7 @@ public final class GroupCursor extends Cursor implements TaskMonitor.Place {
     TaskMonitor.Place outer = monitor.moveTo(this);
     try {
       work.run();
-    } catch (ThreadDeath stopped) {
+    } catch (TaskStop stopped) {
       throw stopped;
     } catch (Throwable e) {
       if (Heap.ranOut(e) && !(e instanceof DeltaForgeException)) {

@@ -4,6 +4,7 @@ import dev.deltaforge.api.graph.RowRefusedException;
 import dev.deltaforge.engine.job.JobLoader;
 import dev.deltaforge.engine.watch.Heap;
 import dev.deltaforge.engine.watch.TaskMonitor;
+import dev.deltaforge.engine.watch.TaskStop;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.util.List;
@@ -82,7 +83,7 @@ public final class OperatorFailures {
         ? !isOfChain(thrown)
         : !(thrown instanceof DeltaForgeException
             || Heap.isFaultOfJvm(thrown)
-            || thrown instanceof ThreadDeath
+            || thrown instanceof TaskStop
             || failureToLoadIn(thrown).isPresent());
   }
 

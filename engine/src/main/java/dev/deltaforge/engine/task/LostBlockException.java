@@ -37,6 +37,11 @@ public final class LostBlockException extends DeltaForgeException {
         null);
   }
 
+  /** Says that blocks are gone with a worker, after a sentence on what became of that. */
+  public static LostBlockException withWorker(String fate) {
+    return new LostBlockException(fate + " Nothing was published; run again.", null);
+  }
+
   /** Says that the audit refused blocks of another attempt than the one that counts. */
   public static LostBlockException madeDifferently(DeltaForgeException refusal) {
     return new LostBlockException(

@@ -7,9 +7,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /**
- * Stops a call of the job's code that does not return, where there is no task and so no {@link
- * Watchdog}. The call then throws {@link ThreadDeath}. It counts samples, so that a frozen process
- * is not stuck. Its methods are for the thread that made it.
+ * Interrupts a call of the job's code that does not return, where there is no task and so no {@link
+ * Watchdog}, and gives it up if that does not help. It counts samples, so that a frozen process is
+ * not stuck. Its methods are for the thread that made it.
  */
 public final class CallTimer implements AutoCloseable {
   private static final long PERIOD_MILLIS = 1000;
@@ -81,7 +81,7 @@ public final class CallTimer implements AutoCloseable {
       sampling.cancel(false);
     }
     if (hasStopped) {
-      // To stop a thread also interrupts it.
+
       var unused = Thread.interrupted();
     }
   }
@@ -105,12 +105,13 @@ public final class CallTimer implements AutoCloseable {
         stalledMillis = 0;
         setUpMillis = 0;
       } else if (isOverdueAfterAPeriod()
-          && ForcedStop.isSafe(thread, callers)
+          && JobFrames.isInJob(thread, callers)
           && position.get() == now) {
         hasStopped = true;
-        ForcedStop.stop(thread);
+        thread.interrupt();
         if (++stops > MOST_STOPS) {
           sampling.cancel(false);
+          Retirement.request("a call of the job's code does not return");
           giveUp.run();
         }
       }

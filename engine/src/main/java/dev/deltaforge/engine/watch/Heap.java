@@ -2,9 +2,6 @@ package dev.deltaforge.engine.watch;
 
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryType;
-import java.lang.management.MemoryUsage;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +12,7 @@ public final class Heap {
   public static final long MAX_BYTES = Runtime.getRuntime().maxMemory();
 
   /** A heap with less than this in use has room for any sound record. */
-  static final long ROOMY_BYTES = MAX_BYTES / 5 * 3;
+  private static final long ROOMY_BYTES = MAX_BYTES / 5 * 3;
 
   private static final String[] OTHER_MEMORY = {
     "native thread", "Metaspace", "class space", "buffer memory"
@@ -39,7 +36,7 @@ public final class Heap {
     // inflate a class or compress a batch. Garbage would then be taken for a leak.
     do {
       System.gc();
-      if (usedBytes() - Headroom.bytes() < ROOMY_BYTES) {
+      if (usedBytes() < ROOMY_BYTES) {
         return true;
       }
     } while (fullCollections() < before + 2 && System.nanoTime() - deadline < 0);
@@ -81,44 +78,12 @@ public final class Heap {
     }
   }
 
-  /** Returns the share of the old generation that is in use, and was after its last collection. */
-  static double liveShare() {
-    MemoryPoolMXBean old = OldGeneration.POOL;
-    MemoryUsage collected = old == null ? null : old.getCollectionUsage();
-    return collected == null || collected.getMax() <= 0
-        ? 0
-        : (double) (Math.min(old.getUsage().getUsed(), collected.getUsed()) - Headroom.bytes())
-            / collected.getMax();
-  }
-
   /** Counts garbage too, and allocates nothing. */
-  static long usedBytes() {
+  private static long usedBytes() {
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
-  static long oldGenerationBytes() {
-    long most = OldGeneration.POOL == null ? 0 : OldGeneration.POOL.getUsage().getMax();
-    return most > 0 ? most : MAX_BYTES;
-  }
-
-  static void resetPeak() {
-    if (OldGeneration.POOL != null) {
-      OldGeneration.POOL.resetPeakUsage();
-    }
-  }
-
-  /**
-   * Returns a bound on what any full collection since {@link #resetPeak} has left. Such a
-   * collection moves all that lives to the old generation, if it fits.
-   */
-  static long mostLiveBytes() {
-    long peak =
-        OldGeneration.POOL == null ? MAX_BYTES : OldGeneration.POOL.getPeakUsage().getUsed();
-    long young = Math.max(0, MAX_BYTES - oldGenerationBytes());
-    return peak + young > oldGenerationBytes() ? peak + young : peak;
-  }
-
-  static long fullCollections() {
+  private static long fullCollections() {
     long count = 0;
     for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
       count += FULL_COLLECTORS.contains(collector.getName()) ? collector.getCollectionCount() : 0;
@@ -134,15 +99,5 @@ public final class Heap {
       }
     }
     return true;
-  }
-
-  /** A lazy holder, so that the watchdog looks the pool up, and not at a task's expense. */
-  private static final class OldGeneration {
-    /** Young generations support no usage threshold, as they fill up all the time. */
-    static final MemoryPoolMXBean POOL =
-        ManagementFactory.getMemoryPoolMXBeans().stream()
-            .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
-            .findFirst()
-            .orElse(null);
   }
 }

@@ -36,23 +36,18 @@ public final class JobHooks {
         StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE).getCallerClass());
   }
 
-  /** Is called wherever the job's code allocates, and in each turn of a loop that may. */
-  public static void allocates() {
-    Headroom.check();
-  }
-
   /**
    * Throws again what the job's code has caught, if that was meant to stop it. It may keep a lack
    * of memory, but the task is then run again in isolation. A thread of a discarded load ends here.
    */
   public static void caught(Object thrown) {
-    if (thrown instanceof ThreadDeath || thrown instanceof ExitError) {
+    if (thrown instanceof TaskStop || thrown instanceof ExitError) {
       throw (Error) thrown;
     } else if (thrown instanceof OutOfMemoryError) {
       TaskMonitor.current().noteOutOfMemory();
     } else if (JobPools.isLeftBehind()) {
       JobPools.silence(Thread.currentThread());
-      throw new ThreadDeath();
+      throw new TaskStop();
     }
   }
 }

@@ -71,7 +71,7 @@ public final class JobPools {
       registered.clear();
     }
     for (Thread thread : threads()) {
-      if (poolsOf(thread) == this && ForcedStop.runsOnlyTheJob(thread)) {
+      if (poolsOf(thread) == this && JobFrames.runsOnlyTheJob(thread)) {
         silence(thread);
         thread.interrupt();
       }
@@ -108,7 +108,7 @@ public final class JobPools {
         && pools.isClosed
         && JvmHooks.callersLoader().orElse(null) instanceof JobClasses caller
         && caller.pools() == pools
-        && ForcedStop.runsOnlyTheJob(thread);
+        && JobFrames.runsOnlyTheJob(thread);
   }
 
   /** A Spark executor ends if any of its threads dies of an exception. */

@@ -5,7 +5,6 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.errors.PoisonRecordException;
 import java.util.List;
-import java.util.OptionalLong;
 
 /**
  * The heap ran out while a step worked on a key. That blames nobody yet: the error strikes whoever
@@ -16,7 +15,6 @@ public final class OutOfHeapException extends DeltaForgeException {
 
   private final FailedRecord suspect;
   private final String where;
-  private final long allocatedBeforeRecord = TaskMonitor.current().allocatedBeforeRecord();
 
   public OutOfHeapException(String step, String key, Throwable cause) {
     this(cause, at(step, key), null);
@@ -40,22 +38,13 @@ public final class OutOfHeapException extends DeltaForgeException {
     this.where = where;
   }
 
-  /**
-   * A task was stopped for {@linkplain GcThrashingDetector GC thrashing} that no single record
-   * explains.
-   */
-  static OutOfHeapException ofThrashing(Throwable cause) {
-    return new OutOfHeapException(
-        cause, "in a task, whose process did little but collect garbage", null);
-  }
-
   private static String at(String step, String key) {
     return "in step '%s', at key %s".formatted(step, key);
   }
 
-  /** Returns the failure to report if nothing but this task can have filled the heap. */
+  /** Returns the failure to report if the suspect has filled the heap. */
   DeltaForgeException confirmed() {
-    return suspect == null ? this : new PoisonRecordException(List.of(suspect), getCause());
+    return new PoisonRecordException(List.of(suspect), getCause());
   }
 
   /** Returns the failure to report if other work of this process may have filled the heap. */
@@ -63,13 +52,18 @@ public final class OutOfHeapException extends DeltaForgeException {
     return new DeltaForgeException(
         ErrorCode.UNAVAILABLE,
         """
-        Out of memory %s, while other work of this process, such as a request, used much of the \
+        Out of memory %s, while other work of this process, such as an upload, used much of the \
         heap. Nothing was published; run again. If that goes on, give the process a larger heap."""
             .formatted(where));
   }
 
-  /** Returns what an isolated task's thread had allocated before the record, if there is one. */
-  OptionalLong allocatedBeforeSuspect() {
-    return suspect == null ? OptionalLong.empty() : OptionalLong.of(allocatedBeforeRecord);
+  /** Returns whether it names a record. */
+  boolean hasSuspect() {
+    return suspect != null;
+  }
+
+  /** Returns whether an earlier failure, which may be null, has named the same record. */
+  boolean repeats(Throwable earlier) {
+    return earlier instanceof OutOfHeapException other && suspect.equals(other.suspect);
   }
 }

@@ -51,7 +51,7 @@ final class StallDetector {
     boolean looks = !moved && samples % SAMPLES_A_LOOK == 0;
     boolean setsUp = looks && ClassInitializers.areIn(task.getStackTrace()) && setUp.wasAtWork();
     // The engine's own waits, as for a storage or a costly map, have their own deadlines.
-    if (moved || (looks && !ForcedStop.isSafe(task))) {
+    if (moved || (looks && !JobFrames.isInJob(task))) {
       stalledSamples = 0;
       lastBusyNanos = moved || setsUp ? System.nanoTime() : lastBusyNanos;
     } else if (setsUp) {

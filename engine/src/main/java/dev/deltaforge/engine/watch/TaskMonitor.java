@@ -8,8 +8,11 @@ import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -27,13 +30,16 @@ public final class TaskMonitor implements AutoCloseable {
                   false,
                   Set.of()));
 
-  /** Why the record under way had to stop. */
-  public enum Alarm {
-    TIME,
-    /** It seems to have filled the heap. */
-    HEAP,
-    /** The collector is thrashing, and nothing says that this record is the reason. */
-    CROWDED
+  /** The optional work in which threads were given up. Each task's next attempt takes its own. */
+  private static final Set<Object> GIVEN_UP = ConcurrentHashMap.newKeySet();
+
+  /** The input records that a task maps. */
+  public interface Records {
+    /** Describes the record under way, should the process die on it. */
+    FailedRecord current();
+
+    /** Returns the task's failure if that record has used up its budget. Any thread may ask. */
+    DeltaForgeException overBudget();
   }
 
   /** Where a task is at work. */
@@ -41,9 +47,6 @@ public final class TaskMonitor implements AutoCloseable {
     /** Returns words such as "in step 'count', at key red". */
     String describe();
   }
-
-  /** An alarm holds only for as long as the task is at this position. */
-  private record Raised(long position, Alarm alarm) {}
 
   private final TaskSupervisor supervisor;
   private final boolean isolated;
@@ -54,17 +57,19 @@ public final class TaskMonitor implements AutoCloseable {
   /** How often a flush has begun or ended, and so odd during one. */
   private final AtomicLong flushes = new AtomicLong();
 
-  private volatile long allocatedBeforeRecord = Long.MAX_VALUE;
-  private volatile Raised raised;
+  /** The position of a record that has used up its budget. */
+  private volatile long overBudget = -1;
+
   private volatile boolean unwanted;
   private volatile boolean overdue;
-  private volatile boolean crowded;
+
   private volatile JobClasses classes;
   private volatile DeltaForgeException stall;
   private volatile String placeOfFault = "";
   private final Set<Object> restartReasons;
   private boolean mustRestart;
   private boolean leavesOutWork;
+  private volatile Supplier<Object> optionalWork;
   private final Queue<Throwable> overflowTraces = new ArrayDeque<>();
   private volatile boolean computes;
   private boolean resultStands;
@@ -78,10 +83,10 @@ public final class TaskMonitor implements AutoCloseable {
 
   private boolean ranOutOfMemory;
   private boolean causedTaint;
-  private boolean wasStopped;
+  private boolean wasInterrupted;
   private boolean closed;
   private volatile Future<?> watchdog;
-  private Supplier<FailedRecord> currentRecord;
+  private Records records;
   private long nextToReport;
 
   private TaskMonitor(TaskSupervisor supervisor, boolean isolated, Set<Object> restartReasons) {
@@ -96,7 +101,7 @@ public final class TaskMonitor implements AutoCloseable {
       TaskSupervisor supervisor, boolean isolated, Runnable release, Set<Object> restartReasons) {
     TaskMonitor monitor = new TaskMonitor(supervisor, isolated, restartReasons);
     monitor.release = release;
-    monitor.watchdog = Watchdog.start(monitor, supervisor, isolated);
+    monitor.watchdog = Watchdog.start(monitor, supervisor);
     CURRENT.set(monitor);
     TaskThread.runs(monitor);
     return monitor;
@@ -107,10 +112,10 @@ public final class TaskMonitor implements AutoCloseable {
     return CURRENT.get();
   }
 
-  /** Throws {@link ThreadDeath} if the task, or the record under way, is to stop. */
+  /** Throws {@link TaskStop} if the task, or the record under way, is to stop. */
   public void check() {
     if (unwanted || isAlarmed()) {
-      throw new ThreadDeath();
+      throw new TaskStop();
     }
     endIfRestarting();
   }
@@ -130,7 +135,7 @@ public final class TaskMonitor implements AutoCloseable {
     steps++;
     if (overdue || isAlarmed()) {
       taint();
-      throw new ThreadDeath();
+      throw new TaskStop();
     }
   }
 
@@ -232,18 +237,24 @@ public final class TaskMonitor implements AutoCloseable {
   }
 
   /**
-   * Takes what ended some work that the task can do without. If that work ran out of time, or out
-   * of heap with no other task running, this throws, and the task {@linkplain #restartFor starts
-   * again} for it.
+   * Does work that the task can do without. If it runs out of time, or out of heap with no other
+   * task running, the task {@linkplain #restartFor starts again} for it.
    */
-  public void restartIfExhaustedBy(Supplier<Object> work, Throwable thrown) {
-    boolean filledHeap = isolated && (crowded || thrown instanceof OutOfHeapException);
-    if (!unwanted && (filledHeap || stall != null)) {
-      taint();
-      restartReasons.add(work.get());
-      mustRestart = true;
-      leavesOutWork = true;
-      endIfRestarting();
+  public int tryOptional(Supplier<Object> name, IntSupplier work) {
+    optionalWork = name;
+    try {
+      return work.getAsInt();
+    } catch (DeltaForgeException | TaskStop e) {
+      if (!unwanted && (stall != null || (isolated && e instanceof OutOfHeapException))) {
+        taint();
+        restartReasons.add(name.get());
+        mustRestart = true;
+        leavesOutWork = true;
+        endIfRestarting();
+      }
+      throw e;
+    } finally {
+      optionalWork = null;
     }
   }
 
@@ -254,6 +265,9 @@ public final class TaskMonitor implements AutoCloseable {
 
   /** Returns whether an earlier attempt was dropped for an equal reason. */
   public boolean wasRestartedFor(Supplier<Object> reason) {
+    if (!GIVEN_UP.isEmpty() && GIVEN_UP.remove(reason.get())) {
+      restartReasons.add(reason.get());
+    }
     return !restartReasons.isEmpty() && restartReasons.contains(reason.get());
   }
 
@@ -277,7 +291,7 @@ public final class TaskMonitor implements AutoCloseable {
    */
   public void noteThrown(Throwable thrown) {
     if (!(thrown instanceof DeltaForgeException
-        || thrown instanceof ThreadDeath
+        || thrown instanceof TaskStop
         || isOrderToStop(thrown))) {
       noteCutShort();
     }
@@ -334,6 +348,7 @@ public final class TaskMonitor implements AutoCloseable {
   public void noteOutOfMemory() {
     ranOutOfMemory = true;
     taint();
+    Retirement.request("its heap has run out");
   }
 
   /** Returns whether this is a lack of direct memory that the task's own classes have caused. */
@@ -345,9 +360,9 @@ public final class TaskMonitor implements AutoCloseable {
     return ranOutOfMemory;
   }
 
-  /** Begins a sequence of records. The supplier describes whichever of them is under way. */
-  public void beginRecords(Supplier<FailedRecord> describer) {
-    currentRecord = describer;
+  /** Begins a sequence of records. */
+  public void beginRecords(Records next) {
+    records = next;
   }
 
   public void enterRecord() {
@@ -356,9 +371,7 @@ public final class TaskMonitor implements AutoCloseable {
     if (before / 2 >= nextToReport) {
       report();
     }
-    if (isolated) {
-      allocatedBeforeRecord = Watchdog.allocatedByThisThread();
-    }
+
     position.setRelease(before + 1);
   }
 
@@ -368,25 +381,17 @@ public final class TaskMonitor implements AutoCloseable {
     position.setRelease(position.getPlain() + 1);
   }
 
-  /** Ends a record that failed, and returns the alarm that stopped it. Throws if unwanted. */
-  @SuppressWarnings("ThreadPriorityCheck")
-  public Optional<Alarm> abandonRecord() {
+  /**
+   * Ends a record that failed, and returns whether it had used up its budget. Throws if unwanted.
+   */
+  public boolean abandonRecord() {
     long abandoned = position();
-    for (boolean settled = false; !settled; ) {
-      try {
-        synchronized (this) {
-          position.set(abandoned + 1);
-        }
-        // No stop is issued from now on. One that is on its way arrives in this native call.
-        Thread.yield();
-        settled = true;
-      } catch (ThreadDeath late) {
-        // The record has stopped already.
-      }
+    synchronized (this) {
+      position.set(abandoned + 1);
+      clearOwnInterrupt();
     }
-    clearInterruptOfStop();
     supervisor.checkWanted().run();
-    return Optional.ofNullable(alarmAt(abandoned));
+    return abandoned == overBudget;
   }
 
   public void endRecords() {
@@ -425,7 +430,7 @@ public final class TaskMonitor implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     watchdog.cancel(false);
-    clearInterruptOfStop();
+    clearOwnInterrupt();
     CURRENT.remove();
     TaskThread.runs(null);
   }
@@ -450,21 +455,32 @@ public final class TaskMonitor implements AutoCloseable {
     return stall;
   }
 
-  /** Lets everybody go on without the task, whose thread does not heed a stop. */
-  void giveUp(Duration time) {
-    giveUp(stuck(time));
+  /** Lets everybody go on without the task, whose thread does not heed an interrupt. */
+  void giveUp() {
+    Supplier<Object> optional = optionalWork;
+    if (stall != null && optional != null) {
+      GIVEN_UP.add(optional.get());
+      giveUp(new DeltaForgeException(ErrorCode.UNAVAILABLE, stall.getMessage()));
+    } else if (stall != null) {
+      giveUp(stall);
+    } else if (position() == overBudget) {
+      giveUp(records.overBudget());
+    } else {
+      giveUp(
+          new DeltaForgeException(
+              ErrorCode.UNAVAILABLE,
+              "A task waited for another, which had failed. Nothing was published; run again."));
+    }
   }
 
   /** Fails the task from another thread, and lets everybody go on without its own. */
   public void giveUp(DeltaForgeException failure) {
     RuntimeException reason = reasonToStop();
     synchronized (this) {
-      if (closed) {
+      if (closed || watchdog == null) {
         return;
       }
-      if (reason == null && stall == null) {
-        stall = failure;
-      }
+
       taint();
       // Should it ever wake, it ends at once.
       unwanted = true;
@@ -472,7 +488,20 @@ public final class TaskMonitor implements AutoCloseable {
       watchdog.cancel(false);
     }
     release.run();
-    supervisor.giveUp().accept(reason == null ? stall : reason);
+    if (reason == null) {
+      retireIfRunning();
+    } else {
+      // It may only have lost a race in the middle of a long, sound call.
+      var unused =
+          Watchdog.TIMER.schedule(this::retireIfRunning, budgetMillis(), TimeUnit.MILLISECONDS);
+    }
+    supervisor.giveUp().accept(reason == null ? failure : reason);
+  }
+
+  private synchronized void retireIfRunning() {
+    if (!closed) {
+      Retirement.request("a task does not return from the job's code");
+    }
   }
 
   /** Returns why nobody waits for the task any more, or null if somebody does. */
@@ -489,54 +518,28 @@ public final class TaskMonitor implements AutoCloseable {
     return position.get();
   }
 
-  /** Returns whether the task is still at that position, and watched. It takes no lock. */
-  boolean isAt(long at) {
-    return position() == at && (watchdog == null || !watchdog.isDone());
-  }
-
   long flushes() {
     return flushes.get();
   }
 
-  /**
-   * This is known only in isolation, where blame rests on it: a record may allocate its largest
-   * arrays before the watchdog first sees it. Otherwise this returns {@link Long#MAX_VALUE}.
-   */
-  long allocatedBeforeRecord() {
-    return allocatedBeforeRecord;
+  void markOverBudget(long at) {
+    overBudget = at;
   }
 
-  void raise(long at, Alarm alarm) {
-    raised = new Raised(at, alarm);
-  }
-
-  void markUnwanted() {
+  /** An overdue task is stopped even in the middle of a function. */
+  void markUnwanted(boolean isOverdue) {
     unwanted = true;
+    overdue = isOverdue;
   }
 
-  /** Raises {@link Alarm#CROWDED} for the rest of the task, inside and outside its records. */
-  void markCrowded() {
-    crowded = true;
-  }
-
-  boolean isCrowded() {
-    return crowded;
-  }
-
-  /** Stops code that will not stop by itself, provided that it is still meant to. */
-  synchronized boolean force(Thread task) {
-    overdue = unwanted;
-    return (unwanted || isAlarmed()) && stop(task);
-  }
-
-  /** Stops the task if it is in the job's code, and returns whether it was. */
-  synchronized boolean stop(Thread task) {
-    if (closed || !ForcedStop.isSafe(task)) {
+  /** Interrupts the task if it is in the job's code, and returns whether it was. */
+  synchronized boolean interrupt(Thread task) {
+    if (closed || !JobFrames.isInJob(task)) {
       return false;
     }
     taint();
-    wasStopped = true;
-    ForcedStop.stop(task);
+    wasInterrupted = true;
+    task.interrupt();
     return true;
   }
 
@@ -547,8 +550,9 @@ public final class TaskMonitor implements AutoCloseable {
     }
   }
 
-  private boolean isAlarmed() {
-    return crowded || stall != null || (raised != null && alarmAt(position()) != null);
+  /** Returns whether the task is stuck, or the record under way has used up its budget. */
+  boolean isAlarmed() {
+    return stall != null || (overBudget >= 0 && overBudget == position());
   }
 
   /** An operator that passes the order on may have wrapped it once. */
@@ -570,23 +574,14 @@ public final class TaskMonitor implements AutoCloseable {
             .formatted(at == null ? "in a task" : at.describe(), time.toSeconds()));
   }
 
-  /** Returns the alarm that holds for that position, or null. */
-  private Alarm alarmAt(long at) {
-    Raised last = raised;
-    if (last != null && last.position == at) {
-      return last.alarm;
-    }
-    return crowded ? Alarm.CROWDED : null;
-  }
-
   private void report() {
-    nextToReport = supervisor.crashReporter().beforeRecord(position() / 2, currentRecord.get());
+    nextToReport = supervisor.crashReporter().beforeRecord(position() / 2, records.current());
   }
 
-  /** To stop a thread also interrupts it, and an interrupt would close the next file it reads. */
-  private synchronized void clearInterruptOfStop() {
-    if (wasStopped) {
-      wasStopped = false;
+  /** An interrupt would close the next file that the thread reads. */
+  private synchronized void clearOwnInterrupt() {
+    if (wasInterrupted) {
+      wasInterrupted = false;
       var unused = Thread.interrupted();
     }
   }

@@ -15,16 +15,15 @@ import java.util.function.Supplier;
 
 /**
  * How a runner runs one task: under a {@link TaskMonitor}, and a second time in isolation if the
- * heap runs out or the collector thrashes. Isolation means that no other task runs in this process.
- * A task whose neighbour filled the heap then succeeds. A record is blamed only if it fails again,
- * and the heap has room as soon as the task has ended, which it would not have if the job leaked
- * memory.
+ * heap runs out. Isolation means that no other task runs in this process. A task whose neighbour
+ * filled the heap then succeeds. A record is blamed only if the heap runs out on it twice in a row,
+ * and has room as soon as the task has ended, which it would not have if the job leaked memory.
  *
  * @param recordBudget how much CPU time the maps may spend on one input record
  * @param checkWanted throws if nobody waits for the task any more. Any thread may call it
  * @param crashReporter null, unless an earlier attempt may have killed its process
- * @param giveUp is told, by another thread, why to go on without a task whose thread cannot be
- *     stopped. Whatever that thread returns later means nothing
+ * @param giveUp is told, by another thread, why to go on without a task whose thread does not stop.
+ *     Whatever that thread returns later means nothing
  */
 public record TaskSupervisor(
     Duration recordBudget,
@@ -67,14 +66,14 @@ public record TaskSupervisor(
               // No task is running, and the heap is full all the same.
               throw e;
             }
-            return isolated(attempt, release);
+            return isolated(attempt, release, e);
           });
     }
   }
 
   /** Runs the task once no other is running in this process. */
   public <R> R runIsolated(Supplier<R> attempt) {
-    return holding(ALL, release -> isolated(attempt, release));
+    return holding(ALL, release -> isolated(attempt, release, null));
   }
 
   /** A task that another has disturbed gets one more attempt before it has to run alone. */
@@ -89,15 +88,22 @@ public record TaskSupervisor(
     }
   }
 
-  private <R> R isolated(Supplier<R> attempt, Runnable release) {
-    // Otherwise the watchdog would go by how full the heap was at the last failure.
-    HeapUse use = HeapUse.afterCollecting();
-    try {
-      return watched(attempt, true, release);
-    } catch (OutOfHeapException e) {
-      throw use.verdictOn(e);
-    } finally {
-      use.requests().close();
+  /** {@code earlier} is what ended the attempt before, or null. */
+  private <R> R isolated(Supplier<R> attempt, Runnable release, Throwable earlier) {
+    Throwable last = earlier;
+    for (int tries = 1; ; tries++) {
+      try {
+        return watched(attempt, true, release);
+      } catch (OutOfHeapException e) {
+        if (!e.hasSuspect() || !Heap.hasRoom() || !Heap.keepReserve()) {
+          throw e;
+        } else if (e.repeats(last)) {
+          throw e.confirmed();
+        } else if (tries == 2) {
+          throw e.crowdedOut();
+        }
+        last = e;
+      }
     }
   }
 
@@ -139,11 +145,10 @@ public record TaskSupervisor(
         throw monitor.stall();
       } else if (e instanceof PoisonRecordException || e instanceof OutOfHeapException) {
         throw e;
-      } else if (monitor.isCrowded()) {
-        throw OutOfHeapException.ofThrashing(e);
+
       } else if (monitor.mayHaveMetTaint() && !isolated) {
         throw new Disturbed(monitor.ranOutOfMemory());
-      } else if (e instanceof ThreadDeath) {
+      } else if (e instanceof TaskStop) {
         checkWanted.run();
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE, "A task was stopped. Nothing was published; run again.");

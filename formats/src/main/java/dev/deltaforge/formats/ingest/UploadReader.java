@@ -28,11 +28,11 @@ import java.util.function.Supplier;
  * Parses what clients send and makes it durable, for an {@link Acceptor} to judge and commit. It
  * reads neither the batch log nor a version, so any number of processes can do this. Thread-safe.
  */
-public record UploadReader(Ingest ingest, Acceptor acceptor) {
+public record UploadReader(Ingest ingest, Acceptor acceptor) implements Uploads {
   /** A file this small may wait for its pack without a turn, as so many unread bytes may. */
   private static final int TINY_BYTES = 32 << 10;
 
-  /** Accepts what a client sends as one batch. The name tells its format, as a file's does. */
+  @Override
   public Submitted submit(
       Submission submission,
       String name,
@@ -64,12 +64,7 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) {
         file);
   }
 
-  /**
-   * Checks and keeps one file of a batch that any process may accept within a day.
-   *
-   * @param isResendable whether its sender would stage it again. Only then may it have markers,
-   *     since their basis is not kept for a day
-   */
+  @Override
   public StagedBatch stage(
       Submission batch,
       String name,

@@ -138,11 +138,7 @@ public final class InputChecks<T extends Record> {
         keyScales.restore(row);
         problem = input.recordCheck().get().apply(records.read(in.reset(row.bytes(), 0)));
       }
-    } catch (ThreadDeath stop) {
-      if (!timer.hasStopped()) {
-        throw stop;
-      }
-      problem = Optional.empty();
+
     } catch (RuntimeException | StackOverflowError e) {
       if (e instanceof StackOverflowError && loader instanceof JobClasses classes) {
         classes.taint();

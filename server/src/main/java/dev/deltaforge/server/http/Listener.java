@@ -1,7 +1,6 @@
 package dev.deltaforge.server.http;
 
 import dev.deltaforge.client.SlowStart;
-import dev.deltaforge.engine.watch.RequestGarbage;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.server.metrics.Metrics;
@@ -159,7 +158,7 @@ public final class Listener implements AutoCloseable {
     SAFETY_HEADERS.forEach(field -> request.header(field.getName(), field.getValue()));
 
     Runnable forget = held.begin(route, request);
-    Runnable countGarbage = RequestGarbage.beginRequest();
+
     try {
       route.limiter().await(slowStart);
       try {
@@ -181,7 +180,6 @@ public final class Listener implements AutoCloseable {
       Problems.answer(failure, request);
     } finally {
       forget.run();
-      countGarbage.run();
     }
     metrics.answered(
         route.method().name(), route.path(), request.statusCode(), System.nanoTime() - start);

@@ -9,6 +9,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.ingest.KeptKeys;
 import dev.deltaforge.formats.ingest.ParseCall;
+import dev.deltaforge.formats.ingest.UploadReader;
 import dev.deltaforge.formats.marker.FingerprintCache;
 import dev.deltaforge.formats.marker.FingerprintLookup;
 import dev.deltaforge.formats.marker.FingerprintRange;
@@ -83,7 +84,9 @@ public final class IngestServer implements AutoCloseable {
     RequestLimiters limiters = RequestLimiters.forCores(1);
     List<Route> routes =
         new ArrayList<>(
-            new BatchRoutes(store, ingest, acceptor, UploadWait.ALONE).routes(limiters));
+            new BatchRoutes(
+                    store, ingest, acceptor, new UploadReader(ingest, acceptor), UploadWait.ALONE)
+                .routes(limiters));
     routes.add(peers.route());
     routes.add(new Route(GET, "/healthz", ANYONE, limiters.checks(), this::health));
     routes.add(

@@ -10,6 +10,8 @@ import dev.deltaforge.formats.ingest.Acceptor;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.ingest.LocalAcceptor;
 import dev.deltaforge.formats.ingest.ParseCall;
+import dev.deltaforge.formats.ingest.UploadReader;
+import dev.deltaforge.formats.ingest.Uploads;
 import dev.deltaforge.formats.marker.FingerprintCache;
 import dev.deltaforge.formats.marker.FingerprintRange;
 import dev.deltaforge.formats.stream.UploadWait;
@@ -25,6 +27,7 @@ import dev.deltaforge.server.routes.Responses;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Daemons;
 import dev.deltaforge.store.log.CoalescedCall;
+import dev.deltaforge.worker.leader.Lease;
 import dev.deltaforge.zset.Segment;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +62,7 @@ public final class ServerUploads implements AutoCloseable {
   public ServerUploads(
       Store store,
       Ingest ingest,
+      Optional<Supplier<Lease>> child,
       Supplier<JobCode> job,
       Election election,
       Peers peers,
@@ -102,6 +106,9 @@ public final class ServerUploads implements AutoCloseable {
             store,
             ingest,
             acceptor,
+            child
+                .<Uploads>map(worker -> new ForwardedUploads(worker, acceptor))
+                .orElseGet(() -> new UploadReader(ingest, acceptor)),
             new UploadWait() {
               @Override
               public void count(int change) {

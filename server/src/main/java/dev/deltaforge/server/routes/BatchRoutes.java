@@ -16,7 +16,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Acceptor;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
-import dev.deltaforge.formats.ingest.UploadReader;
+import dev.deltaforge.formats.ingest.Uploads;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadWait;
 import dev.deltaforge.protocol.Headers;
@@ -52,7 +52,7 @@ public final class BatchRoutes {
 
   private final Ingest ingest;
   private final Acceptor acceptor;
-  private final UploadReader reader;
+  private final Uploads reader;
   private final Receipts receipts;
   private final String storeName;
   private final UploadWait queue;
@@ -60,11 +60,12 @@ public final class BatchRoutes {
   /**
    * {@code queue} counts the uploads that wait to be read, and compares this process with others.
    */
-  public BatchRoutes(Store store, Ingest ingest, Acceptor acceptor, UploadWait queue) {
+  public BatchRoutes(
+      Store store, Ingest ingest, Acceptor acceptor, Uploads reader, UploadWait queue) {
     this.ingest = ingest;
     this.acceptor = acceptor;
     this.queue = queue;
-    reader = new UploadReader(ingest, acceptor);
+    this.reader = reader;
     receipts = new Receipts(store.secret());
     storeName = nameOf(store);
   }

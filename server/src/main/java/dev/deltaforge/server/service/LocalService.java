@@ -27,6 +27,7 @@ import dev.deltaforge.formats.export.Exporter;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.ingest.ParseCall;
 import dev.deltaforge.formats.ingest.RefetchLists;
+import dev.deltaforge.formats.json.InputChecks;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.deploy.BundleSweep;
 import dev.deltaforge.lifecycle.deploy.DeploymentRunner;
@@ -70,6 +71,7 @@ import dev.deltaforge.store.read.TableChanges;
 import dev.deltaforge.store.read.TableReader;
 import dev.deltaforge.store.read.TableReader.RowQuery;
 import dev.deltaforge.store.read.TableSchemas;
+import dev.deltaforge.worker.child.ChildRunner;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -590,9 +592,16 @@ public class LocalService implements Service {
     return ingest;
   }
 
-  /** Tasks in this process would give a large file one thread, and would hold up the runs. */
+  /**
+   * On one machine, tasks would give a large file one thread. That is the price of running a job's
+   * checks in a process that can be ended.
+   */
   private Optional<Runner> parsingWorkers() {
-    return runner() instanceof ThreadRunner && ingestProcesses.get().isEmpty()
+    boolean isAlone =
+        runner() instanceof ThreadRunner
+            || (runner() instanceof ChildRunner
+                && job.get().graph().inputs().stream().noneMatch(InputChecks::existFor));
+    return isAlone && ingestProcesses.get().isEmpty()
         ? Optional.empty()
         : Optional.of(background(runner()));
   }

@@ -1,7 +1,9 @@
 package dev.deltaforge.cli.command.operate;
 
 import dev.deltaforge.cli.command.Subcommand;
+import dev.deltaforge.engine.watch.Retirement;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.server.http.ListenAddress;
@@ -62,6 +64,8 @@ public final class IngestCommand extends Subcommand {
     // The last store is left open: the end of the process is a safe way to stop at any moment.
     Optional<Store> next = Optional.of(Store.open(Storage.at(location)));
     CountDownLatch stop = ServeCommand.stopSignal();
+    var retirement = Retirement.enable().toCompletableFuture();
+    var unused = retirement.thenRun(stop::countDown);
     for (boolean isFirst = true; next.isPresent(); isFirst = false) {
       Store store = next.get();
       Ingest ingest = Jobs.ingest(store, threads);
@@ -81,6 +85,11 @@ public final class IngestCommand extends Subcommand {
         ingest.close();
         store.close();
       }
+    }
+    if (retirement.isDone()) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "This process has ended, since %s. Start it again.".formatted(retirement.join()));
     }
     return DONE;
   }

@@ -1,10 +1,10 @@
 package dev.deltaforge.cli.command.operate;
 
+import dev.deltaforge.cli.access.WorkerMain;
 import dev.deltaforge.cli.command.KeepOption;
 import dev.deltaforge.cli.command.PoisonOptions;
 import dev.deltaforge.cli.command.RecordBudgetOption;
 import dev.deltaforge.cli.command.Subcommand;
-import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.RunnerProvider;
@@ -22,6 +22,8 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.cache.DiskCache;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.IdentityGuard;
+import dev.deltaforge.worker.child.ChildRunner;
+import dev.deltaforge.worker.child.ChildWorker;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.NativeCode;
 import dev.deltaforge.zset.io.FileIO;
@@ -133,15 +135,20 @@ public final class ServeCommand extends Subcommand {
             address, Schedule.parse(every), keep.retention(), exportRoot, poison.policy());
 
     Optional<Duration> budget = recordBudget.budget();
-    // One for the process, so that a server which leads again does not allocate a second.
-    BlockCache cache = lookupCache();
 
+    long cacheBytes = lookupCacheBytes();
     NativeCode.load();
     // The store is left open: the end of the process is a safe way to stop at any moment.
     Store store = Store.open(Storage.at(location));
+    // It outlives the terms of this server, and ends with the process.
+    Optional<ChildWorker> child =
+        spark.isPresent()
+            ? Optional.empty()
+            : Optional.of(WorkerMain.of(store, threads, cacheBytes));
+    child.ifPresent(ChildWorker::start);
     Election election =
         elects ? new StoreElection(store) : new SingleServerElection(store.storage());
-    Function<ExecutorWait, Runner> fresh = wait -> runner(store, budget, cache, wait);
+    Function<ExecutorWait, Runner> fresh = wait -> runner(store, budget, child, wait);
     Optional<Standby> standby =
         standsBy && election instanceof StoreElection shared
             ? Optional.of(new Standby(shared, store, () -> Jobs.accepting(store), fresh))
@@ -151,6 +158,7 @@ public final class ServeCommand extends Subcommand {
             store,
             files(store),
             Jobs.ingest(store, threads),
+            child.map(it -> it::lease),
             () -> Jobs.accepting(store),
             term -> {
               // Only as the server begins to lead, so that no other server changes the leader's
@@ -165,6 +173,8 @@ public final class ServeCommand extends Subcommand {
 
       awaitEnd(stop, store.identityGuard());
       standby.ifPresent(Standby::close);
+    } finally {
+      child.ifPresent(ChildWorker::close);
     }
     store.identityGuard().checkNotStopped();
     return DONE;
@@ -187,13 +197,12 @@ public final class ServeCommand extends Subcommand {
     return stop;
   }
 
-  private BlockCache lookupCache() {
+  private long lookupCacheBytes() {
     require(lookupCacheMib.orElse(0) >= 0, "--lookup-cache-mib must be at least 0.");
     require(
         lookupCacheMib.isEmpty() || spark.isEmpty(),
         "With --spark, set spark.deltaforge.lookupCache.size instead of --lookup-cache-mib.");
-    return new BlockCache(
-        lookupCacheMib.map(mib -> (long) mib << 20).orElseGet(BlockCache::defaultBudgetBytes));
+    return lookupCacheMib.map(mib -> (long) mib << 20).orElseGet(BlockCache::defaultBudgetBytes);
   }
 
   private FileIO files(Store store) {
@@ -203,10 +212,12 @@ public final class ServeCommand extends Subcommand {
   }
 
   private Runner runner(
-      Store store, Optional<Duration> budget, BlockCache cache, ExecutorWait wait) {
+      Store store, Optional<Duration> budget, Optional<ChildWorker> child, ExecutorWait wait) {
     return spark.isPresent()
         ? RunnerProvider.find().connect(spark.get(), store, budget, wait)
-        : ThreadRunner.of(store, threads, cache)
-            .withRecordBudget(budget.orElse(TaskSupervisor.DEFAULT_RECORD_BUDGET));
+        : new ChildRunner(
+            child.orElseThrow(),
+            store.storage(),
+            budget.orElse(TaskSupervisor.DEFAULT_RECORD_BUDGET));
   }
 }

@@ -52,7 +52,12 @@ public final class DemoCommand extends Subcommand {
       Jobs.deploy(store, "webindex", List.of());
     }
     try (Service service =
-            new CommandService(location, Optional.empty(), Optional.empty(), PoisonPolicy.FAIL);
+            new CommandService(
+                location,
+                Optional.empty(),
+                Optional.empty(),
+                PoisonPolicy.FAIL,
+                /* startsChild= */ false);
         ProgressLine progress = new ProgressLine(err())) {
       Demo demo = new Demo(service, root, json ? err() : out(), progress);
       Demo.Outcome outcome = demo.play(Corpus.of(pages, 1));

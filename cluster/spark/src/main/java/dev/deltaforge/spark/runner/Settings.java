@@ -18,6 +18,7 @@ import dev.deltaforge.spark.worker.FaultInjection;
 import dev.deltaforge.spark.worker.WorkerPlugin;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.StorageProvider;
+import dev.deltaforge.worker.link.Link;
 import dev.deltaforge.zset.Segment;
 import java.io.File;
 import java.io.IOException;
@@ -212,6 +213,7 @@ final class Settings {
             RunReport.class,
             Task.class,
             Ingest.class,
+            Link.class,
             Lifecycle.class,
             Settings.class,
             Hashing.class,

@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.worker;
 
+import dev.deltaforge.worker.task.MapAttempts;
 import java.io.Serializable;
 import java.time.Duration;
 import java.time.Instant;

@@ -3,6 +3,7 @@ package dev.deltaforge.spark.worker;
 import dev.deltaforge.errors.Product;
 import dev.deltaforge.spark.placement.ExecutorRegistry;
 import dev.deltaforge.spark.shuffle.HopChoices;
+import dev.deltaforge.worker.task.MapAttempts;
 import java.io.Serializable;
 import java.time.InstantSource;
 import java.util.Map;

@@ -7,6 +7,7 @@ import dev.deltaforge.store.io.Daemons;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.ExecutorService;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,10 @@ final class ExecutorMaintenance implements AutoCloseable {
   record Answer(CacheAssignment.FileList files, Duration pause, boolean isDismissed)
       implements Serializable {}
 
+  /** A retired executor waits so long for a pause, since other tasks may need its output. */
+  private static final Duration LONGEST_RETIREMENT = Duration.ofMinutes(10);
+
+  private volatile Instant retiredAt;
   private final ExecutorResources resources;
   private final CacheWarmer warmer;
   private final Path scratch;
@@ -45,6 +50,13 @@ final class ExecutorMaintenance implements AutoCloseable {
     this.warmer = warmer;
     this.scratch = scratch;
     thread.execute(this::repeat);
+  }
+
+  /** Has the executor end at its next pause. */
+  void retire(String reason) {
+    LoggerFactory.getLogger(ExecutorMaintenance.class)
+        .warn("This executor will end, since {}.", reason);
+    retiredAt = Instant.now();
   }
 
   @Override
@@ -60,7 +72,11 @@ final class ExecutorMaintenance implements AutoCloseable {
         // In local mode the folder lies among other programs', and the heap is the driver's.
         if (hasOwnProcess()) {
           abandonedFolders.delete();
-          if (warmer.hasHadNoTaskFor(PERIOD)) {
+          boolean isIdle = warmer.hasHadNoTaskFor(PERIOD);
+          if (retiredAt != null
+              && (isIdle || retiredAt.plus(LONGEST_RETIREMENT).isBefore(Instant.now()))) {
+            System.exit(0);
+          } else if (isIdle) {
             heap.shrinkIfLarge();
           }
         }

@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.worker;
 
+import dev.deltaforge.engine.watch.Retirement;
 import dev.deltaforge.errors.Product;
 import dev.deltaforge.guard.Guard;
 import dev.deltaforge.spark.host.CacheSettings;
@@ -55,6 +56,7 @@ final class ExecutorSide implements ExecutorPlugin {
     maintenance = new ExecutorMaintenance(resources, warmer, scratch);
     if (!context.executorID().equals("driver")) {
       watchdog = Optional.of(DiskWatchdog.of(scratch));
+      Retirement.enable().thenAccept(maintenance::retire);
     }
   }
 

@@ -14,6 +14,7 @@ import dev.deltaforge.spark.shuffle.Routing;
 import dev.deltaforge.spark.shuffle.Sent;
 import dev.deltaforge.spark.shuffle.TaskFunction;
 import dev.deltaforge.spark.shuffle.Traffic;
+import dev.deltaforge.worker.link.Serialization;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -89,7 +90,7 @@ public record StageFunction<R extends Serializable>(
     } catch (DeltaForgeException e) {
       // To kill an attempt, Spark interrupts it, and what it throws then means nothing.
       SparkCalls.endIfKilled(spark);
-      DeltaForgeException failure = ForeignCause.replacedIn(e);
+      DeltaForgeException failure = (DeltaForgeException) Serialization.portable(e);
       if (failure.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
         throw failure;
       }

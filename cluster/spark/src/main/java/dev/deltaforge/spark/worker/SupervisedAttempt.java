@@ -2,12 +2,11 @@ package dev.deltaforge.spark.worker;
 
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.watch.CrashReporter;
-import dev.deltaforge.engine.watch.Heap;
 import dev.deltaforge.engine.watch.TaskSupervisor;
-import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.errors.PoisonRecordException;
-import dev.deltaforge.spark.worker.MapAttempts.Instructions;
-import dev.deltaforge.spark.worker.MapAttempts.Range;
+import dev.deltaforge.worker.task.MapAttempts;
+import dev.deltaforge.worker.task.MapAttempts.Instructions;
+import dev.deltaforge.worker.task.MapReporter;
 import java.io.IOException;
 import java.io.Serializable;
 import java.time.Duration;
@@ -24,9 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs one attempt under {@link TaskSupervisor}. It is the executor's end of {@link MapAttempts}.
  */
-final class SupervisedAttempt implements CrashReporter {
-  /** A range grows by a record for every so many before it: a million take 1,300 reports. */
-  private static final int RANGE_GROWTH = 128;
+final class SupervisedAttempt {
 
   private static final Duration PAUSE = Duration.ofMillis(200);
 
@@ -37,8 +34,6 @@ final class SupervisedAttempt implements CrashReporter {
   private final TaskContext spark;
   private final Task<?> task;
   private final MapAttempts.Id id;
-  private Range suspects = Range.NONE;
-  private boolean heapHadRoom;
 
   /** All attempts of a task must be given the same {@code stage}. */
   SupervisedAttempt(PluginContext driver, TaskContext spark, long stage, Task<?> task) {
@@ -54,7 +49,7 @@ final class SupervisedAttempt implements CrashReporter {
       awaitLease();
     }
     if (!task.mapsRecords()) {
-      return supervised(null, supervisor -> supervisor.run(attempt));
+      return supervised(null, attempt);
     }
     boolean succeeded = false;
     try {
@@ -62,14 +57,7 @@ final class SupervisedAttempt implements CrashReporter {
       if (instructions.culprit() != null) {
         throw new PoisonRecordException(List.of(instructions.culprit()), null);
       }
-      suspects = instructions.suspects();
-      R result =
-          supervised(
-              instructions.reports() ? this : null,
-              supervisor ->
-                  suspects.equals(Range.NONE)
-                      ? supervisor.run(attempt)
-                      : supervisor.runIsolated(attempt));
+      R result = supervised(instructions, attempt);
       succeeded = true;
       return result;
     } finally {
@@ -77,26 +65,15 @@ final class SupervisedAttempt implements CrashReporter {
     }
   }
 
-  @Override
-  public long beforeRecord(long number, FailedRecord record) {
-    if (suspects.contains(number)) {
-      heapHadRoom = number == suspects.from() ? Heap.hasRoom() : heapHadRoom;
-      return report(new Range(number, number + 1, heapHadRoom ? record : null));
-    }
-    long to = number + 1 + number / RANGE_GROWTH;
-    return report(
-        new Range(number, number < suspects.from() ? Math.min(to, suspects.from()) : to, null));
-  }
-
-  @Override
-  public void outsideRecords() {
-    report(Range.NONE);
-  }
-
-  private <R> R supervised(CrashReporter crashReporter, Function<TaskSupervisor, R> work) {
-    return task.runsJobCode()
-        ? JobThreads.attempt(giveUp -> work.apply(supervisor(crashReporter, giveUp)))
-        : work.apply(supervisor(crashReporter, never -> {}));
+  private <R> R supervised(Instructions instructions, Supplier<R> attempt) {
+    Function<Consumer<RuntimeException>, R> work =
+        giveUp ->
+            MapReporter.run(
+                instructions,
+                range -> ask(new MapAttempts.Maps(id, range)),
+                reporter -> supervisor(reporter, giveUp),
+                attempt);
+    return task.runsJobCode() ? JobThreads.attempt(work) : work.apply(never -> {});
   }
 
   private TaskSupervisor supervisor(
@@ -136,11 +113,6 @@ final class SupervisedAttempt implements CrashReporter {
       ask(new MapAttempts.Ends(id, false));
       pause();
     }
-  }
-
-  private long report(Range range) {
-    ask(new MapAttempts.Maps(id, range));
-    return range.to();
   }
 
   /** Returns once the driver has it. Only {@code Begins} has an answer. */

@@ -2,6 +2,7 @@ package dev.deltaforge.spark.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.worker.task.MapAttempts;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.Set;

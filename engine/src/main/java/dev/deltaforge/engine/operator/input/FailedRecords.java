@@ -11,6 +11,7 @@ import dev.deltaforge.engine.watch.Heap;
 import dev.deltaforge.engine.watch.JobHooks;
 import dev.deltaforge.engine.watch.OutOfHeapException;
 import dev.deltaforge.engine.watch.TaskMonitor;
+import dev.deltaforge.engine.watch.TaskStop;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.errors.FailedRecord.Cause;
@@ -29,7 +30,7 @@ import java.util.function.Supplier;
  * Knows which record one task is mapping, and decides whether that record is to blame for a
  * failure. It collects the records that throw, so that a single run can name them all.
  */
-final class FailedRecords {
+final class FailedRecords implements TaskMonitor.Records {
   /** A task looks for no further records once it has spent this long on trying some again. */
   private static final long MOST_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -56,12 +57,27 @@ final class FailedRecords {
     this.input = input;
     this.step = step;
     this.key = key;
-    monitor.beginRecords(
-        () ->
-            current(
-                Cause.EXECUTOR_DIED,
-                "the executor died each time that it mapped this record, last with no other task"
-                    + " running. It may have run out of memory"));
+    monitor.beginRecords(this);
+  }
+
+  @Override
+  public FailedRecord current() {
+    return current(
+        Cause.EXECUTOR_DIED,
+        "the process died each time that it mapped this record, last with no other task"
+            + " running. It may have run out of memory");
+  }
+
+  /** After an earlier failure, the loop may come from what that has left behind. */
+  @Override
+  public DeltaForgeException overBudget() {
+    return failure != null ? failure : new PoisonRecordException(List.of(tooSlow()), null);
+  }
+
+  private FailedRecord tooSlow() {
+    String detail = "it took more than %s s of CPU time, the limit that --record-budget sets";
+    BigDecimal seconds = BigDecimal.valueOf(monitor.budgetMillis(), 3).stripTrailingZeros();
+    return current(Cause.TIME, detail.formatted(seconds.toPlainString()));
   }
 
   boolean isEmpty() {
@@ -94,25 +110,21 @@ final class FailedRecords {
     } else if (!monitor.isFlushing()) {
       monitor.noteThrown(thrown);
     }
-    TaskMonitor.Alarm alarm = monitor.abandonRecord().orElse(null);
+    boolean isOverBudget = monitor.abandonRecord();
     if (monitor.isFlushing()) {
       // The disk, the cluster, or a reducer that combines the rows of many records has failed.
       return false;
     } else if (failure != null
         && monitor.isTainted()
-        && (alarm != null || outOfMemory || thrown instanceof ThreadDeath)) {
+        && (isOverBudget || outOfMemory || thrown instanceof TaskStop)) {
       // This may come from what the record before has left behind.
       throw failure;
-    } else if (alarm == null && ClassInitializers.areIn(thrown.getStackTrace())) {
+    } else if (!isOverBudget && ClassInitializers.areIn(thrown.getStackTrace())) {
       return false;
-    } else if (alarm == TaskMonitor.Alarm.TIME) {
-      String detail = "it took more than %s s of CPU time, the limit that --record-budget sets";
-      BigDecimal seconds = BigDecimal.valueOf(monitor.budgetMillis(), 3).stripTrailingZeros();
-      add(current(Cause.TIME, detail.formatted(seconds.toPlainString())), thrown);
+    } else if (isOverBudget) {
+      add(tooSlow(), thrown);
       throw failure;
-    } else if (alarm == TaskMonitor.Alarm.CROWDED) {
-      return false;
-    } else if (alarm == TaskMonitor.Alarm.HEAP || outOfMemory) {
+    } else if (outOfMemory) {
       String detail = "it exhausted the heap of %d MiB, with no other task running";
       throw new OutOfHeapException(
           current(Cause.HEAP, detail.formatted(Heap.MAX_BYTES >> 20)), thrown);
@@ -166,7 +178,7 @@ final class FailedRecords {
       monitor.leaveRecord();
       return Verdict.PASSES;
     } catch (Throwable e) {
-      boolean wasStopped = monitor.abandonRecord().isPresent() || Heap.ranOut(e);
+      boolean wasStopped = monitor.abandonRecord() || Heap.ranOut(e);
       return !wasStopped && OperatorFailures.isOfRecord(e) ? Verdict.FAILS : Verdict.UNKNOWN;
     }
   }

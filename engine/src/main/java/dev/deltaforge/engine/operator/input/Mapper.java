@@ -265,12 +265,7 @@ public record Mapper<T>(
             input());
         return 0;
       }
-      try {
-        return compare(fingerprint);
-      } catch (DeltaForgeException | ThreadDeath e) {
-        monitor.restartIfExhaustedBy(record, e);
-        throw e;
-      }
+      return monitor.tryOptional(record, () -> compare(fingerprint));
     }
 
     private int compare(GroupCursor fingerprint) {

@@ -36,9 +36,6 @@ public final class Folders {
   /** Why the latest runs on a server failed. Only notes, but they may quote records. */
   public static final String FAILED_RUNS = "failed-runs";
 
-  /** Where the processes that map a local store's records were when they died. Only hints. */
-  public static final String CRASH_NOTES = "crash-notes";
-
   /** The jars of jobs. Never cleaned. */
   public static final String JOBS = "jobs";
 

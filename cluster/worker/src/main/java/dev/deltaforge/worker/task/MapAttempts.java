@@ -1,15 +1,16 @@
-package dev.deltaforge.spark.worker;
+package dev.deltaforge.worker.task;
 
 import dev.deltaforge.errors.FailedRecord;
 import java.io.Serializable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * The driver's account of the attempts of map tasks, by which it finds a record that kills its
- * executor at the cost of three executors.
+ * The leader's account of the attempts of map tasks, by which it finds a record that kills its
+ * process at the cost of three processes.
  *
  * <p>A first attempt reports only that it begins and ends. While one is unfinished, any other
  * reports each range of records before it maps them. If that one dies as well, the next runs in
@@ -17,36 +18,36 @@ import java.util.function.Predicate;
  * attempt dies on it too. An executor that dies for another reason does not do so twice in one
  * place. Thread-safe.
  */
-final class MapAttempts {
+public final class MapAttempts {
   /** An entry outlives its stage only if an executor died, so this is seldom reached. */
   private static final int MOST_TASKS = 20_000;
 
   private static final int DEATHS_TO_BLAME = 3;
 
-  /** What an attempt tells the driver. */
-  sealed interface Report extends Serializable {
+  /** What an attempt tells the leader. */
+  public sealed interface Report extends Serializable {
     Id id();
   }
 
   /** A task, by a stage's number that Spark does not change when the stage is submitted again. */
-  record TaskId(long stage, int shard) implements Serializable {}
+  public record TaskId(long stage, int shard) implements Serializable {}
 
-  record Id(TaskId task, long attempt, String executor) implements Serializable {}
+  public record Id(TaskId task, long attempt, String executor) implements Serializable {}
 
   /** Is answered with a {@link Instructions}. */
-  record Begins(Id id) implements Report {}
+  public record Begins(Id id) implements Report {}
 
-  record Maps(Id id, Range range) implements Report {}
+  public record Maps(Id id, Range range) implements Report {}
 
-  record Ends(Id id, boolean succeeded) implements Report {}
+  public record Ends(Id id, boolean succeeded) implements Report {}
 
   /**
    * The records from one number up to another.
    *
    * @param isolated the range's only record, if it has the executor and most of its heap to itself
    */
-  record Range(long from, long to, FailedRecord isolated) implements Serializable {
-    static final Range NONE = new Range(0, 0, null);
+  public record Range(long from, long to, FailedRecord isolated) implements Serializable {
+    public static final Range NONE = new Range(0, 0, null);
 
     boolean contains(long number) {
       return from <= number && number < to;
@@ -61,7 +62,7 @@ final class MapAttempts {
    * @param suspects the records to report one by one, in isolation; perhaps none
    * @param culprit the record that is to blame, in which case the attempt only says so; or null
    */
-  record Instructions(boolean reports, boolean waits, Range suspects, FailedRecord culprit)
+  public record Instructions(boolean reports, boolean waits, Range suspects, FailedRecord culprit)
       implements Serializable {}
 
   private final Predicate<String> isAlive;
@@ -69,12 +70,12 @@ final class MapAttempts {
   /** For each task, where its unfinished attempts are, oldest first. */
   private final Map<TaskId, Map<Id, Range>> tasks = new LinkedHashMap<>();
 
-  MapAttempts(Predicate<String> isExecutorAlive) {
+  public MapAttempts(Predicate<String> isExecutorAlive) {
     this.isAlive = isExecutorAlive;
   }
 
   /** Returns the answer, if the report has one, and otherwise null. */
-  synchronized Instructions receive(Report report) {
+  public synchronized Instructions receive(Report report) {
     Id id = report.id();
     Map<Id, Range> attempts = tasks.computeIfAbsent(id.task(), task -> new LinkedHashMap<>());
     Instructions instructions = null;
@@ -97,8 +98,17 @@ final class MapAttempts {
     return instructions;
   }
 
+  /** Returns the record that a task's deaths are due to, if that is known. It then forgets them. */
+  public synchronized Optional<FailedRecord> takeCulprit(TaskId task) {
+    FailedRecord culprit = instructionsFor(tasks.getOrDefault(task, Map.of())).culprit();
+    if (culprit != null) {
+      tasks.remove(task);
+    }
+    return Optional.ofNullable(culprit);
+  }
+
   /** Returns whether an executor has died in a map task that has not succeeded since. */
-  synchronized boolean hasDeaths() {
+  public synchronized boolean hasDeaths() {
     return tasks.values().stream()
         .flatMap(attempts -> attempts.keySet().stream())
         .anyMatch(id -> !isAlive.test(id.executor()));

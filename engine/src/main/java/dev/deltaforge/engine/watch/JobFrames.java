@@ -1,14 +1,7 @@
 package dev.deltaforge.engine.watch;
 
-/**
- * Throws {@link ThreadDeath} into a task that is in the job's code, which need not heed interrupts.
- *
- * <p>{@link Thread#stop} is unsafe because it may leave shared data half updated. So it is used
- * only while the innermost frame of DeltaForge is an operator's call into the job. Operators share
- * nothing with other tasks, and all that a stopped task has made is thrown away. So are the job's
- * classes, which do share their static fields: see {@link JobClasses}.
- */
-final class ForcedStop {
+/** Tells from its stack whether a thread is in the code of a job. */
+final class JobFrames {
   private static final String[] OURS = {
     "dev.deltaforge.engine.",
     "dev.deltaforge.formats.",
@@ -20,34 +13,25 @@ final class ForcedStop {
     "dev.deltaforge.s3.",
     "dev.deltaforge.zset.",
     "dev.deltaforge.errors.",
+    "dev.deltaforge.worker.",
     "dev.deltaforge.spark."
   };
   private static final String[] OPERATORS = {
     "dev.deltaforge.engine.operator.", "dev.deltaforge.engine.plan."
   };
 
-  private ForcedStop() {}
+  private JobFrames() {}
 
-  @SuppressWarnings({"deprecation", "removal"})
-  static void stop(Thread task) {
-    try {
-      task.stop();
-    } catch (UnsupportedOperationException sinceJava20) {
-      task.interrupt();
-    }
-  }
-
-  /** Returns whether the thread may be stopped at this moment. */
-  static boolean isSafe(Thread task) {
-    return isSafe(task, OPERATORS);
+  /** Returns whether the innermost frame of DeltaForge is an operator's call into the job. */
+  static boolean isInJob(Thread task) {
+    return isInJob(task, OPERATORS);
   }
 
   /** The same, for calls of the job's code from classes whose names start so. */
-  static boolean isSafe(Thread task, String[] callers) {
+  static boolean isInJob(Thread task, String[] callers) {
     boolean metJob = false;
     for (StackTraceElement frame : task.getStackTrace()) {
-      if (isAllocationCheck(frame)
-          || frame.getClassName().startsWith(HoldingHooks.class.getName())) {
+      if (frame.getClassName().startsWith(HoldingHooks.class.getName())) {
         continue;
       } else if (isIn(frame, OURS)) {
         return metJob && isIn(frame, callers);
@@ -71,14 +55,6 @@ final class ForcedStop {
       }
     }
     return metJob;
-  }
-
-  /** A loop of the job's may spend much of its time there, and it only reads. */
-  private static boolean isAllocationCheck(StackTraceElement frame) {
-    return (frame.getMethodName().equals("allocates")
-            && frame.getClassName().equals(JobHooks.class.getName()))
-        || (frame.getMethodName().equals("check")
-            && frame.getClassName().equals(Headroom.class.getName()));
   }
 
   /** Allocates nothing, since the heap may be nearly full. */

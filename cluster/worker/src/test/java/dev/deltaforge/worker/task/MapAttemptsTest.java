@@ -1,11 +1,11 @@
-package dev.deltaforge.spark.worker;
+package dev.deltaforge.worker.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.errors.FailedRecord;
-import dev.deltaforge.spark.worker.MapAttempts.Id;
-import dev.deltaforge.spark.worker.MapAttempts.Instructions;
-import dev.deltaforge.spark.worker.MapAttempts.Range;
+import dev.deltaforge.worker.task.MapAttempts.Id;
+import dev.deltaforge.worker.task.MapAttempts.Instructions;
+import dev.deltaforge.worker.task.MapAttempts.Range;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

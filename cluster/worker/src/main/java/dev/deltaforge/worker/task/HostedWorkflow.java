@@ -1,0 +1,162 @@
+package dev.deltaforge.worker.task;
+
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.local.LaneContext;
+import dev.deltaforge.engine.local.TaskHost;
+import dev.deltaforge.engine.task.ShuffleBlock;
+import dev.deltaforge.engine.watch.TaskSupervisor;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.PoisonRecordException;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.worker.link.Link;
+import dev.deltaforge.worker.link.Serialization;
+import java.io.Serializable;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** One workflow's attempts on this worker. Each reports exactly once. Thread-safe. */
+final class HostedWorkflow implements AutoCloseable {
+  private final long id;
+  private final Messages.Work work;
+  private final TaskHost.Lane lane;
+  private final Storage storage;
+  private final Link leader;
+  private final Blocks blocks;
+  private final Map<Integer, Attempt> running = new ConcurrentHashMap<>();
+  private volatile boolean hasPoison;
+
+  HostedWorkflow(long id, Messages.Work work, TaskHost host, Storage storage, Link leader) {
+    this.id = id;
+    this.work = work;
+    this.storage = storage;
+    this.leader = leader;
+    lane = host.lane(work.job().key(), work.isCached(), work.isBackground());
+    blocks = new Blocks(lane::newSpool);
+  }
+
+  void launch(Messages.Launch launch) {
+    blocks.dropBefore(launch.stage());
+    for (Messages.Order order : launch.orders()) {
+      Attempt attempt = new Attempt(launch.stage(), order);
+      running.put(order.attempt(), attempt);
+      lane.threads().execute(attempt::run);
+    }
+  }
+
+  void stop(BitSet attempts) {
+    running.forEach((number, attempt) -> attempt.isStopped |= attempts.get(number));
+  }
+
+  @Override
+  public void close() {
+    running.values().forEach(attempt -> attempt.isStopped = true);
+    blocks.close();
+  }
+
+  private final class Attempt extends LaneContext {
+    private final int stage;
+    private final Messages.Order order;
+    private volatile boolean isStopped;
+    private List<ShuffleBlock> inbox;
+    private Blocks.Output output;
+
+    Attempt(int stage, Messages.Order order) {
+      super(lane);
+      this.stage = stage;
+      this.order = order;
+    }
+
+    void run() {
+      try {
+        storage.follow(work.route());
+        inbox = blocks.of(stage, order.task().shard(), order.senders());
+        Serializable result =
+            MapReporter.run(
+                order.instructions(),
+                this::tell,
+                reporter ->
+                    new TaskSupervisor(
+                        work.recordBudget(), this::checkWanted, reporter, this::giveUp),
+                this::runAfresh);
+        blocks.keep(order.attempt(), output);
+        leader.send(
+            new Messages.Done(id, order.attempt(), result, output.count(), output.reached()));
+        running.remove(order.attempt());
+      } catch (Throwable e) {
+        fail(e);
+      }
+    }
+
+    private Serializable runAfresh() {
+      if (output != null && hasPoison) {
+        // A failure taints the other tasks' classes. To repeat them gains nothing.
+        throw new CancellationException("Another task has failed.");
+      }
+      output = blocks.newOutput();
+      return order.task().run(this);
+    }
+
+    private void giveUp(RuntimeException reason) {
+      lane.threads().replace();
+      fail(reason);
+    }
+
+    private void fail(Throwable failure) {
+      boolean isReported = false;
+      try {
+        if (running.remove(order.attempt()) != null) {
+          leader.send(new Messages.Failed(id, order.attempt(), Serialization.portable(failure)));
+          if (failure instanceof PoisonRecordException) {
+            hasPoison = true;
+          }
+        }
+        isReported = true;
+      } finally {
+        if (!isReported) {
+          // The leader would wait for ever.
+          leader.close();
+        }
+      }
+    }
+
+    private void tell(MapAttempts.Range range) {
+      try {
+        var unused = leader.ask(new Messages.Maps(id, order.attempt(), range)).join();
+      } catch (CompletionException e) {
+        throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "The task's leader has gone.", e);
+      }
+    }
+
+    @Override
+    public Graph graph() {
+      return work.job().findOrLoad(files());
+    }
+
+    @Override
+    public List<ShuffleBlock> inbox() {
+      return inbox;
+    }
+
+    @Override
+    public boolean isRetry() {
+      return order.isRetry();
+    }
+
+    @Override
+    public void checkWanted() {
+      if (isStopped) {
+        throw new CancellationException("The leader has stopped the attempt.");
+      }
+    }
+
+    @Override
+    public void send(int toStage, int toShard, byte[] block) {
+      output.add(toStage, toShard, block);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The worker: it runs the attempts that leaders order, and holds their blocks. */
+package dev.deltaforge.worker.task;

@@ -1,0 +1,108 @@
+package dev.deltaforge.engine.local;
+
+import dev.deltaforge.engine.task.Spool;
+import dev.deltaforge.zset.BlockCache;
+import dev.deltaforge.zset.io.FileIO;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The threads, memory and caches that all tasks of one process share. Thread-safe. */
+public final class TaskHost implements AutoCloseable {
+  /** A task is not worth starting for less input than this. */
+  private static final long LEAST_SHARD_BYTES = 512 << 10;
+
+  /** Threads with this much input each take it in several tasks, so that they end together. */
+  private static final long LONG_SHARD_BYTES = 64 << 20;
+
+  private static final int MOST_TASKS_A_THREAD = 4;
+  private static final long LEAST_TASK_MEMORY = 48 << 20;
+
+  private final FileIO cached;
+  private final FileIO originals;
+  private final BlockCache lookupCache;
+  private final int threads;
+  private final long taskMemory;
+  private final AtomicLong blockMemory;
+  private final TaskThreads foreground;
+  private final TaskThreads background;
+  private volatile Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+
+  /** What the tasks of one workflow draw on. */
+  public record Lane(
+      TaskThreads threads,
+      FileIO files,
+      BlockCache lookupCache,
+      long taskMemory,
+      AtomicLong blockMemory,
+      Path scratch) {
+    /** Returns a place for blocks. */
+    public Spool newSpool() {
+      return new Spool(scratch, blockMemory);
+    }
+  }
+
+  /** The blocks between stages may take a third as much memory as all tasks together. */
+  TaskHost(FileIO cached, FileIO originals, int threads, long taskMemory, BlockCache lookupCache) {
+    this.cached = cached;
+    this.originals = originals;
+    this.lookupCache = lookupCache;
+    this.threads = threads;
+    this.taskMemory = taskMemory;
+    blockMemory = new AtomicLong(threads * taskMemory / 3);
+    foreground = new TaskThreads(threads);
+    background = new TaskThreads(threads);
+  }
+
+  /** Returns one with up to this many threads, or fewer if the heap is small. */
+  public static TaskHost of(FileIO cached, FileIO originals, int threads, BlockCache lookupCache) {
+    int affordable = affordable(threads);
+    return new TaskHost(cached, originals, affordable, taskShareOfHeap() / affordable, lookupCache);
+  }
+
+  /** Returns for how many of so many threads this process's heap has room. */
+  public static int affordable(int threads) {
+    return (int) Math.max(1, Math.min(threads, taskShareOfHeap() / LEAST_TASK_MEMORY));
+  }
+
+  /** As {@link dev.deltaforge.engine.task.Runner#shards}, for one host with so many threads. */
+  public static int shards(int threads, long inputBytes, int partitions) {
+    long worthwhile = Math.max(1, inputBytes / LEAST_SHARD_BYTES);
+    long each = Math.min(MOST_TASKS_A_THREAD, 1 + inputBytes / threads / LONG_SHARD_BYTES);
+    long shards =
+        worthwhile < threads ? Long.highestOneBit(worthwhile) : threads * Long.highestOneBit(each);
+    return (int) Math.min(partitions, shards);
+  }
+
+  void useScratch(Path folder) {
+    scratch = folder;
+  }
+
+  public int threads() {
+    return threads;
+  }
+
+  /**
+   * Returns the lane for a workflow of the job with this key. Background tasks have threads of
+   * their own, so a run never queues behind them: the operating system shares the cores. While they
+   * work, every task gets half the usual memory.
+   */
+  public Lane lane(String job, boolean isCached, boolean isBackground) {
+    return new Lane(
+        (isBackground ? background : foreground).readyFor(job),
+        isCached ? cached : originals,
+        lookupCache,
+        isBackground || background.isBusy() ? taskMemory / 2 : taskMemory,
+        blockMemory,
+        scratch);
+  }
+
+  @Override
+  public void close() {
+    foreground.close();
+    background.close();
+  }
+
+  private static long taskShareOfHeap() {
+    return Runtime.getRuntime().maxMemory() * 2 / 5;
+  }
+}

@@ -1,0 +1,158 @@
+package dev.deltaforge.server.ingest;
+
+import static dev.deltaforge.protocol.json.Json.WIRE;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.ingest.Acceptor;
+import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
+import dev.deltaforge.formats.ingest.UploadReader;
+import dev.deltaforge.formats.stream.BulkStream;
+import dev.deltaforge.formats.stream.UploadWait;
+import dev.deltaforge.protocol.JointBatch;
+import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.server.ingest.ForwardedUploads.Verb;
+import dev.deltaforge.store.io.Daemons;
+import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.metadata.Outlook;
+import dev.deltaforge.store.metadata.Refusal;
+import dev.deltaforge.worker.link.Link;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/** A worker's end of {@link ForwardedUploads}. Thread-safe. */
+public final class UploadService implements BiConsumer<Link, Link.Question> {
+  private final Supplier<Ingest> newIngest;
+  private final ExecutorService threads = Executors.newCachedThreadPool(Daemons.named("upload"));
+  private Ingest ingest;
+
+  /** Asks for an ingest as the first upload comes, and again if that fails. */
+  public UploadService(Supplier<Ingest> newIngest) {
+    this.newIngest = newIngest;
+  }
+
+  @Override
+  public void accept(Link server, Link.Question question) {
+    var start = (ForwardedUploads.Start) question.asked();
+    threads.execute(() -> question.answer(() -> WIRE.write(read(start, server))));
+  }
+
+  private Object read(ForwardedUploads.Start start, Link link) {
+    var upload = WIRE.read(start.upload(), ForwardedUploads.Upload.class);
+    var server = new Forwarder(link, start.channel());
+    var reader = new UploadReader(ingest(), server);
+    Submission batch = upload.batch().submissions().get(0);
+    return upload.isStaged()
+        ? reader.stage(
+            batch,
+            upload.name(),
+            upload.compression(),
+            server.new Body(),
+            server,
+            upload.isResendable())
+        : reader.submit(batch, upload.name(), upload.compression(), server.new Body(), server);
+  }
+
+  private synchronized Ingest ingest() {
+    if (ingest == null) {
+      ingest = newIngest.get();
+    }
+    return ingest;
+  }
+
+  /** The server, as one upload sees it. */
+  private static final class Forwarder implements Acceptor, UploadWait {
+    private final Link link;
+    private final long channel;
+
+    Forwarder(Link link, long channel) {
+      this.link = link;
+      this.channel = channel;
+    }
+
+    @Override
+    public Ticket begin(String id) {
+      return call(Verb.BEGIN, id, Ticket.class);
+    }
+
+    @Override
+    public Submitted accept(Handover upload) {
+      return call(Verb.ACCEPT, upload, Submitted.class);
+    }
+
+    @Override
+    public Submitted accept(JointBatch batch, List<List<StagedBatch>> files) {
+      throw new UnsupportedOperationException("The server accepts staged files by itself.");
+    }
+
+    @Override
+    public Optional<Receipt> refuse(Refusal refusal) {
+      return Optional.ofNullable(call(Verb.REFUSE, refusal, Receipt.class));
+    }
+
+    /** The server does that for any upload that it has not accepted. */
+    @Override
+    public void end(Outlook outlook) {}
+
+    @Override
+    public void count(int change) {
+      var unused = ask(Verb.COUNT, change);
+    }
+
+    @Override
+    public boolean isBetterElsewhere() {
+      return call(Verb.IS_BETTER_ELSEWHERE, null, Boolean.class);
+    }
+
+    private CompletableFuture<Object> ask(Verb verb, Object argument) {
+      return link.ask(new ForwardedUploads.Call(channel, verb, WIRE.write(argument)));
+    }
+
+    private <R> R call(Verb verb, Object argument, Class<R> type) {
+      try {
+        return WIRE.read((byte[]) ask(verb, argument).join(), type);
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof DeltaForgeException own
+            ? own
+            : new DeltaForgeException(
+                ErrorCode.UNAVAILABLE,
+                "The server has failed on an upload. Send it again, under the same id.",
+                e.getCause());
+      }
+    }
+
+    /** Once it is read, it stays one piece ahead of its reader. */
+    final class Body extends BulkStream {
+      private ByteBuffer piece = ByteBuffer.allocate(0);
+      private CompletableFuture<Object> next;
+      private boolean hasEnded;
+
+      @Override
+      protected int readSome(byte[] into, int offset, int length) throws IOException {
+        if (!piece.hasRemaining() && !hasEnded) {
+          try {
+            piece = ByteBuffer.wrap((byte[]) (next == null ? ask(Verb.READ, null) : next).join());
+          } catch (CompletionException e) {
+            throw new IOException(e.getCause().getMessage(), e.getCause());
+          }
+          hasEnded = !piece.hasRemaining();
+          next = hasEnded ? null : ask(Verb.READ, null);
+        }
+
+        int count = Math.min(length, piece.remaining());
+        piece.get(into, offset, count);
+        return hasEnded ? -1 : count;
+      }
+    }
+  }
+}
