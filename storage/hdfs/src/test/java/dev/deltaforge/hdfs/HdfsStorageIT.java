@@ -13,6 +13,7 @@ import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.FolderStorage;
 import dev.deltaforge.store.io.FolderStorageContract;
+import dev.deltaforge.store.io.Privacy;
 import dev.deltaforge.store.io.Provenance;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.read.ResumingCursor;
@@ -37,6 +38,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HdfsStorageIT extends FolderStorageContract {
   private static MiniHdfs hdfs;
@@ -117,6 +120,21 @@ class HdfsStorageIT extends FolderStorageContract {
       assertThat(storage.secure("coded/ours")).isTrue();
     }
     assertThat(files.getErasureCodingPolicy(new org.apache.hadoop.fs.Path(coded, "ours"))).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewStoreIsPrivateUnlessAGroupIsNamed(boolean isShared) throws IOException {
+    FolderStorage storage = hdfs.connect(directory + "/new");
+    if (isShared) {
+      Privacy.shareWith("crawlers", storage);
+    }
+    Store.create(storage, 1).close();
+
+    var files = hdfs.cluster.getFileSystem(hdfs.cluster.getNameNode(0).isActiveState() ? 0 : 1);
+    var root = files.getFileStatus(new org.apache.hadoop.fs.Path("/" + directory + "/new"));
+    assertThat(root.getPermission()).hasToString(isShared ? "rwxrwx---" : "rwx------");
+    assertThat(root.getGroup().equals("crawlers")).isEqualTo(isShared);
   }
 
   @Test

@@ -83,8 +83,9 @@ class BodyDifferencesTest {
       store.clean(1);
     }
 
-    assertThat(differences()).isEqualTo(PAGES);
-    assertThat(fileIds()).isEqualTo(first);
+    // A full run on request ends by erasing what the bases have and the records have not.
+    assertThat(differences()).isEqualTo(mode == Mode.FULL ? 0 : PAGES);
+    assertThat(fileIds().equals(first)).isEqualTo(mode != Mode.FULL);
     assertKeeps(store, id -> fetched(id, 4));
   }
 
@@ -285,7 +286,8 @@ class BodyDifferencesTest {
 
   private void compactAndClean() {
     driver.engine().prepare(driver.job());
-    driver.run(Mode.FULL);
+    driver.submit("pages", List.of());
+    driver.run(Mode.INCREMENTAL);
     store.clean(1);
   }
 
