@@ -63,6 +63,13 @@ record RecordCodec<T>(Class<T> type, Shape.Struct shape, MethodHandle writer, Me
   @Override
   public void write(RowWriter out, T value) {
     int start = out.length();
+    write(writer, type, out, value);
+    if (out.listener != null) {
+      out.listener.wrote(value, out, start);
+    }
+  }
+
+  static <T> void write(MethodHandle writer, Class<T> type, RowWriter out, T value) {
     try {
       writer.invokeExact(out, (Object) value);
     } catch (NullPointerException e) {
@@ -71,9 +78,6 @@ record RecordCodec<T>(Class<T> type, Shape.Struct shape, MethodHandle writer, Me
       throw e;
     } catch (Throwable e) {
       throw new UndeclaredThrowableException(e);
-    }
-    if (out.listener != null) {
-      out.listener.wrote(value, out, start);
     }
   }
 
@@ -105,11 +109,9 @@ record RecordCodec<T>(Class<T> type, Shape.Struct shape, MethodHandle writer, Me
   }
 
   /** Returns {@code (RowWriter, record) -> void} for one field. */
-  private static MethodHandle writerOf(RecordComponent component, Codec<?> codec)
+  static MethodHandle writerOf(RecordComponent component, Codec<?> codec)
       throws ReflectiveOperationException {
     Class<?> type = component.getType();
-    Method accessor = component.getAccessor();
-    accessor.setAccessible(true);
     MethodHandle write =
         isDirect(type, codec)
             ? LOOKUP.findVirtual(
@@ -119,7 +121,13 @@ record RecordCodec<T>(Class<T> type, Shape.Struct shape, MethodHandle writer, Me
                     Codec.class, "write", methodType(void.class, RowWriter.class, Object.class))
                 .bindTo(codec)
                 .asType(methodType(void.class, RowWriter.class, type));
-    return MethodHandles.filterArguments(write, 1, LOOKUP.unreflect(accessor));
+    return MethodHandles.filterArguments(write, 1, accessorOf(component));
+  }
+
+  static MethodHandle accessorOf(RecordComponent component) throws IllegalAccessException {
+    Method accessor = component.getAccessor();
+    accessor.setAccessible(true);
+    return LOOKUP.unreflect(accessor);
   }
 
   /** Returns {@code RowReader -> field}. */

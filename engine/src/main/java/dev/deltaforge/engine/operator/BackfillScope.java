@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.operator;
 
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.shuffle.RowList;
 import java.io.Serializable;
 import java.util.BitSet;
 import java.util.List;
@@ -29,9 +31,19 @@ public record BackfillScope(BitSet channels, Set<String> keptSets, boolean runsA
   }
 
   RowOutput filter(RowOutput next) {
-    return (channel, via, row, weight) -> {
-      if (channels.get(via)) {
-        next.send(channel, via, row, weight);
+    return new RowOutput() {
+      @Override
+      public void send(int channel, int via, RowWriter row, long weight) {
+        if (channels.get(via)) {
+          next.send(channel, via, row, weight);
+        }
+      }
+
+      @Override
+      public void send(RowList list) {
+        if (channels.get(list.via())) {
+          next.send(list);
+        }
       }
     };
   }

@@ -3,6 +3,7 @@ package dev.deltaforge.engine.operator;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.shuffle.RowList;
 import dev.deltaforge.engine.shuffle.ShuffleWriter;
 import dev.deltaforge.engine.shuffle.SpooledRows;
 import dev.deltaforge.engine.state.SetWriter;
@@ -17,6 +18,7 @@ import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -39,6 +41,7 @@ public final class OperatorContext {
   private final RowReader in = new RowReader();
   private final TaskMonitor monitor = TaskMonitor.current();
   private final long[] channelIds;
+  private final List<Runnable> waiting = new ArrayList<>();
   private BackfillScope scope = BackfillScope.ALL;
   private Supplier<Optional<FreshCopy>> freshCopies = Optional::empty;
   private RowOutput output;
@@ -64,9 +67,18 @@ public final class OperatorContext {
     this.reader = reader;
     this.files = files;
     this.output =
-        (channel, via, row, weight) -> {
-          shuffle.add(via, row.bytes(), row.length(), weight);
-          stats.rowsOut++;
+        new RowOutput() {
+          @Override
+          public void send(int channel, int via, RowWriter row, long weight) {
+            shuffle.add(via, row.bytes(), row.length(), weight);
+            stats.rowsOut++;
+          }
+
+          @Override
+          public void send(RowList list) {
+            shuffle.add(list);
+            stats.rowsOut += list.count();
+          }
         };
     this.spool = spool;
     this.memoryBytes = memoryBytes;
@@ -237,6 +249,18 @@ public final class OperatorContext {
     output.send(channel, via, row, weight);
   }
 
+  /** Notes that a sink holds rows back, which {@code send} passes on in {@link #sendWaiting}. */
+  public void sendLater(Runnable send) {
+    waiting.add(send);
+  }
+
+  /** Sends the rows that sinks hold back. Call it before asking what has been sent. */
+  public void sendWaiting() {
+    while (!waiting.isEmpty()) {
+      waiting.remove(waiting.size() - 1).run();
+    }
+  }
+
   /** Returns where sent rows currently go. */
   public RowOutput output() {
     return output;
@@ -249,6 +273,7 @@ public final class OperatorContext {
 
   /** Ends the writers, and returns their segments by set. */
   public Map<String, List<Segment>> finish() {
+    sendWaiting();
     Map<String, List<Segment>> written = new HashMap<>();
     writers.forEach((set, writer) -> written.put(set, writer.finish()));
     written.forEach((set, segments) -> stats.written.put(set, Segment.digestOf(segments)));

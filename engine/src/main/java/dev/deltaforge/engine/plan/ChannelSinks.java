@@ -12,7 +12,6 @@ import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.join.JoinRouter;
 import dev.deltaforge.engine.operator.reduce.Combiner;
 import dev.deltaforge.engine.operator.reduce.Sum;
-import dev.deltaforge.engine.operator.skew.HotKeyDetector;
 import dev.deltaforge.engine.operator.skew.SkewedKeys;
 import java.util.List;
 import java.util.Objects;
@@ -148,29 +147,6 @@ final class ChannelSinks {
           context.route(out, out.length());
         }
         context.send(owner, spread ? skewPath.channel() : owner, out, weight);
-      };
-    };
-  }
-
-  /** Routes by the key's first field, or by way of the whole key if that field is hot. */
-  static <K, S> Sink.Factory<S> byFirstField(
-      String step,
-      Node.Grouped<K, S> groups,
-      Shape firstField,
-      Value<S> value,
-      int owner,
-      int partial) {
-    return context -> {
-      RowWriter out = new RowWriter().telling(SavedRecords::check);
-      HotKeyDetector hot = new HotKeyDetector(context, 0);
-      return (row, weight) -> {
-        groups.keys().write(OperatorContext.begin(out), keyOf(step, groups, row));
-        boolean isHot = hot.routeBy(firstField, out);
-        if (isHot) {
-          context.route(out, out.length());
-        }
-        value.write(out, row);
-        context.send(owner, isHot ? partial : owner, out, weight);
       };
     };
   }

@@ -82,10 +82,7 @@ final class TotalsRules {
         "'%s' is partitioned by its first field, like that table. If a value of this field is hot, its rows are summed in '%s' first.",
         totals.name(), name);
     return input.via(
-        ChannelSinks.byFirstField(
-            totals.name(), input.groups(), totals.partitionKey(), input.value(), owner, partial),
-        owner,
-        partial);
+        ListSink.of(totals.name(), input, totals.partitionKey(), owner, partial), owner, partial);
   }
 
   /** Saves the results in a set of their own. */

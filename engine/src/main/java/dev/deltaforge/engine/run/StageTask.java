@@ -4,7 +4,6 @@ import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.job.Dependencies;
 import dev.deltaforge.engine.job.JobLoader;
-import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.OperatorContext.FreshCopy;
 import dev.deltaforge.engine.operator.OperatorStats;
@@ -207,8 +206,6 @@ record StageTask(
       shuffleWriter.flush(planNode.channel());
       boolean takesPart = replays.isEmpty() || replays.containsKey(planNode.channel());
       if ((takesPart && planNode.stage() == stage) || shuffleReader.has(planNode.channel())) {
-        // One receiver would have to sort all rows of a hot key.
-        shuffleWriter.allowLists(planNode.operator().placement() != Operator.Placement.SKEW_PATH);
         steps.add(run(planNode, shuffleReader, newContext.apply(planNode), meter));
       }
     }

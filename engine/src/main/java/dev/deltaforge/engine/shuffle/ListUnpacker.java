@@ -11,9 +11,9 @@ import dev.deltaforge.zset.Words;
 import java.util.Arrays;
 
 /**
- * Gives the sum of the rows in a {@link ListPacker}'s lists, in order. Sorted lists bring all rows
- * of a key prefix together, so only the suffixes are sorted here, mostly within the processor's
- * cache. Those of a prefix that outgrows its memory are spilled in sorted runs.
+ * Gives the sum of the rows in {@link RowList}s, in order. Sorted lists bring all rows of a key
+ * prefix together, so only the suffixes are sorted here, mostly within the processor's cache. Those
+ * of a prefix that outgrows its memory are spilled in sorted runs.
  */
 final class ListUnpacker extends Cursor {
   private final TaskMonitor monitor = TaskMonitor.current();

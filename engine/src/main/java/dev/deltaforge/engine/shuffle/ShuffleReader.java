@@ -74,14 +74,16 @@ public final class ShuffleReader {
     }
     // Three merges go on at once: of single rows, of lists, and of a prefix's overflow.
     long share = budget / 3;
-    Cursor single = open(number, share);
     Cursor unpacked =
         new ListUnpacker(
             open(number + LISTS, share),
             key.orElseThrow().prefix(),
             Math.min(thresholds.sortBytes(), budget / 8),
             overflow(share));
-    Cursor all = MergingCursor.of(List.of(single, unpacked));
+    Cursor all =
+        sortedRuns.containsKey(number)
+            ? MergingCursor.of(List.of(open(number, share), unpacked))
+            : unpacked;
     return new ChannelInput(readAhead.apply(all));
   }
 

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.shuffle;
 
+import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.shuffle.Channel.ChannelOutput;
 import dev.deltaforge.engine.shuffle.Channel.Kind;
 import dev.deltaforge.engine.shuffle.ShuffleBlockFormat.ShuffleBlockWriter;
@@ -42,15 +43,42 @@ public final class ShuffleWriter {
   /** Has null for a channel without one. */
   private final Channel.HashAggregate[] tables;
 
-  // Both have null for a channel that takes no lists.
-  private final ListPacker[] packers;
-  private final SortBuffer[] lists;
+  /** Has null for a channel that takes no lists. */
+  private final Lists[] lists;
 
   private final RowSorter sorter = new RowSorter();
   private final ShuffleBlockWriter block = new ShuffleBlockWriter();
   private final Map<Integer, ChannelOutput> sent = new HashMap<>();
   private long bufferedBytes;
-  private boolean packsLists;
+
+  /** The lists for one channel. The audit counts their rows, and so covers their unpacking too. */
+  private static final class Lists {
+    final ListSampler sampler;
+    final SortBuffer buffer;
+    private Digest.Sum digest = new Digest.Sum();
+    private long grossWeight;
+
+    Lists(ListSampler sampler, SortBuffer buffer) {
+      this.sampler = sampler;
+      this.buffer = buffer;
+    }
+
+    int add(RowList list) {
+      for (list.rewind(); list.next(); ) {
+        RowWriter row = list.row();
+        digest.add(row.bytes(), row.length(), list.weight());
+      }
+      grossWeight = Weights.plus(grossWeight, Weights.times(list.count(), Math.abs(list.weight())));
+      return buffer.add(list.bytes(), list.length(), list.weight());
+    }
+
+    ChannelOutput takeOutput(BitSet reached) {
+      var taken = new ChannelOutput(digest.digest(), grossWeight, reached);
+      digest = new Digest.Sum();
+      grossWeight = 0;
+      return taken;
+    }
+  }
 
   public ShuffleWriter(
       TaskContext context,
@@ -75,13 +103,24 @@ public final class ShuffleWriter {
             context.memoryBytes() / 4);
     this.buffers = new SortBuffer[channels.size()];
     this.tables = new Channel.HashAggregate[channels.size()];
-    this.packers = new ListPacker[channels.size()];
-    this.lists = new SortBuffer[channels.size()];
+    this.lists = new Lists[channels.size()];
   }
 
-  /** Says whether the rows to come may travel in lists, which leaves their sorting to receivers. */
-  public void allowLists(boolean allowed) {
-    packsLists = allowed;
+  /** Adds the rows of a routed list. If that travels whole, its receiver sorts them. */
+  public void add(RowList list) {
+    int channel = list.via();
+    if (buffers[channel] == null) {
+      open(channel);
+    }
+    if (lists[channel] != null && lists[channel].sampler.travelsWhole(list)) {
+      bufferedBytes += lists[channel].add(list);
+      flushIfFull();
+      return;
+    }
+    for (list.rewind(); list.next(); ) {
+      RowWriter row = list.row();
+      add(channel, row.bytes(), row.length(), list.weight());
+    }
   }
 
   /** Adds a row that is routed to its partition. */
@@ -93,11 +132,13 @@ public final class ShuffleWriter {
     long held = table == null ? 0 : table.bytes();
     if (table != null && table.offer(row, length, weight)) {
       bufferedBytes += table.bytes() - held;
-    } else if (packers[channel] == null
-        || !packsLists
-        || !packers[channel].offer(row, length, weight)) {
+    } else {
       bufferedBytes += buffers[channel].add(row, length, weight);
     }
+    flushIfFull();
+  }
+
+  private void flushIfFull() {
     if (bufferedBytes > budget) {
       TaskMonitor.current().flush(this::flush);
     }
@@ -108,13 +149,9 @@ public final class ShuffleWriter {
     tables[channel] = channels.get(channel).newHashAggregate(hashedKeys).orElse(null);
     Channel.ListKey key = channels.get(channel).listKey().orElse(null);
     if (key != null && channels.get(channel).kindFrom(stage) == Kind.SHUFFLE) {
-      SortBuffer buffer = new SortBuffer(shards.partitions());
-      lists[channel] = buffer;
-      packers[channel] =
-          new ListPacker(
-              key,
-              listThresholds,
-              (list, weight) -> bufferedBytes += buffer.add(list.bytes(), list.length(), weight));
+      lists[channel] =
+          new Lists(
+              new ListSampler(key.whole(), listThresholds), new SortBuffer(shards.partitions()));
     }
   }
 
@@ -128,9 +165,12 @@ public final class ShuffleWriter {
   public double survivingShare() {
     double added = 0;
     double drained = 0;
-    for (SortBuffer buffer : buffers) {
-      added += buffer == null ? 0 : buffer.weightAdded();
-      drained += buffer == null ? 0 : buffer.weightDrained();
+    for (int channel = 0; channel < buffers.length; channel++) {
+      SortBuffer whole = lists[channel] == null ? null : lists[channel].buffer;
+      for (SortBuffer buffer : new SortBuffer[] {buffers[channel], whole}) {
+        added += buffer == null ? 0 : buffer.weightAdded();
+        drained += buffer == null ? 0 : buffer.weightDrained();
+      }
     }
     return added == 0 ? 1 : drained / added;
   }
@@ -146,11 +186,10 @@ public final class ShuffleWriter {
       sent.merge(
           channel, send(channel, channel, combined, stays(channel, rows)), ChannelOutput::plus);
     }
-    if (packers[channel] != null) {
-      packers[channel].flush();
-      Cursor sorted = lists[channel].drain(sorter);
+    if (lists[channel] != null) {
+      Cursor sorted = lists[channel].buffer.drain(sorter);
       BitSet reached = send(channel, channel + ShuffleReader.LISTS, sorted, false).shards();
-      sent.merge(channel, packers[channel].takeOutput(reached), ChannelOutput::plus);
+      sent.merge(channel, lists[channel].takeOutput(reached), ChannelOutput::plus);
     }
   }
 

@@ -115,7 +115,7 @@ public record Thresholds(
    * When consecutive rows with one key prefix are sent as a list.
    *
    * @param sampleRows a sender decides by this many rows
-   * @param fewestRows it packs lists if they would have this many rows on average
+   * @param fewestRows it sends lists whole if they have this many rows on average
    * @param mostRepeats and if at most this share of the rows repeat a key, and so could be combined
    * @param listBytes a list of this size takes no more rows
    * @param sortBytes the receiver spills beyond this many bytes of one prefix

@@ -12,8 +12,8 @@ import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Partitions;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,17 +64,13 @@ class ListsTest {
   void theSpillsOfOnePrefixAreMergedInPassesIfTheyAreTooManyToReadAtOnce() {
     SortBuffer lists = new SortBuffer(PARTITIONS);
     var thresholds = new Thresholds.Lists(1, 1, 1, 0, 1 << 16);
-    ListPacker packer =
-        new ListPacker(
-            KEY, thresholds, (list, weight) -> lists.add(list.bytes(), list.length(), weight));
     Map<byte[], Long> sum = new TreeMap<>(Arrays::compareUnsigned);
     for (int n = 0; n < 300; n++) {
-      byte[] row = row("site", n + "x".repeat(20_000 - n));
-      if (packer.offer(row, row.length, -1)) {
-        sum.put(row, -1L);
-      }
+      String word = n + "x".repeat(20_000 - n);
+      RowList list = list("site", List.of(word), -1);
+      lists.add(list.bytes(), list.length(), -1);
+      sum.put(row("site", word), -1L);
     }
-    packer.flush();
     ShuffleBlock block = blockOf(lists);
     AtomicLong room = new AtomicLong(Long.MAX_VALUE);
 
@@ -104,42 +100,71 @@ class ListsTest {
   }
 
   @Test
-  void rowsArePackedOnlyIfTheyComeInRunsAndCouldNotBeCombined() {
-    assertThat(packedOf(n -> row("site" + n / 50, "word" + n))).isGreaterThan(90_000);
-    assertThat(packedOf(n -> row("site" + n / 2, "word" + n))).isZero();
-    assertThat(packedOf(n -> row("site" + n / 50 % 20, "word" + n % 50))).isZero();
+  void listsTravelWholeOnlyIfTheyAreLongAndCouldNotBeCombined() {
+    assertThat(wholeOf(n -> list("site" + n, words(50), 1))).isEqualTo(10_000);
+    assertThat(wholeOf(n -> list("site" + n, words(2), 1))).isLessThan(5_000);
+    assertThat(wholeOf(n -> list("site" + n % 20, words(50), 1))).isLessThan(200);
+  }
+
+  @Test
+  void aSuffixThatWasNotEndedIsNoPartOfTheList() {
+    RowList list = list("site", List.of("cat"), 1);
+    list.beginSuffix().writeString("half a row");
+    list.beginSuffix().writeString("dog");
+    list.endSuffix();
+    list.beginSuffix().writeString("another half");
+
+    assertThat(rowsOf(list)).containsExactly(row("site", "cat"), row("site", "dog"));
+  }
+
+  @Test
+  void theRowsOfASpreadListGoByTheirWholeKeys() {
+    RowList list = list("site", words(50), 1);
+    list.spread(1, KEY.whole(), PARTITIONS);
+
+    assertThat(rowsOf(list).stream().map(Partitions::of).distinct()).hasSize(PARTITIONS);
   }
 
   /** Few letters make rows cancel, at times all of a prefix. Some suffixes are long. */
   private static Map<byte[], Long> packSome(Random random, SortBuffer lists) {
-    var thresholds = new Thresholds.Lists(1 + random.nextInt(4), 1, 1, random.nextInt(200), 0);
-    ListPacker packer =
-        new ListPacker(
-            KEY, thresholds, (list, weight) -> lists.add(list.bytes(), list.length(), weight));
     Map<byte[], Long> sum = new TreeMap<>(Arrays::compareUnsigned);
-    long grossWeight = 0;
     int longestRun = 1 + random.nextInt(1 + random.nextInt(20));
     for (int run = random.nextInt(60); run > 0; run--) {
       String site = text(random, 4);
       long weight = random.nextBoolean() ? 2 : -2;
+      List<String> words = new ArrayList<>();
       for (int i = random.nextInt(longestRun); i >= 0; i--) {
-        byte[] row = row(site, text(random, longestRun).repeat(random.nextInt(30) == 0 ? 50 : 1));
-        if (packer.offer(row, row.length, weight)) {
-          sum.merge(row, weight, Long::sum);
-          grossWeight += 2;
-        }
-        if (random.nextInt(40) == 0) {
-          packer.flush();
-        }
+        words.add(text(random, longestRun).repeat(random.nextInt(30) == 0 ? 50 : 1));
       }
+      words.forEach(word -> sum.merge(row(site, word), weight, Long::sum));
+      RowList list = list(site, words, weight);
+      lists.add(list.bytes(), list.length(), weight);
     }
-    packer.flush();
-    Digest.Sum digest = new Digest.Sum();
-    sum.forEach((row, weight) -> digest.add(row, row.length, weight));
-    assertThat(packer.takeOutput(new BitSet()))
-        .isEqualTo(new Channel.ChannelOutput(digest.digest(), grossWeight, new BitSet()));
     sum.values().removeIf(weight -> weight == 0);
     return sum;
+  }
+
+  private static RowList list(String site, List<String> words, long weight) {
+    byte[] first = row(site, "");
+    RowList list = new RowList();
+    list.begin(0, first, first.length - 1, weight);
+    for (String word : words) {
+      list.beginSuffix().writeString(word);
+      list.endSuffix();
+    }
+    return list;
+  }
+
+  private static List<byte[]> rowsOf(RowList list) {
+    List<byte[]> rows = new ArrayList<>();
+    for (list.rewind(); list.next(); ) {
+      rows.add(list.row().toArray());
+    }
+    return rows;
+  }
+
+  private static List<String> words(int count) {
+    return IntStream.range(0, count).mapToObj(n -> "word" + n).toList();
   }
 
   private static ShuffleBlock blockOf(SortBuffer lists) {
@@ -162,12 +187,9 @@ class ListsTest {
     assertThat(rows.next()).isFalse();
   }
 
-  private static long packedOf(IntFunction<byte[]> rows) {
-    ListPacker packer = new ListPacker(KEY, Thresholds.Lists.DEFAULT, (list, weight) -> {});
-    return IntStream.range(0, 100_000)
-        .mapToObj(rows)
-        .filter(row -> packer.offer(row, row.length, 1))
-        .count();
+  private static long wholeOf(IntFunction<RowList> lists) {
+    ListSampler sampler = new ListSampler(KEY.whole(), Thresholds.Lists.DEFAULT);
+    return IntStream.range(0, 10_000).mapToObj(lists).filter(sampler::travelsWhole).count();
   }
 
   private static String text(Random random, int bound) {

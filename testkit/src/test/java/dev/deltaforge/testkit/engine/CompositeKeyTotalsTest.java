@@ -212,6 +212,38 @@ class CompositeKeyTotalsTest {
     }
   }
 
+  /** A job may walk a set, whose order differs from one process to the next. */
+  @Test
+  void aRecordMayMakeItsRowsInAnotherOrderEachTime() {
+    try (JobDriver driver = JobDriver.of(CompositeKeyTotalsTest::countShuffled)) {
+      driver.submit("left", items(50, id -> "tag"));
+      driver.run(Mode.FULL);
+      driver.submit("left", items(50, id -> "tag" + id % 2));
+      driver.run(Mode.INCREMENTAL);
+
+      driver.checkAgainstRerun();
+    }
+  }
+
+  private static void countShuffled(Pipeline pipeline) {
+    Rows<Word> words =
+        pipeline
+            .input(Input.of("left", Item.class, "id"))
+            .flatMap(
+                Word.class,
+                (item, out) -> {
+                  List<Word> all = new ArrayList<>();
+                  words(item, all::add);
+                  Collections.shuffle(all);
+                  all.forEach(out);
+                });
+    pipeline.output(
+        "counts",
+        words.groupBy(Word.class, word -> word).totals("counts", WordCount.class),
+        "tag",
+        "text");
+  }
+
   @Test
   void decimalKeysAreEqualByNumber() {
     try (JobDriver driver = JobDriver.of(CompositeKeyTotalsTest::countPrices)) {

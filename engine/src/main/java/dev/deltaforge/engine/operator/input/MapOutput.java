@@ -8,6 +8,7 @@ import dev.deltaforge.engine.input.SentRows;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.RowOutput;
 import dev.deltaforge.engine.operator.input.InputCoordinator.InputConfig;
+import dev.deltaforge.engine.shuffle.RowList;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
@@ -29,8 +30,15 @@ import java.util.stream.IntStream;
 final class MapOutput implements RowOutput {
   private static final Hasher64 MIXER = Hashing.komihash5_0();
 
+  /** In place of the end of its prefix, for a row that is not to go in a list. */
+  private static final int NO_PREFIX = 0;
+
   private final Hasher64 secretHash;
   private final BufferedRows held;
+
+  /** Rows that came in lists, have not cancelled, and are put into a list again. */
+  private final RowList survivors = new RowList();
+
   private final long[] channelIds;
   private final long[] sentByChannel;
   private RowOutput next;
@@ -81,6 +89,7 @@ final class MapOutput implements RowOutput {
   long release() {
     holding = false;
     held.release(this);
+    sendSurvivors();
     long changedRows = passedOn;
     passedOn = 0;
     return changedRows;
@@ -96,12 +105,38 @@ final class MapOutput implements RowOutput {
       hash += rowHash;
       rows++;
     }
-    if (onlyHashes) {
-      return;
+    if (!onlyHashes) {
+      holdOrPassOn(rowHash, channel, via, row, NO_PREFIX, weight);
     }
-    if (!holding || !tryToHold(rowHash, channel, via, row, weight)) {
+  }
+
+  /** Each row is hashed alone, so that neither their order nor the ends of lists matter. */
+  @Override
+  public void send(RowList list) {
+    int channel = list.channel();
+    int prefixLength = list.prefixEnd() - Partitions.PREFIX;
+    long prefix = secretHash.hashBytesToLong(list.bytes(), Partitions.PREFIX, prefixLength);
+    long seed = MIXER.hashLongLongToLong(prefix, channelIds[channel]);
+    boolean mayCancel = !onlyHashes && holding && (list.weight() > 0 || !held.isEmpty());
+    int prefixEnd = list.via() == channel ? list.prefixEnd() : NO_PREFIX;
+    long all = 0;
+    for (list.rewind(); list.next(); ) {
+      long suffix =
+          secretHash.hashBytesToLong(list.bytes(), list.suffixStart(), list.suffixLength());
+      long rowHash = MIXER.hashLongLongToLong(suffix, seed);
+      all += rowHash;
+      if (mayCancel) {
+        holdOrPassOn(rowHash, channel, list.via(), list.row(), prefixEnd, list.weight());
+      }
+    }
+    hash += all;
+    rows += list.count();
+    if (mayCancel) {
+      sendSurvivors();
+    } else if (!onlyHashes) {
       holdsAll = false;
-      passOn(rowHash, channel, via, row, weight);
+      count(all, list.count(), channel, list.weight());
+      next.send(list);
     }
   }
 
@@ -137,17 +172,47 @@ final class MapOutput implements RowOutput {
   }
 
   /** The old record is mapped last, so a retraction that finds no equal row never will. */
-  private boolean tryToHold(long rowHash, int channel, int via, RowWriter row, long weight) {
-    return held.addToEqualRow(rowHash, channel, via, row, weight)
-        || (weight > 0 && held.add(rowHash, channel, via, row, weight));
+  private void holdOrPassOn(
+      long rowHash, int channel, int via, RowWriter row, int prefixEnd, long weight) {
+    boolean isHeld =
+        holding
+            && (held.addToEqualRow(rowHash, channel, via, row, weight)
+                || (weight > 0 && held.add(rowHash, channel, via, row, prefixEnd, weight)));
+    if (!isHeld) {
+      holdsAll = false;
+      passOn(rowHash, channel, via, row, prefixEnd, weight);
+    }
   }
 
-  private void passOn(long rowHash, int channel, int via, RowWriter row, long weight) {
+  private void passOn(
+      long rowHash, int channel, int via, RowWriter row, int prefixEnd, long weight) {
     if (channel != CONTROL) {
-      passedOn += Math.abs(weight);
-      sentByChannel[channel] += weight * rowHash;
+      count(rowHash, 1, channel, weight);
     }
-    next.send(channel, via, row, weight);
+    if (prefixEnd == NO_PREFIX) {
+      next.send(channel, via, row, weight);
+      return;
+    }
+    if (survivors.count() == 0
+        || survivors.channel() != channel
+        || survivors.weight() != weight
+        || !survivors.hasPrefixOf(row)) {
+      sendSurvivors();
+      survivors.begin(channel, row.bytes(), prefixEnd, weight);
+    }
+    survivors.add(row);
+  }
+
+  private void count(long rowHashes, int rowCount, int channel, long weight) {
+    passedOn += rowCount * Math.abs(weight);
+    sentByChannel[channel] += weight * rowHashes;
+  }
+
+  private void sendSurvivors() {
+    if (survivors.count() > 0) {
+      next.send(survivors);
+      survivors.clear();
+    }
   }
 
   /**
@@ -174,6 +239,7 @@ final class MapOutput implements RowOutput {
       int channel;
       int via;
       int start;
+      int prefixEnd;
       int end;
       int slot;
       long weight;
@@ -199,7 +265,7 @@ final class MapOutput implements RowOutput {
     }
 
     /** Buffers a row that is not buffered yet, and returns whether there was room. */
-    boolean add(long hash, int channel, int via, RowWriter row, long weight) {
+    boolean add(long hash, int channel, int via, RowWriter row, int prefixEnd, long weight) {
       if (count == mostRows || row.length() > mostBytes - bytes.length()) {
         return false;
       }
@@ -211,6 +277,7 @@ final class MapOutput implements RowOutput {
       held.hash = hash;
       held.channel = channel;
       held.via = via;
+      held.prefixEnd = prefixEnd;
       held.weight = weight;
       held.start = bytes.length();
       bytes.writeBytes(row.bytes(), 0, row.length());
@@ -229,10 +296,14 @@ final class MapOutput implements RowOutput {
         Row held = rows[i];
         if (held.weight != 0) {
           released.truncate(0).writeBytes(bytes.bytes(), held.start, held.end);
-          output.passOn(held.hash, held.channel, held.via, released, held.weight);
+          output.passOn(held.hash, held.channel, held.via, released, held.prefixEnd, held.weight);
         }
       }
       clear();
+    }
+
+    boolean isEmpty() {
+      return count == 0;
     }
 
     void clear() {

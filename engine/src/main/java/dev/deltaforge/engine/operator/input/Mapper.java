@@ -169,13 +169,15 @@ public record Mapper<T>(
   }
 
   private void mapOnly(RowWriter fields, OperatorContext context) {
-    decodeInto(output.open(context).lanes(), new RowReader(), fields, 1);
+    decodeInto(output.open(context).lanes(), new RowReader(), fields, 1, context);
   }
 
-  private void decodeInto(List<Sink<T>> lanes, RowReader in, RowWriter fields, int weight) {
+  private void decodeInto(
+      List<Sink<T>> lanes, RowReader in, RowWriter fields, int weight, OperatorContext context) {
     for (Sink<T> lane : lanes) {
       lane.accept(codec.orElseThrow().read(in.reset(fields.bytes(), 0)), weight);
     }
+    context.sendWaiting();
   }
 
   private final class Pass {
@@ -277,7 +279,7 @@ public record Mapper<T>(
               RowWriter fields = kept.fieldsOf(oldRecord, fingerprint.key().length());
               made.beginTrial();
               cutoff.passAll();
-              decodeInto(lanes, in, fields, 1);
+              decodeInto(lanes, in, fields, 1, context);
               if (made.hash() != OutputHash.outputHash(savedFingerprint)) {
                 throw OperatorFailures.mapsDifferently();
               }
@@ -380,7 +382,7 @@ public record Mapper<T>(
       try {
         if (weight < 0) {
           cutoff.passAll();
-          decodeInto(lanes, in, fields, weight);
+          decodeInto(lanes, in, fields, weight, context);
         } else {
           mapNew(fields, OutputHash.resultHash(savedFingerprint, keyEnd + PartLayout.FINGERPRINT));
         }
@@ -389,6 +391,7 @@ public record Mapper<T>(
       } catch (Throwable e) {
         // The task has failed. It sends nothing more, and goes on only to find other such records.
         made.discardAll();
+        context.sendWaiting();
         if (!failed.blame(e, afresh)) {
           throw e;
         }
@@ -399,7 +402,7 @@ public record Mapper<T>(
 
     private void mapNew(RowWriter fields, Optional<Long> savedResult) {
       cutoff.begin(fields.length(), savedResult);
-      decodeInto(lanes, in, fields, 1);
+      decodeInto(lanes, in, fields, 1, context);
       if (cutoff.hasDropped() && cutoff.hash().isPresent()) {
         made.assume(savedFingerprint);
       } else if (cutoff.hasDropped()) {

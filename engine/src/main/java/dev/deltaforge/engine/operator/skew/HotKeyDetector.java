@@ -1,11 +1,10 @@
 package dev.deltaforge.engine.operator.skew;
 
 import dev.deltaforge.api.codec.RowWriter;
-import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.operator.OperatorContext;
+import dev.deltaforge.engine.shuffle.RowList;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.zset.Partitions;
-import java.util.Arrays;
 
 /**
  * Tells one sender which keys it finds so frequent that they would overload one shard.
@@ -27,8 +26,6 @@ public final class HotKeyDetector {
   private final long fewestRows;
   private final long fewestRowsAShard;
   private final int fewestSources;
-  private final RowWriter lastKey = new RowWriter();
-  private long lastHash;
   private long rows;
 
   // Each cell runs a majority vote: a candidate key, and its rows less those of other keys.
@@ -69,34 +66,29 @@ public final class HotKeyDetector {
     return routeByHash(row, Partitions.hash(row.bytes(), keyEnd));
   }
 
-  /** As {@link #route}, by leading fields that consecutive rows often share. */
-  public boolean routeBy(Shape leadingFields, RowWriter row) {
-    int end = lastKey.length();
-    // No encoded value starts with another, so equal bytes are an equal key.
-    if (end == 0
-        || end > row.length()
-        || !Arrays.equals(
-            lastKey.bytes(), Partitions.PREFIX, end, row.bytes(), Partitions.PREFIX, end)) {
-      lastKey.truncate(0).writeBytes(row.bytes(), 0, context.endOf(leadingFields, row));
-      lastHash = Partitions.hash(row.bytes(), lastKey.length());
-    }
-    return routeByHash(row, lastHash);
+  /** The same for all the rows of a list, by their prefix. */
+  public boolean route(RowList list) {
+    long hash = Partitions.hash(list.bytes(), list.prefixEnd());
+    Partitions.place(list.bytes(), hash, partitions);
+    return countsAsHot(hash, list.count());
   }
 
   boolean routeByHash(RowWriter row, long hash) {
     Partitions.place(row.bytes(), hash, partitions);
-    return countsAsHot(hash);
+    return countsAsHot(hash, 1);
   }
 
-  private boolean countsAsHot(long hash) {
+  private boolean countsAsHot(long hash, int more) {
     int cell = NUMBERS * (int) hash & cells.length - 1;
-    rows++;
+    rows += more;
     if (cells[cell + CANDIDATE] != hash) {
-      if (--cells[cell + COUNT] >= 0) {
+      long left = cells[cell + COUNT] - more;
+      if (left >= 0) {
+        cells[cell + COUNT] = left;
         return false;
       }
       cells[cell + CANDIDATE] = hash;
-      cells[cell + COUNT] = 0;
+      cells[cell + COUNT] = -cells[cell + COUNT];
       cells[cell + SOURCES] = 0;
     }
     long sources = cells[cell + SOURCES];
@@ -105,7 +97,8 @@ public final class HotKeyDetector {
       cells[cell + SOURCES] = ++sources;
       cells[cell + LAST_SOURCE] = context.source();
     }
-    long count = ++cells[cell + COUNT];
+    cells[cell + COUNT] += more;
+    long count = cells[cell + COUNT];
     return count >= (sources < fewestSources ? fewestRows : fewestRowsAShard)
         && count >= leastShare * rows;
   }
