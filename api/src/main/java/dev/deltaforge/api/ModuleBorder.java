@@ -1,6 +1,7 @@
 package dev.deltaforge.api;
 
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.TwinCodecs;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.graph.Twins;
 import java.util.function.Consumer;
@@ -59,7 +60,10 @@ final class ModuleBorder {
 
   /** Returns a codec of the copies, which writes the same bytes as the codec of the originals. */
   <T> Codec<T> codecOfCopies(Codec<T> originals) {
-    Twins forth = twins;
+    return TwinCodecs.of(originals, twins::of).orElseGet(() -> byWayOfCopies(originals, twins));
+  }
+
+  private static <T> Codec<T> byWayOfCopies(Codec<T> originals, Twins forth) {
     return Codec.from(
         originals.shape(),
         (out, copy) -> originals.write(out, forth.back().copy(copy)),

@@ -74,6 +74,10 @@ final class Codecs {
     return (Codec<T>) KNOWN.get(type);
   }
 
+  static boolean isScalar(Codec<?> codec) {
+    return SCALARS.containsValue(codec);
+  }
+
   /** Derives the codec of a type that occurs inside the records {@code enclosing}. */
   static Codec<?> derive(Type type, Set<Class<?>> enclosing) {
     if (SCALARS.containsKey(type)) {

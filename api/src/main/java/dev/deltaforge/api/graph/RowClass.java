@@ -267,7 +267,7 @@ final class RowClass {
     }
   }
 
-  private static boolean isValue(Type type) {
+  static boolean isValue(Type type) {
     return type instanceof Class<?> plain
         && (VALUES.contains(plain)
             || (!plain.isArray() && plain.getPackageName().equals("java.time")));

@@ -157,8 +157,11 @@ public final class RowCopier {
   private Object twinOfImmutable(Object value, RowClass type, int depth) throws CannotCopy {
     if (value instanceof Enum<?> constant) {
       return twins.of(constant);
+    } else if (value instanceof Record) {
+      Object twin = twins.tryToCopyFlat(value);
+      return twin != null ? twin : copyParts(value, type, false, depth);
     }
-    return value instanceof Record ? copyParts(value, type, false, depth) : value;
+    return value;
   }
 
   private boolean isFrozen(RowClass type) {

@@ -15,6 +15,7 @@ public final class Twins implements UnaryOperator<Object> {
   private final transient Twins back;
   private final transient Map<Class<?>, Class<?>> classes = new ConcurrentHashMap<>();
   private final transient Map<Enum<?>, Object> constants = new ConcurrentHashMap<>();
+  private final transient Map<Class<?>, FlatCopy> flatCopies = new ConcurrentHashMap<>();
 
   /** Leads from the classes of one loader to those of another. */
   public Twins(ClassLoader from, ClassLoader to) {
@@ -74,6 +75,16 @@ public final class Twins implements UnaryOperator<Object> {
       constants.put(constant, twin);
     }
     return twin;
+  }
+
+  /** As {@link FlatCopy#tryToCopy}. */
+  Object tryToCopyFlat(Object record) {
+    FlatCopy copy = flatCopies.get(record.getClass());
+    if (copy == null) {
+      copy = FlatCopy.of(record.getClass(), of(record.getClass()));
+      flatCopies.put(record.getClass(), copy);
+    }
+    return copy.tryToCopy(record);
   }
 
   private Class<?> load(Class<?> type) {
