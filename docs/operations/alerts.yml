@@ -64,4 +64,4 @@ groups:
         expr: max by (job) (deltaforge_storage_lost_blocks) > 0
         for: 2m
         annotations:
-          summary: HDFS has lost files. `deltaforge cluster status` names those that cannot be recomputed. Bring back their disks, or restore a backup.
+          summary: HDFS has lost files. `deltaforge cluster status` names those that cannot be recomputed. Bring back their disks, or run `deltaforge repair`.

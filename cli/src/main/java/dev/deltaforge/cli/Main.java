@@ -14,6 +14,7 @@ import dev.deltaforge.cli.command.operate.DeployCommand;
 import dev.deltaforge.cli.command.operate.IngestCommand;
 import dev.deltaforge.cli.command.operate.InitCommand;
 import dev.deltaforge.cli.command.operate.PinCommand;
+import dev.deltaforge.cli.command.operate.RepairCommand;
 import dev.deltaforge.cli.command.operate.RestoreCommand;
 import dev.deltaforge.cli.command.operate.ServeCommand;
 import dev.deltaforge.cli.command.publish.ApproveCommand;
@@ -85,6 +86,7 @@ public final class Main {
           PinCommand.class,
           CleanCommand.class,
           BackupCommand.class,
+          RepairCommand.class,
           RestoreCommand.class,
           GenerateCommand.class,
           ServeCommand.class,

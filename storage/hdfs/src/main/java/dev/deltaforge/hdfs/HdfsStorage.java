@@ -146,6 +146,9 @@ final class HdfsStorage implements FolderStorage {
   public boolean isInReach(String path) {
     try {
       for (LocatedBlock block : hdfs.blocks(path, 0, Long.MAX_VALUE)) {
+        if (block.isCorrupt()) {
+          return false;
+        }
         var unused = reads.read(path, block, 0, 1);
       }
       return true;
@@ -199,6 +202,15 @@ final class HdfsStorage implements FolderStorage {
       hdfs.rename(staged, path, Options.Rename.OVERWRITE);
     } catch (IOException e) {
       throw hdfs.failure("replace", path, e);
+    }
+  }
+
+  @Override
+  public void moveOver(String from, String to) {
+    try {
+      hdfs.rename(from, to, Options.Rename.OVERWRITE);
+    } catch (IOException e) {
+      throw hdfs.failure("replace", to, e);
     }
   }
 

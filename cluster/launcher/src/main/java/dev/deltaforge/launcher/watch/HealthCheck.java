@@ -185,7 +185,7 @@ final class HealthCheck {
     }
     if (!lost.isEmpty()) {
       problems.add(
-          "HDFS has lost files, such as %s. Bring back their disks, or `restore` a backup"
+          "HDFS has lost files, such as %s. Bring back their disks, or `repair` them from a backup"
               .formatted(String.join(", ", lost.stream().limit(MOST_FILES_NAMED).toList())));
     }
   }

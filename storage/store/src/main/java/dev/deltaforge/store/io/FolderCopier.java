@@ -114,6 +114,19 @@ public record FolderCopier(
     return names;
   }
 
+  /** Puts the source's file in the place of the target's. No reader sees a part of it. */
+  public static void replaceFile(Storage source, Storage target, String path, long size) {
+    target.prepare(Folders.parentOf(path));
+    if (target.folders().isPresent()) {
+      String staged = Folders.parentOf(path) + "/." + Folders.uniqueName(0);
+      copyFile(source, path, target, staged, size);
+      target.folders().get().moveOver(staged, path);
+    } else {
+      target.deleteForReuse(path);
+      copyFile(source, path, target, path, size);
+    }
+  }
+
   /** Creates a file with the first {@code size} bytes of another. */
   static void copyFile(FileIO source, String from, FileIO target, String to, long size) {
     byte[] chunk = new byte[(int) Math.min(size, CHUNK_BYTES)];

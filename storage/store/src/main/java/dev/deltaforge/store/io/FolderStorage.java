@@ -42,6 +42,11 @@ public interface FolderStorage extends Storage, Inbox {
     throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "This storage cannot replace " + path);
   }
 
+  /** Renames a file over another, in one step. */
+  default void moveOver(String from, String to) {
+    renameOver().orElseThrow().accept(from, to);
+  }
+
   /** As {@link #stamp}, but it also differs for a later file that has got the same inode. */
   default OptionalLong lastingStamp(String path) {
     return stamp(path);

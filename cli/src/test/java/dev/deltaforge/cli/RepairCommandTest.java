@@ -1,0 +1,141 @@
+package dev.deltaforge.cli;
+
+import static dev.deltaforge.cli.Cli.json;
+import static dev.deltaforge.cli.Cli.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.net.InternetDomainName;
+import dev.deltaforge.examples.webindex.WebIndex;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.blob.BlobFile;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.model.State;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jsoup.Jsoup;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RepairCommandTest {
+  @TempDir Path folder;
+  private Path store;
+  private Path backup;
+
+  @BeforeAll
+  static void install(@TempDir Path home) throws IOException {
+    Jars.copy(home.resolve("lib/jobs"), WebIndex.class, Jsoup.class, InternetDomainName.class);
+    System.setProperty("deltaforge.home", home.toString());
+  }
+
+  @AfterAll
+  static void uninstall() {
+    System.clearProperty("deltaforge.home");
+  }
+
+  @BeforeEach
+  void start() throws IOException {
+    store = folder.resolve("store");
+    backup = folder.resolve("backup");
+    init(store);
+    publish(0, 50);
+    json("backup", store, backup);
+  }
+
+  @Test
+  void missingAndDamagedFilesAreFetched() throws IOException {
+    List<Path> input = Folders.bySize(store.resolve("input"));
+    Path damaged = input.get(input.size() - 1);
+    Folders.flipABit(damaged);
+    for (Path file : Folders.files(store.resolve("state"))) {
+      Files.delete(file);
+    }
+
+    JsonNode repaired = json("repair", store, store.relativize(damaged), "--from", backup);
+
+    assertThat(repaired.get("fetched").size()).isGreaterThan(1);
+    run("verify", store).succeeded();
+  }
+
+  @Test
+  void aDamagedOrForeignBackupIsRefused() throws IOException {
+    Path other = folder.resolve("other");
+    init(other);
+    run("repair", store, "--from", other).failed(2, "is no backup of");
+
+    String file = newest().blobs().values().iterator().next().get(0).file();
+    byte[] before = Files.readAllBytes(store.resolve(file));
+    Folders.flipABit(backup.resolve(file));
+    run("repair", store, file, "--from", backup).failed(1, "the backup's copy");
+    assertThat(store.resolve(file)).hasBinaryContent(before);
+  }
+
+  @Test
+  void recordsThatTheBackupLacksAreNamedAndCanBeSentAgain() throws IOException {
+    publish(50, 60);
+    for (List<BlobFile> blobs : newest().blobs().values()) {
+      for (BlobFile bodies : blobs) {
+        Files.deleteIfExists(store.resolve(bodies.file()));
+      }
+    }
+
+    Cli.Result repair = run("repair", store, "--from", backup, "--out", folder, "--json");
+
+    assertThat(repair.code()).isEqualTo(1);
+    assertThat(repair.json().get("needs_restore").asBoolean()).isFalse();
+    assertThat(Folders.rows(folder.resolve("lost-keys.crawl.jsonl")))
+        .map(key -> key.get("url").asText())
+        .hasSameElementsAs(IntStream.range(50, 60).mapToObj(i -> "https://a.com/" + i).toList());
+    json("submit", store, folder.resolve("50.jsonl"));
+    json("run", store, "--mode=full");
+    run("verify", store).succeeded();
+    assertThat(run("repair", store, "--out", folder, "--json").json().get("resend")).isEmpty();
+  }
+
+  @Test
+  void aLostPendingBatchNeedsARestore() throws IOException {
+    json("submit", store, pages(50, 60));
+    for (Path file : Folders.files(store.resolve("uploads"))) {
+      Files.delete(file);
+    }
+
+    assertThat(run("repair", store, "--from", backup).out()).contains("restore --salvage");
+  }
+
+  private void init(Path place) {
+    json("init", place, "--pipeline=webindex", "--partitions=2");
+  }
+
+  private State newest() {
+    try (Store open = Store.open(Storage.at(store.toString()))) {
+      return open.state(open.head().number());
+    }
+  }
+
+  private void publish(int from, int to) throws IOException {
+    json("submit", store, pages(from, to));
+    json("run", store);
+  }
+
+  private Path pages(int from, int to) throws IOException {
+    String line = "{\"url\":\"https://a.com/%d\",\"html\":\"%s\"}";
+    return Files.write(
+        folder.resolve(from + ".jsonl"),
+        IntStream.range(from, to).mapToObj(i -> line.formatted(i, words(i))).toList());
+  }
+
+  private static String words(int seed) {
+    return new Random(seed)
+        .ints(5000, 0, 1 << 20)
+        .mapToObj(it -> "w" + it)
+        .collect(Collectors.joining(" "));
+  }
+}

@@ -1,0 +1,136 @@
+package dev.deltaforge.lifecycle.restore;
+
+import dev.deltaforge.errors.Damage;
+import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.lifecycle.BackupCheck;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.FileStatus;
+import dev.deltaforge.store.io.FolderCopier;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Puts a backup's files in the place of those that a store has lost, while the store is in use. A
+ * path names the same bytes in a store and in all its copies, so no reader can tell.
+ */
+public final class FileRepair {
+  private static final List<String> FOLDERS =
+      List.of(Folders.UPLOADS, Folders.INPUT, Folders.STATE, Folders.IDS, Folders.JOBS);
+
+  private final Store store;
+  private final Storage storage;
+  private final SortedSet<String> lost = new TreeSet<>();
+
+  /** {@code damaged} are files that are there, but fail their checksums. */
+  public FileRepair(Store store, Collection<String> damaged) {
+    this.store = store;
+    storage = store.storage();
+    damaged.forEach(file -> lost.add(Folders.checkInside(file)));
+    List<String> files = new ArrayList<>();
+    FOLDERS.forEach(folder -> addFilesUnder(folder, files));
+    lost.addAll(storage.each(files, file -> isOutOfReach(file) ? file : ""));
+    lost.remove("");
+  }
+
+  /** Returns the files that are still lost. */
+  public SortedSet<String> lost() {
+    findMissing();
+    return lost;
+  }
+
+  /** Returns the files that it has put back. */
+  public List<String> fetchFrom(Store backup) {
+    if (!backup.id().equals(store.id()) || backup.identity().equals(store.identity())) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "%s is no backup of %s. Nothing was changed."
+              .formatted(backup.storage().location(), storage.location()));
+    }
+    List<String> fetched = new ArrayList<>();
+    Set<String> unsound = null;
+    // A manifest that is back may name further files that are missing.
+    for (int before = -1; before < fetched.size(); ) {
+      before = fetched.size();
+      for (String file : List.copyOf(lost())) {
+        // A backup may have caught a file half written.
+        long size = backup.storage().size(file).orElse(-1);
+        if (size >= storage.size(file).orElse(0) && !file.startsWith(Folders.LOGS + "/")) {
+          unsound = unsound == null ? damageIn(backup) : unsound;
+          if (!unsound.contains(file) && !fetched.contains(file)) {
+            FolderCopier.replaceFile(backup.storage(), storage, file, size);
+            lost.remove(file);
+            fetched.add(file);
+          }
+        }
+      }
+    }
+    return fetched;
+  }
+
+  /** Deletes the files that are out of reach, which runs and restores would wait for. */
+  public void giveUp() {
+    storage.delete(lost.stream().filter(this::isOutOfReach).toList());
+  }
+
+  /** A lost file's disks may yet return, so it must not be replaced by a damaged copy. */
+  private static Set<String> damageIn(Store backup) {
+    BackupCheck.Findings found = BackupCheck.findingsIn(backup, backup);
+    if (!found.fatal().isEmpty()) {
+      throw new DamagedFileException(
+          found.fatal().get(0),
+          "That is the backup's copy. Nothing was changed. Use another backup.");
+    }
+    return Set.copyOf(found.partial().stream().map(DamagedFileException::path).toList());
+  }
+
+  /** Without all its manifests, the store cannot say what it needs. */
+  private void findMissing() {
+    if (lost.stream().anyMatch(it -> it.endsWith(Folders.MANIFEST) && isOutOfReach(it))) {
+      return;
+    }
+    Damage.foundBy(
+            () -> {
+              List<String> needed = List.copyOf(needed());
+              Set<String> missing =
+                  new TreeSet<>(storage.each(needed, it -> storage.size(it).isEmpty() ? it : ""));
+              // Clean-up may have taken some since.
+              missing.retainAll(needed());
+              lost.addAll(missing);
+            })
+        .ifPresent(
+            damage -> {
+              if (!(damage instanceof DamagedFileException manifest)) {
+                throw damage;
+              }
+              lost.add(manifest.path());
+            });
+  }
+
+  private Set<String> needed() {
+    return store.atHead(head -> store.inventory().files());
+  }
+
+  private boolean isOutOfReach(String file) {
+    return !storage.isInReach(file)
+        && storage.size(file).isPresent()
+        && !storage.isUnfinished(file);
+  }
+
+  private void addFilesUnder(String folder, List<String> files) {
+    List<String> folders = new ArrayList<>();
+    storage.describeEach(
+        folder,
+        name -> true,
+        (name, status) ->
+            (status.kind() == FileStatus.Kind.FOLDER ? folders : files).add(folder + "/" + name));
+    folders.forEach(inner -> addFilesUnder(inner, files));
+  }
+}
