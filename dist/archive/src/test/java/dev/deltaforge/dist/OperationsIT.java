@@ -72,6 +72,7 @@ class OperationsIT {
     underLoad("workers are retired", this::retireWorkers);
     underLoad("a spot worker comes and goes", this::useASpotWorker);
     underLoad("state is frozen", () -> freeze(holdersOfSomeState(), Duration.ofMinutes(2)));
+    underLoad("a rolling upgrade", this::upgrade);
     product.run("verify", servers).text();
   }
 
@@ -149,6 +150,19 @@ class OperationsIT {
     await(() -> version() > joined + 10);
     machines.lose(spot);
     machines.awaitHealth();
+  }
+
+  private void upgrade() throws Exception {
+    Product next = new Product(Files.createDirectory(folder.resolve("next"))).asNextRelease();
+    next.environment.putAll(product.environment);
+    assertThat(next.run("--version").text()).isNotEqualTo(product.run("--version").text());
+    for (List<String> zone : zones.values()) {
+      machines.stop(zone);
+      machines.start(next, zone);
+      machines.awaitHealth();
+      long before = version();
+      await(() -> version() > before + 5);
+    }
   }
 
   private void underLoad(String name, Executable event) throws Throwable {

@@ -1,5 +1,6 @@
 package dev.deltaforge.dist;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -14,6 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
 
 /** The distribution archive, unpacked, and run through a link to its script. */
 final class Product {
@@ -39,6 +43,31 @@ final class Product {
     this.folder = folder;
     system("tar", "xf", System.getProperty("archive"), "-C", folder);
     Files.createSymbolicLink(folder.resolve("link"), Path.of("deltaforge/deltaforge"));
+  }
+
+  /** Makes this the next patch release, in which each of our jars has another name and hash. */
+  Product asNextRelease() throws IOException {
+    String own = dev.deltaforge.errors.Product.RELEASE;
+    // Of the same length, so that it can take the other's place in a class file.
+    String next = own.substring(0, own.length() - 1) + "9";
+    try (Stream<Path> files = Files.walk(lib(""))) {
+      for (Path jar :
+          files
+              .filter(it -> it.getFileName().toString().matches("deltaforge-.*" + own + ".jar"))
+              .toList()) {
+        Path renamed = jar.resolveSibling(jar.getFileName().toString().replace(own, next));
+        try (var in = new ZipInputStream(Files.newInputStream(jar));
+            var out = new ZipOutputStream(Files.newOutputStream(renamed))) {
+          for (ZipEntry entry = in.getNextEntry(); entry != null; entry = in.getNextEntry()) {
+            out.putNextEntry(new ZipEntry(entry.getName()));
+            out.write(
+                new String(in.readAllBytes(), ISO_8859_1).replace(own, next).getBytes(ISO_8859_1));
+          }
+        }
+        Files.delete(jar);
+      }
+    }
+    return this;
   }
 
   /** Runs a command with {@code --json}. */

@@ -21,7 +21,7 @@ public final class JobIdentity {
    * Must be raised whenever the engine plans or computes a job, or lays out its derived sets
    * differently, so that the first run after an upgrade is a full one.
    */
-  private static final String STATE_FORMAT = "state14";
+  static final String STATE_FORMAT = "state14";
 
   private static final String PLAN = " plan:";
   private static final String REVISION = " revision:";

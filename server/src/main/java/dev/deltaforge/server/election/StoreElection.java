@@ -101,7 +101,7 @@ public final class StoreElection implements Election {
                 ErrorCode.UNAVAILABLE,
                 """
                 This server reaches no leader. Accepted batches are safe. Ask again, and check that \
-                the servers reach the store and each other's ports, with the same tokens.""",
+                the servers reach the store and each other's ports, with the same tokens, and releases that fit.""",
                 e);
           }
         }

@@ -5,6 +5,7 @@ import static dev.deltaforge.server.http.AccessRole.ANYONE;
 import static io.javalin.http.HandlerType.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.engine.job.Release;
 import dev.deltaforge.errors.AnyCertificate;
 import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -34,11 +35,14 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.slf4j.LoggerFactory;
 
 /**
  * Calls between the processes of one store, over their HTTP ports. Thread-safe.
@@ -50,6 +54,7 @@ import java.util.function.UnaryOperator;
 public final class Peers {
   private static final String STRANGER = "it has another store, or other tokens";
   private static final String PROOF = "DeltaForge-Peer";
+  private static final String RELEASE = "DeltaForge-Release";
   private static final int TAG_BYTES = 28;
   private static final byte RESULT = 0;
   private static final byte FAILURE = 1;
@@ -57,6 +62,8 @@ public final class Peers {
   private record Failure(ErrorCode code, String message, boolean sendAgain, boolean refused) {}
 
   private final Signer signer;
+  private final String release;
+  private final Set<String> misfits = ConcurrentHashMap.newKeySet();
   private final Map<String, UnaryOperator<byte[]>> handlers = new ConcurrentHashMap<>();
 
   /** A class of its own, so that a lone server never starts a client. */
@@ -98,6 +105,12 @@ public final class Peers {
   }
 
   public Peers(Store store, Tokens tokens) {
+    this(store, tokens, Release.OWN);
+  }
+
+  /** Its calls say that they are from this release. */
+  public Peers(Store store, Tokens tokens, String release) {
+    this.release = release;
     signer =
         new Signer(
             new Signer(store.secret()).sign("peers of " + store.identity(), tokens.ofWriters()));
@@ -133,6 +146,7 @@ public final class Peers {
     byte[] sealed = signer.encrypt("call " + topic, message);
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(url + "/peer/" + topic))
+            .header(RELEASE, release)
             .header(PROOF, proof(topic, sealed.length))
             .POST(BodyPublishers.ofByteArray(sealed))
             .build();
@@ -206,6 +220,7 @@ public final class Peers {
         Optional.ofNullable(handlers.get(topic)).orElseThrow(NotFoundResponse::new);
     byte[] reply;
     try {
+      requireFit(request);
       reply = marked(RESULT, handler.apply(call));
     } catch (DeltaForgeException e) {
       reply =
@@ -220,6 +235,19 @@ public final class Peers {
     }
     DeferredBody.send(
         request, "application/octet-stream", signer.encrypt(purposeOfReplyTo(sealed), reply));
+  }
+
+  private void requireFit(Context request) {
+    String caller = Objects.requireNonNullElse(request.header(RELEASE), "0.3 or earlier");
+    if (!Release.fits(caller)) {
+      String refusal =
+          "The process on %s runs DeltaForge %s, which cannot work beside %s. Stop all, and upgrade them together."
+              .formatted(request.ip(), caller, Release.OWN);
+      if (misfits.add(refusal)) {
+        LoggerFactory.getLogger(Peers.class).warn(refusal);
+      }
+      throw new DeltaForgeException(ErrorCode.BAD_USAGE, refusal);
+    }
   }
 
   private String proof(String topic, int length) {

@@ -1,8 +1,8 @@
 package dev.deltaforge.spark.placement;
 
+import dev.deltaforge.engine.job.Release;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.errors.Product;
 import dev.deltaforge.spark.spi.RunnerState;
 import java.time.Duration;
 import java.time.Instant;
@@ -123,12 +123,15 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
 
   /** Notes an executor's release. */
   public synchronized void hasRelease(String executor, String release) {
-    if (!Product.RELEASE.equals(release)) {
+    if (!Release.fits(release)) {
       otherReleases.put(executor, release);
     }
   }
 
-  /** Throws while it has an executor of another release, whose engine might compute other rows. */
+  /**
+   * Throws while it has an executor of a release that does not fit, whose engine might compute
+   * other rows.
+   */
   public synchronized void checkReleases() {
     otherReleases.forEach(
         (executor, release) -> {
@@ -138,7 +141,7 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
                 """
                 The executor on %s runs DeltaForge %s, and this server runs %s. Nothing was \
                 published. Upgrade and restart every worker, and run again."""
-                    .formatted(membership.hostOf(executor), release, Product.RELEASE));
+                    .formatted(membership.hostOf(executor), release, Release.OWN));
           }
         });
   }

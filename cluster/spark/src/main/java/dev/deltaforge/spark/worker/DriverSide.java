@@ -1,6 +1,5 @@
 package dev.deltaforge.spark.worker;
 
-import dev.deltaforge.errors.Product;
 import dev.deltaforge.spark.placement.ExecutorRegistry;
 import dev.deltaforge.spark.shuffle.HopChoices;
 import dev.deltaforge.worker.task.MapAttempts;
@@ -51,8 +50,7 @@ public final class DriverSide implements DriverPlugin {
     callLease = new CallLease(registry::isAlive, InstantSource.system());
     spark.addSparkListener(registry);
     current = this;
-    // Without this, an executor of 0.2.0 would end before the registry could report its release.
-    return Map.of("release", Product.RELEASE);
+    return Map.of();
   }
 
   @Override

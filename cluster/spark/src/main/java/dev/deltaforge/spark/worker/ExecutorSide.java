@@ -1,7 +1,7 @@
 package dev.deltaforge.spark.worker;
 
 import dev.deltaforge.engine.watch.Retirement;
-import dev.deltaforge.errors.Product;
+import dev.deltaforge.engine.job.Release;
 import dev.deltaforge.guard.Guard;
 import dev.deltaforge.spark.host.CacheSettings;
 import dev.deltaforge.spark.host.Scratch;
@@ -47,7 +47,7 @@ final class ExecutorSide implements ExecutorPlugin {
       scratch = Scratch.create(conf);
       context.send(
           new ExecutorMaintenance.Introduction(
-              context.executorID(), cache.disk().folder().toString(), Product.RELEASE));
+              context.executorID(), cache.disk().folder().toString(), Release.OWN));
 
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.deltaforge.engine.cost.SlowHosts;
+import dev.deltaforge.engine.job.Release;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.ShuffleBlock;
 import dev.deltaforge.engine.task.Stage;
@@ -691,10 +692,12 @@ class SparkRunnerTest {
     start();
     try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, 1)) {
       workflow.run(new Stage<>(0, "first", List.of(), List.of(new Senders(0))));
+      DriverSide.current().registry().hasRelease("driver", "1" + Release.OWN);
+      workflow.run(new Stage<>(1, "beside one that fits", List.of(), List.of(new Senders(0))));
       DriverSide.current().registry().hasRelease("driver", "0.0.1");
 
       assertThatThrownBy(
-              () -> workflow.run(new Stage<>(1, "next", List.of(), List.of(new Senders(0)))))
+              () -> workflow.run(new Stage<>(2, "next", List.of(), List.of(new Senders(0)))))
           .hasMessageContaining("runs DeltaForge 0.0.1");
     }
   }
