@@ -81,10 +81,21 @@ class RepairCommandTest {
   @Test
   void recordsThatTheBackupLacksAreNamedAndCanBeSentAgain() throws IOException {
     publish(50, 60);
-    for (List<BlobFile> blobs : newest().blobs().values()) {
-      for (BlobFile bodies : blobs) {
-        Files.deleteIfExists(store.resolve(bodies.file()));
-      }
+    List<String> files =
+        newest().blobs().values().stream().flatMap(List::stream).map(BlobFile::file).toList();
+    // Compaction takes their keys to other files.
+    Path small = folder.resolve("small.jsonl");
+    for (int i = 0; holdKeys(files); i++) {
+      assertThat(i).isLessThan(200);
+      String lines = "{\"url\":\"https://b.com/%d\",\"html\":\"%s\"}";
+      int round = i;
+      Files.write(
+          small, IntStream.range(0, 60).mapToObj(it -> lines.formatted(it, round)).toList());
+      json("submit", store, small);
+      json("run", store, "--mode=incremental");
+    }
+    for (String file : files) {
+      Files.deleteIfExists(store.resolve(file));
     }
 
     Cli.Result repair = run("repair", store, "--from", backup, "--out", folder, "--json");
@@ -112,6 +123,12 @@ class RepairCommandTest {
 
   private void init(Path place) {
     json("init", place, "--pipeline=webindex", "--partitions=2");
+  }
+
+  private boolean holdKeys(List<String> files) {
+    return newest().sets().values().stream()
+        .flatMap(List::stream)
+        .anyMatch(it -> files.contains(it.file()));
   }
 
   private State newest() {

@@ -2,6 +2,7 @@ package dev.deltaforge.lifecycle.restore;
 
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.store.Store;
@@ -61,6 +62,8 @@ public record LostRecords(Store store, Set<String> lost) {
               .filter(it -> !Collections.disjoint(it.paths(), lost))
               .toList();
       if (!blobs.isEmpty()) {
+        // Otherwise a record that is sent again would be dropped as unchanged.
+        store.damagedBodies().note(new DamagedFileException(blobs.get(0).file(), "it is lost"));
         Path file = Files.createDirectories(folder).resolve("lost-keys.%s.jsonl".formatted(input));
         try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file))) {
           all.add(new Keys(input, writeKeys(state, input, blobs, out), file.toString()));

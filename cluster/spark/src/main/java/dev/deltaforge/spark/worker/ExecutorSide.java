@@ -1,7 +1,7 @@
 package dev.deltaforge.spark.worker;
 
-import dev.deltaforge.engine.watch.Retirement;
 import dev.deltaforge.engine.job.Release;
+import dev.deltaforge.engine.watch.Retirement;
 import dev.deltaforge.guard.Guard;
 import dev.deltaforge.spark.host.CacheSettings;
 import dev.deltaforge.spark.host.Scratch;
