@@ -8,7 +8,7 @@
 | For how long? | Three minutes, and a tenth of the rebuild at 4 MiB a core-second | Only a share: a small store would rebuild at each restart of a switch. As long as the rebuild, as in ski rental: needless, since the full run is abandoned if the file returns |
 | How do NameNodes learn of workers? | `node` follows the description, and has its NameNode read the zones and the retired hosts again | A command that calls the NameNodes: a restarted one would forget |
 | How does a worker leave? | It stays in the list, and is named in `retired`, so that no other daemon's name or port changes | |
-| How does data reach new workers? | Hadoop's balancer, with a tolerance of a tenth of the mean | Its own command takes no tolerance under 1% of a disk, so it moves nothing while disks are large for the store |
+| How does data reach new workers? | One pass of our own over all blocks, which has DataNodes copy them (`Rebalancer`) | Hadoop's balancer. Its command takes no tolerance under 1% of a disk, so it moves nothing while disks are large for the store. With a smaller one (`a03af8dce`) it never ended: it goes by free space, which caches and open files change. For 28 MB of files it wanted to move 26 to 440 MB in each of 19 rounds |
 | How do logs get five replicas? | They are written with five, above 20 DataNodes | Raising the count afterwards: under load, blocks would always be short, and the runbook waits for none to be |
 | How is a lost file put back? | `repair` checks the whole backup, and renames its copy over the file | Setting the file aside first: a run in that instant would find it missing, and rebuild |
 | Which releases mix? | Those with one protocol number and state format | A leader that uses only its own release's workers: a third of the cores at worst, all cold |

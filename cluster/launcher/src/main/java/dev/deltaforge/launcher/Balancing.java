@@ -10,7 +10,7 @@ import dev.deltaforge.launcher.settings.HadoopSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** Gives new or emptied DataNodes their share of the data, with HDFS's own tools. */
+/** Gives new or emptied DataNodes their share of the data. */
 public final class Balancing {
   /** No daemon has this number, so the tools get a folder and a log of their own. */
   private static final Daemon TOOL = new Daemon(Role.DATANODE, 0, "localhost", 0);

@@ -126,7 +126,6 @@ class OperationsIT {
     machines.start(product, List.of(worker(7), worker(8)));
     machines.awaitHealth();
     product.run("cluster", "balance", machines.conf).text();
-    // The balancer has the new one take its share of its zone's replicas.
     assertThat(bytesOn(worker(7))).isGreaterThan(bytesOn(worker(1)) / 2);
   }
 
@@ -218,11 +217,21 @@ class OperationsIT {
   }
 
   private long bytesOn(String host) throws Exception {
-    String query = "/jmx?get=Hadoop:service=NameNode,name=NameNodeInfo::LiveNodes";
-    JsonNode bean = Product.JSON.readTree(get(machines.activeNameNode(), query));
-    return Product.JSON.readTree(bean.at("/beans/0/LiveNodes").asText()).properties().stream()
-        .filter(node -> node.getKey().startsWith(host + ":"))
-        .mapToLong(node -> node.getValue().get("usedSpace").asLong())
+    JsonNode dataNode =
+        machines
+            .status()
+            .json()
+            .get("others")
+            .valueStream()
+            .filter(
+                it ->
+                    it.get("role").asText().equals("datanode")
+                        && it.get("host").asText().equals(host))
+            .findAny()
+            .orElseThrow();
+    return blocks("/store")
+        .filter(block -> block.contains(":" + dataNode.at("/ports/data")))
+        .mapToLong(block -> Long.parseLong(block.replaceFirst(".* len=(\\d+).*", "$1")))
         .sum();
   }
 

@@ -1,40 +1,162 @@
 package dev.deltaforge.hdfs;
 
+import static org.apache.hadoop.hdfs.protocol.datatransfer.DataTransferProtoUtil.checkBlockOpStatus;
+
+import java.io.DataOutputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.lang.reflect.Field;
-import java.lang.reflect.Method;
-import java.util.Collection;
+import java.net.Socket;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import org.apache.hadoop.conf.Configuration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.fs.FsStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.StorageType;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
+import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.datatransfer.Sender;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
+import org.apache.hadoop.net.NetUtils;
 
 /**
- * Runs Hadoop's balancer until each DataNode is within a tenth of the mean. Its own command takes
- * no tolerance under 1% of a disk, and so would leave a new worker empty while the disks are large
- * for the store. It runs on the launcher's HDFS, and so may use no other module.
+ * Passes once over all blocks, and moves a replica wherever that evens out the DataNodes. HDFS
+ * deletes the old replica only once the new one is there. It runs on the launcher's HDFS, and so
+ * may use no other module.
  */
 public final class Rebalancer {
-  private static final String BALANCER = "org.apache.hadoop.hdfs.server.balancer.Balancer";
+  /** No replica moves between DataNodes whose fills differ by a smaller share. */
   private static final double TOLERANCE = 0.1;
 
-  private Rebalancer() {}
+  private static final int TIMEOUT_MILLIS = 120_000;
+  private static final int MOVES_AT_ONCE = 64;
 
-  public static void main(String[] unused) throws IOException, ReflectiveOperationException {
-    Configuration settings = new HdfsConfiguration();
-    FsStatus disks = FileSystem.get(settings).getStatus();
-    Method parse = Class.forName(BALANCER + "$Cli").getDeclaredMethod("parse", String[].class);
-    parse.setAccessible(true);
-    Object parameters = parse.invoke(null, (Object) new String[0]);
-    Field percent = parameters.getClass().getDeclaredField("threshold");
-    percent.setAccessible(true);
-    percent.setDouble(parameters, 100 * TOLERANCE * disks.getUsed() / disks.getCapacity());
-    Method run =
-        Class.forName(BALANCER)
-            .getDeclaredMethod("run", Collection.class, parameters.getClass(), Configuration.class);
-    run.setAccessible(true);
-    List<?> services = List.of(FileSystem.getDefaultUri(settings));
-    System.exit((int) run.invoke(null, services, parameters, settings));
+  private final DistributedFileSystem hdfs;
+  private final Map<DatanodeInfo, Long> bytesOn = new HashMap<>();
+  private final Semaphore turns = new Semaphore(MOVES_AT_ONCE);
+  private final AtomicLong moved = new AtomicLong();
+  private final AtomicLong failed = new AtomicLong();
+
+  Rebalancer(DistributedFileSystem hdfs) {
+    this.hdfs = hdfs;
+  }
+
+  public static void main(String[] unused) throws IOException {
+    var hdfs = (DistributedFileSystem) FileSystem.get(new HdfsConfiguration());
+    System.exit(new Rebalancer(hdfs).run() ? 0 : 1);
+  }
+
+  /** Returns whether most moves worked. Clean-up may delete a block meanwhile. */
+  boolean run() throws IOException {
+    for (DatanodeInfo node : hdfs.getDataNodeStats(DatanodeReportType.LIVE)) {
+      if (node.isInService()) {
+        bytesOn.put(node, 0L);
+      }
+    }
+    // The DataNodes' own counts are up to ten minutes old.
+    forEachBlock(new Path("/"), block -> holdersOf(block).forEach(it -> add(it, block, 1)));
+    forEachBlock(new Path("/"), this::balance);
+    turns.acquireUninterruptibly(MOVES_AT_ONCE);
+    System.out.printf("Replicas moved: %d. Failed moves: %d.%n", moved.get(), failed.get());
+    return failed.get() <= moved.get();
+  }
+
+  private void balance(LocatedBlock block) {
+    List<DatanodeInfo> holders = holdersOf(block).toList();
+    for (DatanodeInfo from : holders.stream().sorted(byFill().reversed()).toList()) {
+      List<String> otherZones =
+          holders.stream()
+              .filter(it -> !it.equals(from))
+              .map(DatanodeInfo::getNetworkLocation)
+              .toList();
+      Optional<DatanodeInfo> emptier =
+          bytesOn.keySet().stream()
+              .filter(it -> !holders.contains(it))
+              .filter(
+                  it ->
+                      it.getNetworkLocation().equals(from.getNetworkLocation())
+                          || !otherZones.contains(it.getNetworkLocation()))
+              .min(byFill())
+              .filter(to -> fill(to, block.getBlockSize()) < (1 - TOLERANCE) * fill(from, 0));
+      if (emptier.isPresent()) {
+        add(from, block, -1);
+        add(emptier.get(), block, 1);
+        turns.acquireUninterruptibly();
+        new Thread(() -> move(block, from, emptier.get())).start();
+        return;
+      }
+    }
+  }
+
+  private void move(LocatedBlock block, DatanodeInfo from, DatanodeInfo to) {
+    try (Socket socket = new Socket()) {
+      socket.connect(NetUtils.createSocketAddr(to.getXferAddr(true)), TIMEOUT_MILLIS);
+      socket.setSoTimeout(TIMEOUT_MILLIS);
+      new Sender(new DataOutputStream(socket.getOutputStream()))
+          .replaceBlock(
+              block.getBlock(),
+              StorageType.DEFAULT,
+              block.getBlockToken(),
+              from.getDatanodeUuid(),
+              from,
+              null);
+      BlockOpResponseProto reply;
+      do {
+        reply = BlockOpResponseProto.parseDelimitedFrom(socket.getInputStream());
+      } while (reply != null && reply.getStatus() == Status.IN_PROGRESS);
+      if (reply == null) {
+        throw new IOException("the DataNode hung up");
+      }
+      checkBlockOpStatus(reply, "");
+      moved.incrementAndGet();
+    } catch (IOException e) {
+      failed.incrementAndGet();
+      System.out.printf("%s stays on %s: %s%n", block.getBlock(), from.getHostName(), e);
+    } finally {
+      turns.release();
+    }
+  }
+
+  private void forEachBlock(Path folder, Consumer<LocatedBlock> action) throws IOException {
+    try {
+      for (var children = hdfs.listLocatedStatus(folder); children.hasNext(); ) {
+        var child = children.next();
+        if (child.isDirectory()) {
+          forEachBlock(child.getPath(), action);
+        } else if (child instanceof HdfsLocatedFileStatus file
+            && !file.getLocatedBlocks().isUnderConstruction()) {
+          file.getLocatedBlocks().getLocatedBlocks().forEach(action);
+        }
+      }
+    } catch (FileNotFoundException cleanedUp) {
+      // Its blocks are gone too.
+    }
+  }
+
+  /** Leaves out those that are being retired. */
+  private Stream<DatanodeInfo> holdersOf(LocatedBlock block) {
+    return Stream.<DatanodeInfo>of(block.getLocations()).filter(bytesOn::containsKey);
+  }
+
+  private void add(DatanodeInfo node, LocatedBlock block, int replicas) {
+    bytesOn.merge(node, replicas * block.getBlockSize(), Long::sum);
+  }
+
+  private Comparator<DatanodeInfo> byFill() {
+    return Comparator.comparingDouble(node -> fill(node, 0));
+  }
+
+  private double fill(DatanodeInfo node, long moreBytes) {
+    return (double) (bytesOn.get(node) + moreBytes) / Math.max(1, node.getCapacity());
   }
 }

@@ -75,6 +75,25 @@ class ZonesIT {
   }
 
   @Test
+  void aNewDataNodeGetsItsShareAndNoBlockLosesAZone() throws Exception {
+    for (int i = 0; i < 20; i++) {
+      write("input/" + i);
+    }
+    hdfs.cluster.startDataNodes(
+        hdfs.cluster.getConfiguration(0), 1, true, null, new String[] {"/c"});
+    hdfs.cluster.waitActive();
+    var added = hdfs.cluster.getDataNodes().get(5);
+
+    assertThat(new Rebalancer(hdfs.cluster.getFileSystem(0)).run()).isTrue();
+
+    String pool = hdfs.cluster.getNamesystem(0).getBlockPoolId();
+    assertThat(added.getFSDataset().getFinalizedBlocks(pool)).hasSizeBetween(8, 10);
+    for (int i = 0; i < 20; i++) {
+      assertThat(zonesOf("input/" + i)).contains("/a", "/b", "/c");
+    }
+  }
+
+  @Test
   void lostBlocksAreCounted() throws Exception {
     write("input/file");
     while (storage.lostBlocks().isEmpty()) {
@@ -100,6 +119,10 @@ class ZonesIT {
       file.write(new byte[3], 0, 3);
       file.finish();
     }
+    return zonesOf(path);
+  }
+
+  private List<String> zonesOf(String path) throws IOException {
     var blocks = hdfs.cluster.getFileSystem(0).getClient().getLocatedBlocks("/store/" + path, 0);
     return Stream.of(blocks.get(0).getLocations()).map(DatanodeInfo::getNetworkLocation).toList();
   }
