@@ -64,7 +64,7 @@ These three have a likely cause, but none can be replayed, as its seed or its ma
 
 ## Never tried
 
-YARN and a real Spark installation under faults; TLS on a cluster; an upgrade on YARN; retiring a worker; loss of power together with wrong clocks.
+YARN and a real Spark installation under faults; TLS on a cluster; an upgrade on YARN; loss of power together with wrong clocks.
 
 ## Tried, and left as they are
 

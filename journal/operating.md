@@ -14,8 +14,12 @@
 | Which releases mix? | Those with one protocol number and state format | A leader that uses only its own release's workers: a third of the cores at worst, all cold |
 | An executor that Spark decommissions | We turn that off, and treat its end as any loss | Polling for it needs a private type of Spark's, in three adapters |
 
+A new store gets 40 partitions a core instead of eight. On 100,000 pages and two cores of a busy machine, a tick of 2,000 lines took 0.075 and 0.078 core-seconds with 128 partitions, 0.062 and 0.083 with 1,024, and 0.075 with 16,384. A build wrote 3% more with the last.
+
 ## What went wrong
 
 - `BlockPlacementPolicyRackFaultTolerant` forgets the DataNodes that a client has excluded when it falls back to fewer zones. So until the NameNode misses a killed zone, all five attempts of a write could fail within a second. Failed pipelines now pause.
+- After a failover HDFS kept the replicas that had been moved, since it waits for each DataNode's next full report. `cluster balance` now asks for those.
+- A Spark master that thaws still leads for a moment, and declares every worker lost. Versions then paused for 15 s.
 - Records that `repair` had named were dropped as unchanged when they came again, since no reader had met the damage. It now sets the store's flag.
 - A small run keeps keys and bodies in one file. If that is lost and in no backup, not even the keys are known, and only `restore --salvage` helps.

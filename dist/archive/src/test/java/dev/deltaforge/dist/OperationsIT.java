@@ -134,7 +134,7 @@ class OperationsIT {
     machines.describe(
         "(?m)^hosts.worker", "hosts.retired = '" + String.join(",", leaving) + "'\n$0");
     machines.awaitHealth();
-    assertThat(blocks("/store/input")).allMatch(block -> block.contains("Live_repl=3"));
+    assertThat(blocks("/store/input")).noneMatch(block -> block.matches(".*Live_repl=[012] .*"));
     machines.stop(leaving);
     zones.values().forEach(zone -> zone.removeAll(leaving));
     machines.awaitHealth();
@@ -193,7 +193,8 @@ class OperationsIT {
   }
 
   private List<String> holdersOfSomeState() throws Exception {
-    List<String> blocks = blocks("/store/state").filter(it -> it.contains("Live_repl=3")).toList();
+    List<String> blocks =
+        blocks("/store/state").filter(it -> it.split("/127").length == 4).toList();
     List<Integer> ports =
         Pattern.compile("/127[.\\d]+:(\\d+)")
             .matcher(blocks.get(blocks.size() - 1))

@@ -18,8 +18,10 @@ import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.StorageType;
+import org.apache.hadoop.hdfs.DFSUtilClient;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.client.BlockReportOptions;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
@@ -27,6 +29,7 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.datatransfer.Sender;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
+import org.apache.hadoop.ipc.RPC;
 import org.apache.hadoop.net.NetUtils;
 
 /**
@@ -61,6 +64,7 @@ public final class Rebalancer {
     for (DatanodeInfo node : hdfs.getDataNodeStats(DatanodeReportType.LIVE)) {
       if (node.isInService()) {
         bytesOn.put(node, 0L);
+        askForBlockReport(node);
       }
     }
     // The DataNodes' own counts are up to ten minutes old.
@@ -69,6 +73,17 @@ public final class Rebalancer {
     turns.acquireUninterruptibly(MOVES_AT_ONCE);
     System.out.printf("Replicas moved: %d. Failed moves: %d.%n", moved.get(), failed.get());
     return failed.get() <= moved.get();
+  }
+
+  /** After a failover, HDFS deletes no surplus replica until then, which can take six hours. */
+  private void askForBlockReport(DatanodeInfo node) throws IOException {
+    var dataNode =
+        DFSUtilClient.createClientDatanodeProtocolProxy(node, hdfs.getConf(), TIMEOUT_MILLIS, true);
+    try {
+      dataNode.triggerBlockReport(new BlockReportOptions.Factory().build());
+    } finally {
+      RPC.stopProxy(dataNode);
+    }
   }
 
   private void balance(LocatedBlock block) {
