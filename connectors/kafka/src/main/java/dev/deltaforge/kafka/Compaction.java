@@ -36,6 +36,8 @@ final class Compaction {
   private long caughtUpMillis;
   private long retentionMillis;
   private boolean owesProof;
+  private boolean hasStrays;
+  private boolean hasPassedGap;
   private long messages;
   private int repeats;
 
@@ -63,6 +65,7 @@ final class Compaction {
                 ? Notes.in(left).isMirror() && topic.isThatOf(left)
                 : saved.isMirror());
     this.caughtUpMillis = isFresh ? startMillis : caughtUpMillis;
+    hasStrays = saved.hasStrays() || (Notes.in(left).hasStrays() && topic.isThatOf(left));
     retentionMillis = startRetentionMillis;
     if (!isFresh) {
       lowerRetention(Math.min(saved.retentionMillis(), Notes.in(left).retentionMillis()));
@@ -73,13 +76,23 @@ final class Compaction {
   }
 
   Notes notes() {
-    return new Notes(caughtUpMillis, retentionMillis, isMirror, owesProof);
+    return new Notes(caughtUpMillis, retentionMillis, isMirror, owesProof, hasStrays);
+  }
+
+  /**
+   * Returns whether this read may have taken a value of a deleted key. Compaction works by
+   * partition, so a tombstone that goes from one leaves the key's values in the others.
+   */
+  boolean mayHaveOutlivedValues() {
+    return hasStrays && hasPassedGap;
   }
 
   /** Throws unless the batch may be accepted, with the {@link #notes} that hold afterwards. */
   void check(Offsets from, TopicReader.Fetched batch)
       throws InterruptedException, ExecutionException {
     messages += batch.messages().size();
+    hasStrays |=
+        retentionMillis != Notes.FOREVER && batch.messages().stream().anyMatch(topic::isStray);
     if (batch.to().sum() - from.sum() > batch.messages().size()) {
       passGap();
     }
@@ -125,8 +138,7 @@ final class Compaction {
    * Returns whether to save the notes, lest the next process take a quiet topic for an unread one.
    */
   boolean outdates(Notes saved) {
-    return saved.owesProof() != owesProof
-        || saved.retentionMillis() != retentionMillis
+    return saved.retentionMillis() != retentionMillis
         || (format.leastRetentionMillis().isPresent()
             && caughtUpMillis - saved.caughtUpMillis()
                 >= Math.max(SHORTEST_RENEWAL.toMillis(), retentionMillis / RENEWALS));
@@ -137,6 +149,7 @@ final class Compaction {
     if (retentionMillis == Notes.FOREVER || !format.takesTombstones()) {
       return;
     }
+    hasPassedGap = true;
     long lagMillis = System.currentTimeMillis() - caughtUpMillis;
     boolean isLate = lagMillis < 0 || lagMillis > retentionMillis / 2;
     if (isFresh) {

@@ -104,8 +104,13 @@ final class KafkaSource implements Source {
     if (waiting.isEmpty()) {
       compaction.caughtUp();
     }
-    if (compaction.outdates(Notes.in(intake.position()))) {
-      intake.accept(nothingAt(compaction.notes().addedTo(intake.position())));
+    Notes saved = Notes.in(intake.position());
+    Map<String, String> noted = compaction.notes().addedTo(intake.position());
+    if (saved.owesProof() || intake.rewind().isPresent()) {
+      // A rollback returns to a version's position, which must have the proof.
+      intake.accept(nothingAt(noted));
+    } else if (compaction.outdates(saved)) {
+      intake.note(noted, Map.of());
     }
     lastPosition = intake.position();
     lastCaughtUpMillis = compaction.notes().caughtUpMillis();
@@ -137,6 +142,9 @@ final class KafkaSource implements Source {
     } else if (replacesInput) {
       // The messages have shown other keys than their records'.
       rewinds.askAboutMissing(earliest, /* replacesInput= */ false);
+    }
+    if (intake.reloads() && compaction.mayHaveOutlivedValues()) {
+      intake.missing(Rewinds.MOVED_KEYS);
     }
   }
 

@@ -11,8 +11,14 @@ import java.util.Map;
  *     is raised later brings back none
  * @param isMirror whether the input was empty when the source began to read this topic
  * @param owesProof whether a slow first read has yet to show that it missed no tombstone
+ * @param hasStrays whether a message lay elsewhere than Java's producer would now put its key
  */
-record Notes(long caughtUpMillis, long retentionMillis, boolean isMirror, boolean owesProof) {
+record Notes(
+    long caughtUpMillis,
+    long retentionMillis,
+    boolean isMirror,
+    boolean owesProof,
+    boolean hasStrays) {
   /** The retention of a topic that is not compacted. */
   static final long FOREVER = Long.MAX_VALUE;
 
@@ -20,13 +26,15 @@ record Notes(long caughtUpMillis, long retentionMillis, boolean isMirror, boolea
   private static final String RETENTION = "retention_ms";
   private static final String MIRROR = "mirror";
   private static final String OWES_PROOF = "owes_proof";
+  private static final String STRAYS = "strays";
 
   static Notes in(Map<String, String> position) {
     return new Notes(
         Long.parseLong(position.getOrDefault(CAUGHT_UP, "0")),
         Long.parseLong(position.getOrDefault(RETENTION, "" + FOREVER)),
         position.containsKey(MIRROR),
-        position.containsKey(OWES_PROOF));
+        position.containsKey(OWES_PROOF),
+        position.containsKey(STRAYS));
   }
 
   static boolean areAbsentFrom(Map<String, String> position) {
@@ -39,6 +47,7 @@ record Notes(long caughtUpMillis, long retentionMillis, boolean isMirror, boolea
     all.compute(RETENTION, (key, old) -> retentionMillis == FOREVER ? null : "" + retentionMillis);
     all.compute(MIRROR, (key, old) -> isMirror ? "true" : null);
     all.compute(OWES_PROOF, (key, old) -> owesProof ? "true" : null);
+    all.compute(STRAYS, (key, old) -> hasStrays ? "true" : null);
     return all;
   }
 }

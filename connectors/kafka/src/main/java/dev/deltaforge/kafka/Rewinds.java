@@ -8,6 +8,9 @@ import java.util.concurrent.ExecutionException;
 
 /** Decides what a replay or reload cannot bring back, and asks the operator about all of it. */
 record Rewinds(Intake intake, Intake.Rewind rewind, Topic topic, MessageFormat format) {
+  static final String MOVED_KEYS =
+      "A deleted key comes back if it had a value in another partition than its tombstone, which compaction has removed. To prevent that, first send such tombstones again";
+
   /**
    * Returns whether a reload deletes the keys that the topic no longer has. Only a tombstone can
    * have removed them if nothing expires, and if every message has its record's key.
@@ -58,6 +61,10 @@ record Rewinds(Intake intake, Intake.Rewind rewind, Topic topic, MessageFormat f
           "Keys that the topic no longer has stay in the input, even if they were deleted. To be rid of them, first empty the input with a snapshot");
     }
     if (!missing.isEmpty()) {
+      if (intake.reloads() && topic.partitions() > 1 && topic.cleanup().compacts()) {
+        // The same consent will cover this, which only the read can show.
+        missing.add(MOVED_KEYS);
+      }
       intake.missing(String.join(". ", missing));
     }
   }

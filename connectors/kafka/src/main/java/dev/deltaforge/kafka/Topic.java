@@ -10,11 +10,13 @@ import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.utils.Utils;
 
 /** Asks for the present offsets of the partitions that a topic had when it was described. */
 record Topic(Admin admin, TopicDescription description) {
@@ -48,6 +50,12 @@ record Topic(Admin admin, TopicDescription description) {
 
   int partitions() {
     return description.partitions().size();
+  }
+
+  /** Returns whether Java's producer would now send a message's key to another partition. */
+  boolean isStray(ConsumerRecord<byte[], byte[]> message) {
+    return message.key() != null
+        && message.partition() != Utils.toPositive(Utils.murmur2(message.key())) % partitions();
   }
 
   Offsets earliest() throws InterruptedException, ExecutionException {

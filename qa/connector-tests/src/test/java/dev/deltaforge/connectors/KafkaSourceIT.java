@@ -454,7 +454,9 @@ class KafkaSourceIT {
     try (var producer = kafka.producer(Map.of("transactional.id", topic))) {
       producer.initTransactions();
       Thread.sleep(20_000);
+      long accepted = library.store.accepted();
       library.syncSource("in", null);
+      assertThat(library.store.accepted()).as("no empty batch").isEqualTo(accepted);
       producer.beginTransaction();
       producer.send(new ProducerRecord<>(topic, 0, "b", book("b", "1"))).get();
       producer.abortTransaction();
@@ -662,6 +664,38 @@ class KafkaSourceIT {
       put(moved, "a", "1");
     } while (kafka.firstOffset(topic, moved, 0) < 1);
     stops("lost its position", "removed tombstones");
+    kafka.configure(topic, "delete.retention.ms", "604800000");
+    assertThatThrownBy(() -> synced(Resume.RELOAD))
+        .hasMessageContainingAll("another partition", "--confirm missing");
+    send(null, "gone", null);
+    assertThat(synced(Resume.RELOAD, MISSING)).isEqualTo("a=1");
+  }
+
+  @Test
+  void aTombstoneOfAnotherPartitionerIsRememberedAfterItHasExpired() throws Exception {
+    followCompacted(604800000, 2);
+    int other = 1 - send(null, "gone", book("gone", "1")).partition();
+    send(other, "gone", null);
+    assertThat(synced(Resume.NONE)).isEmpty();
+    kafka.configure(topic, "delete.retention.ms", "100");
+    int count = 0;
+    do {
+      String id = "k" + count++ % 8;
+      send(null, id, book(id, "1"));
+    } while (count < 8 || kafka.firstOffset(topic, other, 0) < 1);
+    kafka.configure(topic, "delete.retention.ms", "604800000");
+    assertThatThrownBy(() -> synced(Resume.RELOAD)).hasMessageContaining("another partition");
+    assertThat(published()).isEmpty();
+  }
+
+  @Test
+  void aReloadOfHashedKeysAsksNothing() throws Exception {
+    followCompacted(604800000, 3);
+    int partition = send(null, "a", book("a", "1")).partition();
+    send(null, "b", book("b", "1"));
+    synced(Resume.NONE);
+    overwriteUntilCompacted(partition, "a", book("a", "2"));
+    assertThat(synced(Resume.RELOAD)).isEqualTo("a=2 b=1");
   }
 
   @ParameterizedTest

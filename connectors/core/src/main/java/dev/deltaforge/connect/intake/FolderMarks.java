@@ -160,7 +160,7 @@ final class FolderMarks {
   /** Saves any marks that no batch has saved, and accepts nothing. */
   void save() {
     if (!unsaved.isEmpty()) {
-      intake.note(unsaved);
+      intake.note(intake.position(), unsaved);
       unsaved.clear();
     }
   }

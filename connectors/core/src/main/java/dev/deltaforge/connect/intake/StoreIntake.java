@@ -309,19 +309,20 @@ final class StoreIntake implements Intake, AutoCloseable {
   }
 
   @Override
-  public void note(Map<String, String> newMarks) {
+  public void note(Map<String, String> position, Map<String, String> newMarks) {
     if (held != null) {
       throw new IllegalStateException("A replay or reload saves its marks with its batch.");
     }
     Map<String, String> all = new HashMap<>(newMarks);
     all.put(Skip.NOTE, Long.toString(nextStep()));
-    moveWithoutBatch(all, null);
+    moveWithoutBatch(position, all, null);
   }
 
   @Override
   public DeltaForgeException lost(String reason) {
     if (at != null && held == null) {
-      moveWithoutBatch(Map.of(), reason.substring(0, Math.min(reason.length(), LONGEST_REASON)));
+      moveWithoutBatch(
+          position(), Map.of(), reason.substring(0, Math.min(reason.length(), LONGEST_REASON)));
     }
     return mismatch(reason);
   }
@@ -575,12 +576,13 @@ final class StoreIntake implements Intake, AutoCloseable {
     reach(to);
   }
 
-  private void moveWithoutBatch(Map<String, String> newMarks, String lost) {
+  private void moveWithoutBatch(
+      Map<String, String> position, Map<String, String> newMarks, String lost) {
     long fence = beginLastChecks();
     SourcePosition to =
         at == null
-            ? next(freshId(), now(), position(), newMarks, lost)
-            : next(at.batch(), at.at(), position(), newMarks, lost);
+            ? next(freshId(), now(), position, newMarks, lost)
+            : next(at.batch(), at.at(), position, newMarks, lost);
     if (!store.sources().note(new SourceMove(spec.name(), at, to, List.of(), fence))) {
       store.succession().requireCurrent();
       throw new DeltaForgeException(ErrorCode.LOST_RACE, "Another process has moved the source.");

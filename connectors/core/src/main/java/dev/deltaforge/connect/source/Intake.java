@@ -103,8 +103,11 @@ public interface Intake {
    */
   void accept(SourceBatch batch) throws IOException;
 
-  /** Saves marks without a batch, and so without a new version. Not for a replay or reload. */
-  void note(Map<String, String> marks);
+  /**
+   * Saves a position and marks without a batch, and so without a new version. The position must
+   * have the same records before it. Not for a replay or reload.
+   */
+  void note(Map<String, String> position, Map<String, String> marks);
 
   /**
    * Saves that the position leads nowhere, for a reason such as "the queue was cut short", and
