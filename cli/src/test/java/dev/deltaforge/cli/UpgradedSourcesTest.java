@@ -158,6 +158,21 @@ class UpgradedSourcesTest extends SourceCase {
     assertThat(published(store)).isEqualTo(rows + " c=4");
   }
 
+  @ParameterizedTest
+  @CsvSource({"in/_old/1.jsonl, --skip, a=2", "_archive/1.jsonl, --replay, a=1"})
+  void soDoesOneWithAnUnderscore(String name, String choice, String rows) throws IOException {
+    seconds = 100;
+    take("2.jsonl", "a=2");
+    moveInFormat6();
+    write(name, "a=1", 1);
+
+    sync(store).failed(2, name, "no longer ignored");
+    assertThat(published(store)).isEqualTo("a=2");
+    assertThat(synced(store, choice, CHANGED)).isEqualTo(rows);
+    take("_archive/3.jsonl", "b=3");
+    assertThat(published(store)).isEqualTo(rows + " b=3");
+  }
+
   @Test
   void followingAStoreLeavesItsFormatAlone() throws IOException {
     Path old = ReleasedStore.unpack(6, "notes", folder.resolve("released")).path();

@@ -69,7 +69,7 @@ final class FolderBatch {
           entry.kind() == Kind.CHANGED && entry.mark().fitsAFile()
               ? "%s has changed since it was taken, so the source has stopped. `source sync --replay --confirm changed` takes all changed files as new data, and `source sync --skip --confirm changed` goes on without their changes."
                   .formatted(folder.nameOf(file.path()))
-              : "%s has come back after newer files were taken, so the source has stopped. `source sync --replay --confirm changed` takes it now, which may undo newer values, and `source sync --skip --confirm changed` goes on without it."
+              : "%s has come back, or is no longer ignored, after newer files were taken, so the source has stopped. `source sync --replay --confirm changed` takes it now, which may undo newer values, and `source sync --skip --confirm changed` goes on without it."
                   .formatted(folder.nameOf(file.path())));
     } else {
       skip(file, Fate.OUT, entry.place(), folder.checksumOf(file));

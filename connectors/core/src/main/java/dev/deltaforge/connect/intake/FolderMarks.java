@@ -32,6 +32,9 @@ final class FolderMarks {
   /** Has the {@linkplain WatchedFolder#identity folder} whose files the marks describe. */
   static final String FOLDER = "/folder";
 
+  /** Says that no earlier release has left files that this one would take out of their turn. */
+  static final String ALL_NAMES = "/all-names";
+
   /** A mark with its key, which is not its path if another file has had that name since. */
   record Marked(String key, String path, FileMark mark) {
     boolean hasItsName() {

@@ -39,8 +39,11 @@ final class FolderRead {
     folder.checkIsThere();
     String identity = folder.identity();
     Map<String, String> left = intake.rewind().map(Intake.Rewind::left).orElse(intake.position());
-    if (intake.markHistory(FolderMarks.FOLDER).isEmpty() && !left.isEmpty() && !marks.areLost()) {
-      makeIgnoredFilesLate();
+    if (intake.markHistory(FolderMarks.ALL_NAMES).isEmpty()) {
+      marks.set(FolderMarks.ALL_NAMES, "yes");
+      if (!left.isEmpty() && !marks.areLost()) {
+        makeIgnoredFilesLate();
+      }
     }
     if (intake.rewind().isPresent()) {
       marks.set(FolderMarks.FOLDER, identity);
@@ -66,11 +69,17 @@ final class FolderRead {
     }
   }
 
-  /** Format 6, which marked no folder, passed over folders such as {@code event=mail.open}. */
+  /**
+   * Format 7 passed over names such as {@code _archive}. Format 6, which marked no folder, also
+   * passed over those such as {@code event=mail.open}.
+   */
   private void makeIgnoredFilesLate() {
+    boolean isOfFormat6 = intake.markHistory(FolderMarks.FOLDER).isEmpty();
     FolderQueue.whole(folder, marks).stream()
+        .filter(it -> it.kind() == Kind.NEW && !it.isPlaceSaved())
         .map(Entry::path)
-        .filter(WatchedFolder::hasUnfinishedName)
+        .filter(
+            it -> ("/" + it).contains("/_") || (isOfFormat6 && WatchedFolder.hasUnfinishedName(it)))
         .forEach(marks::makeLate);
   }
 
