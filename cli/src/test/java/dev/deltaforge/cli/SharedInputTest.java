@@ -52,9 +52,10 @@ class SharedInputTest extends SourceCase {
   }
 
   @Test
-  void aQuarantineIsNoWriter() {
+  void aQuarantineIsNoWriterAndOutlastsAReloadOfTheSameRecord() {
     json("quarantine", store, "b");
-    sync(store, "--reload").succeeded();
+    assertThat(sync(store, "--reload").err()).contains("by hand").doesNotContain("another writer");
+    assertThat(synced(store, "--reload", OVERWRITE)).doesNotContain("b=");
   }
 
   private void submit(String items) throws IOException {

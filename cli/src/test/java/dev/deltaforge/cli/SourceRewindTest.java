@@ -27,6 +27,18 @@ class SourceRewindTest extends SourceCase {
   }
 
   @Test
+  void aReloadAsksBeforeItUndoesAQuarantine() throws IOException {
+    write("1.jsonl", "a=1 b=1");
+    write("2.jsonl", "a=2");
+    synced(store);
+    json("quarantine", store, "a");
+
+    sync(store, "--reload").failed(2, "quarantined by hand", "--confirm overwrite");
+    assertThat(published(store)).isEqualTo("b=1");
+    assertThat(synced(store, "--reload", OVERWRITE)).isEqualTo("a=2 b=1");
+  }
+
+  @Test
   void aFailedReplayLeavesTheChoiceToSkip() throws IOException {
     write("a.jsonl", "a=1");
     synced(store);

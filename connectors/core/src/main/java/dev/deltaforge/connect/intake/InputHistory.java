@@ -15,10 +15,11 @@ final class InputHistory {
   /**
    * @param otherBatch the id of another writer's first batch that counts in the input, or null
    * @param hasOldAnswer whether the source answered a rollback in format 6, which marked no skip
+   * @param hasQuarantine whether an operator's quarantine counts in the input
    */
-  private record State(String otherBatch, boolean hasOldAnswer) {}
+  private record State(String otherBatch, boolean hasOldAnswer, boolean hasQuarantine) {}
 
-  private static final State FRESH = new State(null, false);
+  private static final State FRESH = new State(null, false, false);
 
   private final String prefix;
   private final String input;
@@ -52,6 +53,10 @@ final class InputHistory {
     return now().hasOldAnswer;
   }
 
+  boolean hasQuarantine() {
+    return now().hasQuarantine;
+  }
+
   private State now() {
     return states.lastEntry().getValue();
   }
@@ -65,7 +70,9 @@ final class InputHistory {
       pausedBy = last;
     } else if (!receipt.id().startsWith(prefix)) {
       if (next.otherBatch == null && receipt.byInput().stream().anyMatch(this::hasLines)) {
-        next = new State(receipt.id(), next.hasOldAnswer);
+        next = new State(receipt.id(), next.hasOldAnswer, next.hasQuarantine);
+      } else if (isOperatorsQuarantine(receipt)) {
+        next = new State(next.otherBatch, next.hasOldAnswer, true);
       }
     } else {
       // Since format 7, the id of an answer has no step.
@@ -74,17 +81,25 @@ final class InputHistory {
           && Folders.numberIn(receipt.id().substring(prefix.length())) >= 0) {
         // An answer lasts as long as its rollback.
         states.put(pausedBy, states.floorEntry(pausedBy).getValue());
-        states.tailMap(pausedBy).replaceAll((number, it) -> new State(it.otherBatch, true));
+        states
+            .tailMap(pausedBy)
+            .replaceAll((number, it) -> new State(it.otherBatch, true, it.hasQuarantine));
         next = now();
       } else if (hasLines(receipt)
           && Batch.Kind.ofContent(receipt.content()) == Batch.Kind.SNAPSHOT) {
-        next = FRESH;
+        next = new State(null, false, next.hasQuarantine);
       }
       pausedBy = 0;
     }
     if (!next.equals(now())) {
       states.put(last, next);
     }
+  }
+
+  private boolean isOperatorsQuarantine(Receipt receipt) {
+    return receipt.input().equals(input)
+        && Batch.Kind.ofContent(receipt.content()) == Batch.Kind.QUARANTINE
+        && !receipt.content().startsWith(Batch.AUTOMATIC_QUARANTINE);
   }
 
   private boolean hasLines(Receipt share) {

@@ -439,6 +439,13 @@ final class StoreIntake implements Intake, AutoCloseable {
             Consent.OVERWRITE,
             "If records were skipped after a rollback under an earlier release, it cannot leave them out again");
       }
+      // A table has one line for each key, which leaves the same record quarantined.
+      if (history.hasQuarantine() && reloads() && !subject.prefix().equals(TableSource.PREFIX)) {
+        confirm(
+            Consent.OVERWRITE,
+            "Records of '%s' were quarantined by hand, and one returns if its key has had another value. Note what `quarantined` lists, to quarantine it again"
+                .formatted(input.name()));
+      }
       checked = history.batches();
     }
 
