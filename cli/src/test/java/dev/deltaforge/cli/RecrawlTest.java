@@ -106,6 +106,31 @@ class RecrawlTest {
   }
 
   @Test
+  void aSalvageOffersNoBatchAsWholeThatLacksItsRevisits(@TempDir Path to) throws IOException {
+    Path store = newStore();
+    json("backup", store, to.resolve("backup"));
+    json("submit", store, archiveOf('1'));
+    json("submit", store, archiveOf('2'));
+    Folders.damage(store.resolve("logs/versions"));
+
+    JsonNode resend =
+        json(
+                "restore",
+                to.resolve("backup"),
+                to.resolve("new"),
+                "--catch-up-from",
+                store,
+                "--salvage",
+                to.resolve("salvaged"))
+            .get("resend");
+
+    assertThat(resend.findValues("files")).extracting(JsonNode::size).containsExactly(1, 0);
+    assertThat(resend.findValues("without_revisits"))
+        .extracting(JsonNode::size)
+        .containsExactly(0, 1);
+  }
+
+  @Test
   void aStoreFilledFromAnExportStillKnowsWhichCrawlsAreOlder() throws IOException {
     Path first = newStore();
     for (char day : "1234".toCharArray()) {

@@ -40,6 +40,7 @@ public final class ReadableLines implements AutoCloseable {
   private final Map<Shape.Struct, RowJson> renderers = new HashMap<>();
   private final RowReader in = new RowReader();
   private final RowWriter line = new RowWriter();
+  private boolean hasLeftOutRevisits;
 
   /** {@code job} declares the input. */
   public ReadableLines(Store store, JobCode job, String input, OutputStream out)
@@ -48,6 +49,11 @@ public final class ReadableLines implements AutoCloseable {
     this.job = job.identity();
     this.input = job.input(Optional.of(input));
     this.out = RowJson.generator(out);
+  }
+
+  /** Returns whether a part had a web archive's revisit, for which there is no line. */
+  public boolean hasLeftOutRevisits() {
+    return hasLeftOutRevisits;
   }
 
   /** Writes the upserts and deletes of a pending batch's parts, or throws at the first damage. */
@@ -80,6 +86,8 @@ public final class ReadableLines implements AutoCloseable {
             OrderedLinesSink.plus(input.keyShape(), input.deleteMarker(), Shape.Scalar.BOOLEAN),
             input.orderField().orElse(Stamp.ARCHIVE_DATE),
             stamp);
+      } else {
+        hasLeftOutRevisits = true;
       }
     }
   }

@@ -12,6 +12,7 @@ import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.protocol.json.Json;
 import dev.deltaforge.store.History;
+import dev.deltaforge.store.RollbackTarget;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Privacy;
 import dev.deltaforge.store.io.Storage;
@@ -31,7 +32,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
@@ -55,9 +58,18 @@ public record Salvage(Store old, Store restored, Path folder) {
   /**
    * A batch to send again.
    *
-   * @param files by input, its lines. Empty if it has none, or only its producer has them
+   * @param files by input, its lines. Empty if it has none, or only its producer has them all
+   * @param withoutRevisits in place of {@code files}, the other lines of a batch that had revisits
+   * @param returnsTo for a rollback, the id of the last batch that it kept. Null if that is lost,
+   *     or it kept none
    */
-  public record Lacking(String id, String kind, List<String> inputs, Map<String, String> files) {}
+  public record Lacking(
+      String id,
+      String kind,
+      List<String> inputs,
+      Map<String, String> files,
+      Map<String, String> withoutRevisits,
+      String returnsTo) {}
 
   /**
    * The readable records of an input.
@@ -116,11 +128,17 @@ public record Salvage(Store old, Store restored, Path folder) {
   /** A batch is written whole or not at all. Clean-up deletes the files of a published one. */
   private Lacking lacking(Receipt receipt, Batch logged) {
     Map<String, String> files = new TreeMap<>();
+    var isPartial = new AtomicBoolean();
     if (logged != null && logged.operation() == null) {
       for (Batch share : Batch.byInput(List.of(logged))) {
         Path file = folder.resolve("batch-%d.%s.jsonl".formatted(receipt.number(), share.input()));
         files.put(share.input(), file.toString());
-        if (!write(file, share.input(), lines -> lines.writeParts(share.parts()))) {
+        Consumer<ReadableLines> work =
+            lines -> {
+              lines.writeParts(share.parts());
+              isPartial.compareAndSet(false, lines.hasLeftOutRevisits());
+            };
+        if (!write(file, share.input(), work)) {
           files.values().forEach(it -> Path.of(it).toFile().delete());
           files.clear();
           break;
@@ -132,7 +150,15 @@ public record Salvage(Store old, Store restored, Path folder) {
         receipt.id(),
         kind,
         receipt.byInput().stream().map(Receipt::input).filter(it -> !it.isEmpty()).toList(),
-        files);
+        isPartial.get() ? Map.of() : files,
+        isPartial.get() ? files : Map.of(),
+        RollbackTarget.of(receipt).flatMap(it -> idOf(it.inputVersion())).orElse(null));
+  }
+
+  private Optional<String> idOf(long number) {
+    return Damage.unlessDamaged(() -> old.receiptsAfter(Math.max(0, number - 1)).findFirst())
+        .flatMap(found -> found.filter(it -> it.number() == number))
+        .map(Receipt::id);
   }
 
   private List<Records> records() {

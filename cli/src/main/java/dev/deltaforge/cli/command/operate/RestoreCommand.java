@@ -144,8 +144,16 @@ public final class RestoreCommand extends Subcommand {
       lines.add("  %,d batches whose ids are lost".formatted(resend.unnamed()));
     }
     for (Salvage.Lacking batch : resend.batches()) {
-      String files =
-          batch.files().isEmpty() ? "not written out" : String.join(", ", batch.files().values());
+      String files = String.join(", ", batch.files().values());
+      if (!batch.withoutRevisits().isEmpty()) {
+        files =
+            "send its archives, since the dates of their revisits are not in "
+                + String.join(", ", batch.withoutRevisits().values());
+      } else if (batch.returnsTo() != null) {
+        files = "to the version that ends with '%s'".formatted(batch.returnsTo());
+      } else if (files.isEmpty()) {
+        files = "not written out";
+      }
       lines.add("  '%s' (%s): %s".formatted(batch.id(), batch.kind(), files));
     }
     resend
