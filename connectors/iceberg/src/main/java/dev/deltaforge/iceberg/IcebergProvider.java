@@ -7,7 +7,7 @@ import dev.deltaforge.protocol.ConnectorSpec;
 import java.io.IOException;
 import java.util.Set;
 
-/** Serves {@code iceberg:LOCATION}, which is a folder, a bucket's prefix or a REST catalog. */
+/** Serves {@code iceberg:LOCATION}, which is a folder or a REST catalog. */
 public final class IcebergProvider implements SinkProvider {
   @Override
   public String prefix() {

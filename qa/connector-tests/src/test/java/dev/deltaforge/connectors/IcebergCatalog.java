@@ -68,25 +68,36 @@ final class IcebergCatalog extends TargetServer {
 
   /** Serves a folder on a port, until the test's process ends. */
   public static void main(String[] arguments) throws Exception {
+    serve(
+        tablesIn(Path.of(arguments[0]), arguments[0], LocalFiles.class),
+        Integer.parseInt(arguments[1]));
+    System.in.readAllBytes();
+    Runtime.getRuntime().halt(0);
+  }
+
+  static JdbcCatalog tablesIn(Path home, String warehouse, Class<? extends FileIO> files) {
     var tables = new JdbcCatalog();
     tables.initialize(
         "test",
         Map.of(
             "uri",
-            "jdbc:sqlite:" + arguments[0] + "/catalog.db",
+            "jdbc:sqlite:" + home + "/catalog.db",
             "clients",
             "1",
             "warehouse",
-            arguments[0],
+            warehouse,
             "io-impl",
-            LocalFiles.class.getName()));
+            files.getName()));
+    return tables;
+  }
+
+  static Server serve(JdbcCatalog tables, int port) throws Exception {
     var context = new ServletContextHandler();
     context.addServlet(new RESTCatalogServlet(new RESTCatalogAdapter(tables)), "/*");
-    var server = new Server(new InetSocketAddress("127.0.0.1", Integer.parseInt(arguments[1])));
+    var server = new Server(new InetSocketAddress("127.0.0.1", port));
     server.setHandler(context);
     server.start();
-    System.in.readAllBytes();
-    Runtime.getRuntime().halt(0);
+    return server;
   }
 
   Table table(String name) {

@@ -1,0 +1,91 @@
+package dev.deltaforge.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.connect.source.Intake;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeConfigsResult;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A first read of two messages has outlasted the tombstones' retention, and passed a gap. */
+class CompactionTest {
+  private final TopicReader.Fetched batch =
+      new TopicReader.Fetched(
+          Collections.nCopies(2, new ConsumerRecord<byte[], byte[]>("t", 0, 0, null, null)),
+          at(3),
+          /* isLast= */ true,
+          null);
+  private Compaction read;
+
+  @BeforeEach
+  void readSlowly() throws Exception {
+    var config =
+        new Config(
+            List.of(
+                new ConfigEntry("cleanup.policy", "compact"),
+                new ConfigEntry("delete.retention.ms", "1000")));
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, "t");
+    var configs =
+        new DescribeConfigsResult(Map.of(resource, KafkaFuture.completedFuture(config))) {};
+    var topic =
+        new Topic(
+            fake(Admin.class, (proxy, method, arguments) -> configs),
+            new TopicDescription("t", false, List.of()));
+    Intake empty =
+        fake(
+            Intake.class,
+            (proxy, method, arguments) ->
+                switch (method.getName()) {
+                  case "position" -> Map.of();
+                  case "rewind" -> Optional.empty();
+                  case "lost" -> new IllegalStateException((String) arguments[0]);
+                  default -> false;
+                });
+    read =
+        new Compaction(
+            empty, topic, MessageFormat.of(Map.of("format", "records")), 0, /* startMillis= */ 0);
+    read.check(at(0), batch);
+  }
+
+  @Test
+  void itOwesAProofUntilARecountFindsAllItsMessages() throws Exception {
+    assertThat(read.notes().owesProof()).isTrue();
+    read.prove(() -> 2);
+    assertThat(read.notes().owesProof()).isFalse();
+  }
+
+  @Test
+  void itStartsOverThreeTimesAndThenLosesItsPosition() throws Exception {
+    for (int i = 0; i < 3; i++) {
+      assertThat(read.mustRepeat(batch, () -> 1)).isTrue();
+      read.check(at(0), batch);
+    }
+    assertThat(read.mustRepeat(batch, () -> 1)).isFalse();
+
+    assertThatThrownBy(() -> read.prove(() -> 1)).hasMessageContaining("compacted during a read");
+    assertThat(read.notes().owesProof()).isTrue();
+  }
+
+  private static Offsets at(long offset) {
+    return new Offsets("id", List.of(new OffsetAndMetadata(offset)));
+  }
+
+  private static <T> T fake(Class<T> type, InvocationHandler answers) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, answers));
+  }
+}
