@@ -70,7 +70,7 @@ public final class Privacy {
   private static DeltaForgeException refusal(Storage storage, String problem, IOException cause) {
     return new DeltaForgeException(
         ErrorCode.BAD_USAGE,
-        "No store was made in %s, since %s%s. Choose a new folder, and a group only if you are in it."
+        "No store was made in %s, since %s%s. Name a folder that does not exist yet, such as one inside it, and a group only if you are in it."
             .formatted(
                 storage.location(),
                 problem,
