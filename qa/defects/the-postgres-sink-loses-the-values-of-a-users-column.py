@@ -15,25 +15,32 @@ database = Postgres()
 new_store("store", "Items", database.create("shop"))
 publish("store", [{"id": it, "n": 1} for it in "abc"])
 sync("store") and broken("the first load failed")
-database.sql("shop", "ALTER TABLE items ADD note text DEFAULT 'by hand'")
+
+
+def write_notes() -> None:
+    """PostgreSQL refuses an UPDATE. A default that stayed would refill a lost note, and so hide the loss."""
+    database.sql("shop", """ALTER TABLE items DROP IF EXISTS note, ADD note text DEFAULT 'by hand';
+                            ALTER TABLE items ALTER note DROP DEFAULT""")
 
 
 def notes():
     return database.attempt("shop", "SELECT count(note) FROM items").stdout.strip() or "0"
 
 
+write_notes()
 publish("store", [{"id": "a", "n": 2}])
-if sync("store"):
-    verdict(False, "the sink stops at a column of the user's")
+if stop := sync("store"):
+    "note" in stop or broken(stop)
+    verdict(notes() != "3", f"the sink stops at a column of the user's, with {notes()} of its 3 values")
 notes() == "3" or broken("the control lost a note")
 good, lost = str(json.loads(df("status", "store", "--json"))["version"]), []
 publish("store", [{"id": "a", "deleted": True}])
 sync("store"), df("rollback", "store", "--to", good), df("run", "store"), sync("store")
 notes() == "3" or lost.append(f"{notes()} of 3 notes are left after a rollback")
-database.sql("shop", "ALTER TABLE items DROP note, ADD note text DEFAULT 'by hand'")
+write_notes()
 sync("store", "--reload")
 notes() == "3" or lost.append(f"{notes()} of 3 after a reload")
-database.sql("shop", "ALTER TABLE items DROP note, ADD note text DEFAULT 'by hand'")
+write_notes()
 for jar in ("renamed.jar", "job.jar"):
     df("deploy", "store", "--jar", jar), df("run", "store"), sync("store")
 notes() == "3" or lost.append(f"{notes()} of 3 after a deployment and the way back")

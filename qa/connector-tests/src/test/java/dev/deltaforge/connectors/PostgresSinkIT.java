@@ -718,7 +718,9 @@ class PostgresSinkIT extends SinkContract<PostgresServer> {
   }
 
   private void addNote(String table) throws SQLException {
-    server.sql("ALTER TABLE %s ADD note text DEFAULT 'mine'".formatted(name + table));
+    server.sql(
+        "ALTER TABLE %1$s ADD note text DEFAULT 'mine'; ALTER TABLE %1$s ALTER note DROP DEFAULT"
+            .formatted(name + table));
   }
 
   /** Writes as {@code pg_restore --disable-triggers} does. */
