@@ -231,6 +231,11 @@ public record PendingInput(
       return snapshots.isEmpty() ? 0 : snapshots.get(snapshots.size() - 1).firstPart();
     }
 
+    /** Returns whether nothing is pending but upserts and deletes, of which the last one wins. */
+    public boolean hasOnlyPlainLines() {
+      return snapshots.isEmpty() && marks.isEmpty() && orders.isEmpty() && !mayHaveStamps();
+    }
+
     public boolean mayHaveStamps() {
       return !stampedParts.isEmpty();
     }

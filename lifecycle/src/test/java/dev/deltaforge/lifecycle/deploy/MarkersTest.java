@@ -87,6 +87,17 @@ class MarkersTest {
     assertThat(site.table()).containsExactly(line(1, "a"), line(2, "b"), line(3, "a"));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"INCREMENTAL", "FULL"})
+  void aMarkerOfTheNewestVersionUndoesOnlyTheLinesBeforeIt(Mode mode) {
+    site.submit(line(1, "b"), line(2, "a"), line(3, "a"));
+    site.submit(line(1, "a"), line(2, "b"), line(3, "a"));
+    assertThat(lastPart().markers()).extracting("basis", "count").containsExactly(1L, 2);
+
+    assertThat(site.run(Jobs.current(site.store), mode).changedRecords()).isEqualTo(1);
+    assertThat(site.table()).containsExactly(line(1, "a"), line(2, "b"), line(3, "a"));
+  }
+
   @Test
   void aRepeatIsADuplicateWhicheverLinesWereMarkers() {
     Submission batch = Submission.fresh();

@@ -3,10 +3,12 @@ package dev.deltaforge.testkit.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.zset.BlockCache;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,20 @@ class ShardCountEstimateTest {
 
       assertThat(shardsAfterChanging(20, driver)).isEqualTo(1);
       assertThat(shardsAfterChanging(PAGES, driver)).isEqualTo(8);
+    }
+  }
+
+  @Test
+  void theKeysOfMarkersAreNotLookedUp() {
+    Store store = Drivers.newStore(folder, 8);
+    ThreadRunner runner = new ThreadRunner(store.storage(), 1, 48L << 20, BlockCache.NONE);
+    try (JobDriver driver = new JobDriver(new Pages(new AtomicLong()), store, runner)) {
+      resend(driver, 0);
+      driver.run();
+      long fingerprintBytes = store.state(1).bytesOf(SetNames.fingerprints("pages"));
+      resend(driver, 0);
+
+      assertThat(driver.run(Mode.INCREMENTAL).bytesRead()).isLessThan(fingerprintBytes);
     }
   }
 

@@ -79,15 +79,21 @@ public record ChangeDetector(
 
   @Override
   public Optional<Lookups> lookups() {
+    Lookups all = Lookups.ofKeys(key, List.of(SetNames.fingerprints(input), SetNames.order(input)));
     return Optional.of(
-        Lookups.ofKeys(key, List.of(SetNames.fingerprints(input), SetNames.order(input))));
+        new Lookups(
+            line -> {
+              int keyEnd = all.keyEnd().applyAsInt(line);
+              return PendingScan.isCurrentMarker(line, keyEnd) ? 0 : keyEnd;
+            },
+            all.sets()));
   }
 
   @Override
   public void run(Cursor lines, OperatorContext context) {
     // A record's row also starts with key and fingerprint.
     String set = isOfFullRun(context) ? SetNames.records(input) : SetNames.fingerprints(input);
-    GroupCursor pending = new GroupCursor(lines, key);
+    GroupCursor pending = new GroupCursor(new IdleMarkers(lines, key), key);
     Decider decider = new Decider(context);
     if (InputConfig.of(context).replaced()) {
       KeptAndPending both = new KeptAndPending(context, set, pending, key);

@@ -72,6 +72,9 @@ public final class InputCoordinator
   /** The inputs that take a {@link BulkLoad}. */
   private final List<String> bulk;
 
+  /** By input, its {@link IdleMarkers#currentBasis}. */
+  private final Map<String, Long> currentBases = new HashMap<>();
+
   private final InputChange found = new InputChange();
   private final InputChange mapped = new InputChange();
 
@@ -87,6 +90,11 @@ public final class InputCoordinator
         pending.parts().keySet().stream()
             .filter(it -> OrderSweep.isNeeded(it, run.base(), pending))
             .toList();
+    for (String input : pending.parts().keySet()) {
+      if (!swept.contains(input)) {
+        currentBases.put(input, IdleMarkers.currentBasis(input, pending, run));
+      }
+    }
     inputNames = inputs.stream().map(InputLayout::name).toList();
     stores = new InputStores(run, inputs, pending);
     salt = ByteBuffer.wrap(run.store().secret()).getLong();
@@ -151,6 +159,7 @@ public final class InputCoordinator
     return new InputConfig(
         parts.getOrDefault(input, Map.of()),
         findsKeys ? operationsOf(input) : null,
+        currentBases.getOrDefault(input, IdleMarkers.NO_BASIS),
         pending.replaced().contains(input),
         swept.contains(input),
         bulk.contains(input),
@@ -319,6 +328,7 @@ public final class InputCoordinator
    *     BodyFetch}, those that this shard reads. For the others, those of all shards whose records
    *     are read in place
    * @param operations the pending snapshots, quarantines and releases. Null once the keys are found
+   * @param currentBasis as {@link IdleMarkers#currentBasis}
    * @param replaced whether the pending parts are all that the input is now to hold
    * @param sweeps whether the input needs an {@link OrderSweep}
    * @param isBulk whether they come as a {@link BulkLoad}
@@ -335,6 +345,7 @@ public final class InputCoordinator
   record InputConfig(
       Map<Integer, Part> parts,
       PendingOperations operations,
+      long currentBasis,
       boolean replaced,
       boolean sweeps,
       boolean isBulk,
@@ -354,6 +365,7 @@ public final class InputCoordinator
       return new InputConfig(
           parts,
           operations,
+          currentBasis,
           replaced,
           sweeps,
           isBulk,

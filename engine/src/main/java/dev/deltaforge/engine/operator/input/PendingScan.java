@@ -35,6 +35,11 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
   /** The bytes between a sent line's key and its fingerprint. */
   static final int PLACE = 2 * ORDINAL + Partitions.PREFIX + 1;
 
+  // The last of those bytes.
+  private static final int WHOLE = 0;
+  private static final int MARKER = 1;
+  private static final int CURRENT_BIT = 4;
+
   /** Returns the part of a sent line, which is given without its key. */
   static int partOf(RowWriter line) {
     return ByteBuffer.wrap(line.bytes()).getInt(0);
@@ -57,7 +62,12 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
 
   /** Returns whether a sent line, which is given without its key, is a marker. */
   static boolean isMarker(RowWriter line) {
-    return line.bytes()[PLACE - 1] != 0;
+    return line.bytes()[PLACE - 1] != WHOLE;
+  }
+
+  /** Returns whether a sent line is what {@link IdleMarkers} calls a current marker. */
+  static boolean isCurrentMarker(Cursor line, int keyEnd) {
+    return line.length() > keyEnd && (line.row()[keyEnd + PLACE - 1] & CURRENT_BIT) != 0;
   }
 
   @Override
@@ -127,6 +137,9 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
     RowReader in = new RowReader();
     RowWriter out = new RowWriter();
     int here = context.shardInput().shards().first(context.shardInput().shard());
+    boolean isCurrent =
+        part.markers() != null && part.markers().basis() == InputConfig.of(context).currentBasis();
+    int marker = isCurrent ? MARKER | CURRENT_BIT : MARKER;
     SegmentCursor line = context.reader().cursor(part.index());
     for (long number = 0; number < part.lines(); number++) {
       advance(line, part, number);
@@ -137,7 +150,7 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
       out.writeFixed(ordinal, ORDINAL);
       out.writeBytes(line.row(), Partitions.PREFIX, keyStart);
       out.writeFixed(here, Partitions.PREFIX);
-      out.writeBoolean(PartLayout.isMarker(line));
+      out.writeByte(PartLayout.isMarker(line) ? marker : WHOLE);
       out.writeBytes(line.row(), in.position(), line.length());
       context.send(detector, out, 1);
     }
