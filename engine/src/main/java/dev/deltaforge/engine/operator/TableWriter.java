@@ -18,14 +18,21 @@ import java.util.stream.Stream;
  * Saves the change to an output table, having checked that each row that it retracts is there.
  *
  * @param totals those that take its rows, added up by first field
+ * @param looksUp false if its senders have made that check
  */
-public record TableWriter(String table, Shape.Struct shape, List<Fed> totals) implements Operator {
+public record TableWriter(String table, Shape.Struct shape, List<Fed> totals, boolean looksUp)
+    implements Operator {
   /** Totals that are sent a first field, its count of rows, and the sums of these fields. */
   public record Fed(int channel, List<Integer> summed) {}
 
   /** Returns a writer that also feeds those totals. */
   public TableWriter feeding(Fed more) {
-    return new TableWriter(table, shape, Stream.concat(totals.stream(), Stream.of(more)).toList());
+    return new TableWriter(
+        table, shape, Stream.concat(totals.stream(), Stream.of(more)).toList(), looksUp);
+  }
+
+  public TableWriter trustingRetractions() {
+    return new TableWriter(table, shape, totals, false);
   }
 
   @Override
@@ -55,7 +62,8 @@ public record TableWriter(String table, Shape.Struct shape, List<Fed> totals) im
 
   @Override
   public Optional<Lookups> lookups() {
-    return Optional.of(new Lookups(row -> row.weight() < 0 ? row.length() : 0, sets()));
+    return Optional.of(new Lookups(row -> row.weight() < 0 ? row.length() : 0, sets()))
+        .filter(any -> looksUp);
   }
 
   @Override
@@ -67,7 +75,9 @@ public record TableWriter(String table, Shape.Struct shape, List<Fed> totals) im
         rows,
         () -> {
           while (rows.next()) {
-            if (rows.weight() < 0 && saved.weightOf(rows.row(), rows.length()) < -rows.weight()) {
+            if (looksUp
+                && rows.weight() < 0
+                && saved.weightOf(rows.row(), rows.length()) < -rows.weight()) {
               throw OperatorFailures.belowZero();
             }
             sums.add(rows);

@@ -28,6 +28,10 @@ final class PlanNodes {
     return operators.size() - 1;
   }
 
+  void replace(int channel, Operator operator) {
+    operators.set(channel, operator);
+  }
+
   /** Replaces an operator by one that also sends straight to one more channel. */
   void replace(int sender, Operator operator, int channel) {
     operators.set(sender, operator);

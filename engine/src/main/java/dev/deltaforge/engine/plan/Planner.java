@@ -23,9 +23,11 @@ final class Planner {
           optimization("skew path", SkewPathRule::apply),
           optimization("top-k pushdown", TopKPushdownRule::apply));
 
-  /** Each may change where a step's operators run, once all steps are connected. */
+  /** Each may change where or how a step's operators run, once all steps are connected. */
   private static final List<PlanRule> SCHEDULING =
-      List.of(optimization("run in sender's task", SenderTaskRule::apply));
+      List.of(
+          optimization("run in sender's task", SenderTaskRule::apply),
+          optimization("checked retractions", CheckedRetractionsRule::apply));
 
   /** The first that accepts a declaration plans it. */
   private final List<PlanRule> strategies;

@@ -9,7 +9,7 @@ final class TableRule {
   private TableRule() {}
 
   static <T> void plan(StepBuilder step, Graph.Table<T> table) {
-    int writer = step.add(new TableWriter(table.name(), table.shape(), List.of()));
+    int writer = step.add(new TableWriter(table.name(), table.shape(), List.of(), true));
     step.flowOf(table.rows())
         .into(ChannelSinks.table(table.codec(), table.firstField(), writer), writer);
     step.applied(

@@ -10,6 +10,8 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.TableWriter;
+import dev.deltaforge.engine.operator.input.Mapper;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.plan.PlannedStep;
 import dev.deltaforge.engine.plan.RuleNote;
@@ -134,6 +136,13 @@ class PlanRulesTest {
         assertThat(applied.contains("top-k pushdown")).isEqualTo(hasCutoffs(plan, step));
         assertThat(applied.contains("run in sender's task") || applied.contains("shared sort"))
             .isEqualTo(!step.isInput() && sharesATaskWithASender(plan, step.main()));
+        if (step.main().operator() instanceof TableWriter writer) {
+          assertThat(writer.looksUp())
+              .isEqualTo(
+                  plan.planNodes().stream()
+                      .filter(it -> it.sendsTo().contains(step.main().channel()))
+                      .anyMatch(it -> !(it.operator() instanceof Mapper)));
+        }
       }
     }
     assertThat(seen)
@@ -153,6 +162,7 @@ class PlanRulesTest {
             "skew path",
             "top-k pushdown",
             "shared sort",
+            "checked retractions",
             "run in sender's task");
   }
 
