@@ -123,6 +123,11 @@ public record PendingInput(
     return parts.values().stream().flatMap(List::stream).mapToLong(it -> it.index().bytes()).sum();
   }
 
+  /** Returns the size of the lines that are no markers. */
+  public long writtenBytes() {
+    return parts.values().stream().flatMap(List::stream).mapToLong(Part::rawBytes).sum();
+  }
+
   public long bytes() {
     return parts.values().stream()
         .flatMap(List::stream)

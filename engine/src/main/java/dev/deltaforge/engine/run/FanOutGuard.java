@@ -60,14 +60,21 @@ record FanOutGuard(
       RowProfile measured = profile.afterFull(work.fresh().bytes(), cost, rows.yields());
       return measured.savedAsGrownIn(measured.savedIn(timed));
     }
-    if (rows.afterMaps()
-        > thresholds.leastGain() * Math.max(thresholds.sampleRows(), upToMaps(totals))) {
+    if (hasFannedOut(totals)) {
       // Its times would make other changes of the same size look as costly as this one.
       return profile
           .afterFanOut(rows.yields(), thresholds.sampleRows())
           .savedIn(costs.resized(work).savedIn(state));
     }
     return costs.afterIncremental(work, totals.timing()).savedIn(state);
+  }
+
+  /**
+   * Returns whether a finished incremental run cost far more than its maps gave reason to expect.
+   */
+  boolean hasFannedOut(ResultAccumulator totals) {
+    return totals.rows().afterMaps()
+        > thresholds.leastGain() * Math.max(thresholds.sampleRows(), upToMaps(totals));
   }
 
   /** A full run would do again what was done for the inserted records. An update counts twice. */

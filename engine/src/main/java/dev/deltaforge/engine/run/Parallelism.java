@@ -27,29 +27,51 @@ record Parallelism(Runner runner, Shards shards, long expectedBytes) {
   /** Finding that a line has not changed costs at most this fraction of mapping it. */
   private static final int COMPARING_SHARE = 16;
 
-  /** The bytes that the last run mapped for each pending byte. A full run forgets it. */
-  private static final Note<Double> MAPPED_SHARE =
-      new Note<>("mapped share", Codec.of(Double.class));
+  /** Reading this many saved bytes in lookups costs about as much as mapping one byte of input. */
+  private static final int READ_BYTES_A_BYTE = 32;
+
+  /** A run of fewer seconds of processor time may have measured little but the JIT compiler. */
+  private static final double LEAST_TIMED_S = 2;
+
+  /** About how much input a core takes through all stages of a usual job in a second. */
+  private static final long BYTES_A_SECOND = 8 << 20;
 
   /**
-   * Returns the bytes of all pending keys and of the records that are likely to have changed. A
-   * client that sends mostly unchanged records usually does so every time, so this goes by what the
-   * last run found.
+   * What the last run cost, in bytes of input, for each pending byte that was no marker. A full run
+   * forgets it.
+   */
+  private static final Note<Double> WORK_A_BYTE = new Note<>("work a byte", Codec.of(Double.class));
+
+  /**
+   * Returns the work that the pending lines are likely to cause, in bytes of input. How many of
+   * them change a record, and what such a change costs, tend to stay the same from run to run.
    */
   static long forecastBytes(PendingInput pending, State base, Thresholds thresholds) {
     long all = pending.bytes();
-    if (all > thresholds.spills().forecastBatchBytes()) {
-      return all;
-    }
-    double share = MAPPED_SHARE.readFrom(base).orElse(1.0);
-    return Math.min(all, pending.indexBytes() + (long) (share * all));
+    long most = thresholds.spills().forecastBatchBytes();
+    return WORK_A_BYTE
+        .readFrom(base)
+        .filter(any -> all <= most)
+        .map(work -> (long) Math.min(most, pending.indexBytes() + work * pending.writtenBytes()))
+        .orElse(all);
   }
 
-  /** Returns the state with what an incremental run found, for the next forecast. */
-  static State recordForecast(State state, PendingInput pending, long mappedBytes) {
-    return pending.bytes() == 0
+  /**
+   * Returns the state with what an incremental run cost, for the next forecast. Rows and reads are
+   * counted, which neither a cold nor a busy machine disturbs. Only time shows a slow function.
+   */
+  static State recordForecast(
+      State state, PendingInput pending, ResultAccumulator totals, Thresholds thresholds) {
+    double seconds = totals.timing().mapS() + totals.timing().reduceS();
+    double work =
+        Math.max(
+            totals.mapped().mappedBytes()
+                + (double) thresholds.fanOut().rowBytes() * totals.rows().afterMaps()
+                + (double) totals.bytesRead() / READ_BYTES_A_BYTE,
+            seconds < LEAST_TIMED_S ? 0 : seconds * BYTES_A_SECOND);
+    return pending.writtenBytes() == 0
         ? state
-        : MAPPED_SHARE.savedIn(state, Math.min(1, (double) mappedBytes / pending.bytes()));
+        : WORK_A_BYTE.savedIn(state, work / pending.writtenBytes());
   }
 
   /** Returns the parallelism with which to start on this many bytes of batches. */

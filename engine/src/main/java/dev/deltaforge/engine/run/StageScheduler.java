@@ -117,8 +117,8 @@ final class StageScheduler implements AutoCloseable {
             : guard.recordCosts(withDependencies(next), choice, totals);
     if (choice.isFull()) {
       measured = SlowHosts.rate(measured, workflow.paces());
-    } else {
-      measured = Parallelism.recordForecast(measured, pending, source.found().work.mappedBytes());
+    } else if (!guard.hasFannedOut(totals)) {
+      measured = Parallelism.recordForecast(measured, pending, totals, tasks.thresholds());
     }
     return new RunResult(start, measured, choice, totals, workflow.counts());
   }

@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.RunReport.StageReport;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.testkit.engine.RandomJob.Item;
 import dev.deltaforge.zset.BlockCache;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,6 +66,31 @@ class ShardCountEstimateTest {
       resend(driver, 0);
 
       assertThat(driver.run(Mode.INCREMENTAL).bytesRead()).isLessThan(fingerprintBytes);
+    }
+  }
+
+  @Test
+  void smallRecordsThatEachMakeManyRowsTakeMoreShardsOnceThatIsKnown() {
+    Store store = Drivers.newStore(folder, 8);
+    ThreadRunner runner = new ThreadRunner(store.storage(), 8, 48L << 20);
+    try (JobDriver driver = new JobDriver(new CompositeKeyTotalsTest.OnlyCounts(), store, runner)) {
+      List<Integer> shards = new ArrayList<>();
+      for (int run = 0; run < 3; run++) {
+        String tag = "run " + run;
+        driver.submit(
+            "left",
+            LongStream.range(0, 2000)
+                .mapToObj(id -> Change.upsert(new Item(id, tag + id, 30)))
+                .toList());
+        shards.add(
+            driver.run(run == 0 ? Mode.FULL : Mode.INCREMENTAL).stages().stream()
+                .mapToInt(StageReport::tasks)
+                .max()
+                .orElseThrow());
+      }
+
+      assertThat(shards.get(2)).isGreaterThan(1);
+      driver.checkAgainstRerun();
     }
   }
 
