@@ -35,7 +35,7 @@ import java.util.function.Supplier;
  * the worker's calls of the acceptor. {@link UploadService} is the other end.
  */
 record ForwardedUploads(Supplier<Lease> workers, Acceptor acceptor) implements Uploads {
-  private static final int MOST_BYTES = 256 << 10;
+  private static final int MOST_BYTES = 128 << 10;
   private static final String AGAIN = " Send the batch again, under the same id.";
 
   /** Starts an upload. The answer is the JSON of its result. */
@@ -140,12 +140,17 @@ record ForwardedUploads(Supplier<Lease> workers, Acceptor acceptor) implements U
       question.answer(() -> call.verb() == Verb.READ ? read() : WIRE.write(make(call)));
     }
 
-    /** Waits for the client only once, and returns no bytes at the end. */
+    /** Returns no bytes at the end. It waits for the client only once, and holds no buffer then. */
     private byte[] read() throws IOException {
+      int first = body.read();
+      if (first < 0) {
+        return new byte[0];
+      }
+
       byte[] bytes = new byte[MOST_BYTES];
-      int size = 0;
-      for (int count = 0;
-          count >= 0 && size < MOST_BYTES && (size == 0 || body.available() > 0); ) {
+      bytes[0] = (byte) first;
+      int size = 1;
+      for (int count = 0; count >= 0 && size < MOST_BYTES && body.available() > 0; ) {
         count = body.read(bytes, size, MOST_BYTES - size);
         size += Math.max(0, count);
       }

@@ -21,8 +21,10 @@ import dev.deltaforge.store.metadata.Refusal;
 import dev.deltaforge.worker.link.Link;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -32,6 +34,8 @@ import java.util.function.Supplier;
 
 /** A worker's end of {@link ForwardedUploads}. Thread-safe. */
 public final class UploadService implements BiConsumer<Link, Link.Question> {
+  private static final int MOST_PIECES_AHEAD = 8;
+
   private final Supplier<Ingest> newIngest;
   private final ExecutorService threads = Executors.newCachedThreadPool(Daemons.named("upload"));
   private Ingest ingest;
@@ -131,22 +135,26 @@ public final class UploadService implements BiConsumer<Link, Link.Question> {
       }
     }
 
-    /** Once it is read, it stays one piece ahead of its reader. */
+    /** Once it is read, it asks for pieces ahead of its reader, and for more as it goes on. */
     final class Body extends BulkStream {
       private ByteBuffer piece = ByteBuffer.allocate(0);
-      private CompletableFuture<Object> next;
+      private final Queue<CompletableFuture<Object>> asked = new ArrayDeque<>();
+      private int ahead;
       private boolean hasEnded;
 
       @Override
       protected int readSome(byte[] into, int offset, int length) throws IOException {
         if (!piece.hasRemaining() && !hasEnded) {
+          ahead = Math.min(ahead + 1, MOST_PIECES_AHEAD);
+          while (asked.size() < ahead) {
+            asked.add(ask(Verb.READ, null));
+          }
           try {
-            piece = ByteBuffer.wrap((byte[]) (next == null ? ask(Verb.READ, null) : next).join());
+            piece = ByteBuffer.wrap((byte[]) asked.remove().join());
           } catch (CompletionException e) {
             throw new IOException(e.getCause().getMessage(), e.getCause());
           }
           hasEnded = !piece.hasRemaining();
-          next = hasEnded ? null : ask(Verb.READ, null);
         }
 
         int count = Math.min(length, piece.remaining());
