@@ -110,6 +110,15 @@ public final class Rows<T> {
     return new Rows<>(new Node.Union<>(List.of(node, other.node)), type);
   }
 
+  /**
+   * Returns the same rows, and saves them. If a {@link JobModule} returns these, a change of any
+   * later step is filled in from them, and the maps before this do not run again. The rows need a
+   * type that has a {@link Codec}.
+   */
+  public Rows<T> saved(String name) {
+    return new Rows<>(new Node.Saved<>(name, node, codec()), type);
+  }
+
   /** Keeps one of each row. Values keep their scale, so rows with 1.5 and with 1.50 both stay. */
   public Rows<T> distinct() {
     return new Groups<T, T>(this, codec(), row -> row)

@@ -103,6 +103,8 @@ final class Rerun {
       for (Node<T> part : union.parts()) {
         read(part, out);
       }
+    } else if (node instanceof Node.Saved<T> kept) {
+      read(kept.from(), row -> out.accept(readBack(row, kept.rows())));
     } else if (node instanceof Node.ReduceWhole<?, ?, T> reduce) {
       reduceWhole(reduce, out);
     } else {

@@ -97,6 +97,14 @@ public sealed interface Node<T> {
     }
   }
 
+  /** The same rows, as they are read back once they are saved. */
+  record Saved<T>(String name, Node<T> from, Codec<T> rows) implements Node<T> {
+    @Override
+    public List<? extends Node<?>> sources() {
+      return List.of(from);
+    }
+  }
+
   /** One result for each key. */
   record Reduce<K, S, R>(String name, Grouped<K, S> groups, Reducer<? super S, R> reducer)
       implements Node<Pair<K, R>> {

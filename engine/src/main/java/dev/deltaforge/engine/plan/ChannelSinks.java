@@ -173,6 +173,18 @@ final class ChannelSinks {
     };
   }
 
+  /** Routes by the whole row. */
+  static <T> Sink.Factory<T> whole(Codec<T> codec, int channel) {
+    return context -> {
+      RowWriter out = new RowWriter().telling(SavedRecords::check);
+      return (row, weight) -> {
+        codec.write(OperatorContext.begin(out), row);
+        context.route(out, out.length());
+        context.send(channel, out, weight);
+      };
+    };
+  }
+
   /** Routes by the first field, so that a reader finds all rows under a key in one partition. */
   static <T> Sink.Factory<T> table(Codec<T> codec, Shape firstField, int channel) {
     return context -> {

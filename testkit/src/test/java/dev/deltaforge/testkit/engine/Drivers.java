@@ -53,11 +53,22 @@ final class Drivers {
     return LongStream.concat(seeds(all), LongStream.range(-more, 0));
   }
 
-  /** Adds to some seeds so many more, for which a {@link RandomJob} has semi joins anywhere. */
+  /**
+   * Adds to some seeds so many more, for which a {@link RandomJob} has semi joins anywhere, and
+   * half as many with saved steps too.
+   */
   static LongStream withSemiJoinsAnywhere(LongStream some, int more) {
     return Long.getLong("seed") != null
         ? some
-        : LongStream.concat(some, seeds(more).map(seed -> RandomJob.SEMI_JOINS_ANYWHERE + seed));
+        : LongStream.concat(
+            some,
+            seeds(more)
+                .flatMap(
+                    seed ->
+                        seed % 2 == 0
+                            ? LongStream.of(
+                                RandomJob.SEMI_JOINS_ANYWHERE + seed, RandomJob.SAVED_STEPS + seed)
+                            : LongStream.of(RandomJob.SEMI_JOINS_ANYWHERE + seed)));
   }
 
   /**

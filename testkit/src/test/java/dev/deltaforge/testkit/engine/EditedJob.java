@@ -56,7 +56,9 @@ public final class EditedJob implements Job {
     /** Only the {@link RandomAggregates}. */
     COMPOSED,
     /** Totals that mostly share the sort of a table. */
-    SHARING
+    SHARING,
+    /** The basic ones, whose rows are saved. */
+    SAVED
   }
 
   /**
@@ -79,6 +81,10 @@ public final class EditedJob implements Job {
       return seed % 3 == 0
           ? withSemiJoins()
           : new Draft(one, other, seed, knob, published, Kinds.COMPOSED);
+    }
+
+    Draft saved() {
+      return new Draft(one, other, seed, knob, published, Kinds.SAVED);
     }
 
     /** Has every other step share a sort. */
@@ -236,7 +242,9 @@ public final class EditedJob implements Job {
     }
     List<Rows<Total>> totals = new ArrayList<>();
     Rows<Item> rows = rowsOf(pipeline, name, draft, one.rows, other.rows, totals::add);
-    return new Step(rows, totals.stream().findFirst());
+    return new Step(
+        draft.kinds == Kinds.SAVED ? rows.saved(name + " rows") : rows,
+        totals.stream().findFirst());
   }
 
   private static Rows<Item> rowsOf(

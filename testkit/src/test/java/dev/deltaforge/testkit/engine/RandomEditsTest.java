@@ -129,6 +129,15 @@ class RandomEditsTest {
     assertThat(seen).contains("replay table");
   }
 
+  @Test
+  void soDoesEveryVersionWhoseStepsAreSaved(@TempDir Path folder) throws IOException {
+    Set<String> seen = new HashSet<>();
+    for (long seed = 0; seed < Math.max(8, fewerSeeds().count()); seed++) {
+      checkEdits(seed, Files.createDirectory(folder.resolve("" + seed)), Draft::saved, seen);
+    }
+    assertThat(seen).contains("replay saved");
+  }
+
   private static void checkEdits(
       long seed, Path folder, UnaryOperator<Draft> kind, Set<String> seen) throws IOException {
     Random random = new Random(~seed * 31);

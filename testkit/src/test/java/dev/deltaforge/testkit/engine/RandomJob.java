@@ -28,6 +28,9 @@ record RandomJob(long seed) implements Job {
 
   static final long SEMI_JOINS_ANYWHERE = 1L << 48;
 
+  /** From this seed on, about half of the steps are also saved. */
+  static final long SAVED_STEPS = 1L << 49;
+
   /** Joins multiply rows, so a pipeline has only so many. */
   private static final int MOST_JOINS = 2;
 
@@ -75,6 +78,9 @@ record RandomJob(long seed) implements Job {
                 case 1, 2 -> reduced(random, one, other);
                 default -> joined(random, one, other, joins++);
               };
+      if (seed >= SAVED_STEPS && random.nextBoolean()) {
+        next = next.saved("saved");
+      }
       steps.add(next);
       if (step == count - 1 || random.nextBoolean()) {
         pipeline.output("table" + step, next, "id");

@@ -1,0 +1,17 @@
+package dev.deltaforge.engine.plan;
+
+import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.engine.operator.SavedRows;
+
+/** Gives rows that the job wants kept the operator that saves them. */
+final class SavedRule {
+  private SavedRule() {}
+
+  static <T> void plan(StepBuilder step, Node.Saved<T> saved) {
+    Flow<T> rows = step.output();
+    String name = step.uniqueName(saved.name());
+    int channel = step.add(new SavedRows<>(name, saved.rows(), rows), rows);
+    step.flowOf(saved.from()).into(ChannelSinks.whole(saved.rows(), channel), channel);
+    step.applied("'%s' saves its rows, so the steps after it are rebuilt from them.", name);
+  }
+}
