@@ -44,14 +44,8 @@ public final class Groups<K, T> {
 
   /** Reduces each group to one result. A key with no rows has no result. */
   public <R> Keyed<K, R> reduce(String name, Reducer<? super T, R> reducer) {
-    if (reducer instanceof Reducer.Ordered<?, ?, ?> ordered && ordered.limit() < 1) {
-      throw new IllegalArgumentException(
-          "The reducer '%s' needs a positive limit, not %d.".formatted(name, ordered.limit()));
-    }
     return new Keyed<>(
-        new Node.Reduce<>(name, grouped(), DecimalLaws.enforce(reducer)),
-        keyCodec,
-        reducer.results());
+        new Node.Reduce<>(name, grouped(), lawful(name, reducer)), keyCodec, reducer.results());
   }
 
   /**
@@ -258,7 +252,19 @@ public final class Groups<K, T> {
         : List.of(shape);
   }
 
-  private Node.Grouped<K, T> grouped() {
+  static <S, R> Reducer<S, R> lawful(String name, Reducer<S, R> reducer) {
+    if (reducer instanceof Reducer.Ordered<?, ?, ?> ordered && ordered.limit() < 1) {
+      throw new IllegalArgumentException(
+          "The reducer '%s' needs a positive limit, not %d.".formatted(name, ordered.limit()));
+    }
+    return DecimalLaws.enforce(reducer);
+  }
+
+  Codec<T> rowCodec() {
+    return rows.codec();
+  }
+
+  Node.Grouped<K, T> grouped() {
     return new Node.Grouped<>(rows.node(), keyCodec, key);
   }
 }

@@ -104,6 +104,15 @@ public final class Keyed<K, V> {
         result);
   }
 
+  /** Begins a {@link Loop} over these keys, whose values have a type with a {@link Codec}. */
+  public <W> Loop<K, V, W> iterate(String name, Class<W> type) {
+    return new Loop<>(name, this, Codec.of(type));
+  }
+
+  Codec<K> keyCodec() {
+    return keyCodec;
+  }
+
   /** Returns these entries as another module sees them. */
   Keyed<K, V> across(ModuleBorder border) {
     return new Keyed<>(

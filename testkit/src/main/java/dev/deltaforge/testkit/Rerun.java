@@ -125,6 +125,8 @@ final class Rerun {
       return join(join);
     } else if (node instanceof Node.SemiJoin<?, ?, ?> join) {
       return semiJoin(join);
+    } else if (node instanceof Node.Loop<?, ?, ?, ?, ?, ?> loop) {
+      return loop(loop);
     }
     return zip((Node.Zip<?, ?>) node);
   }
@@ -273,6 +275,47 @@ final class Rerun {
         .filter(group -> partners.contains(group.getKey()) == (join.keep() == Node.Keep.MATCHED))
         .flatMap(group -> group.getValue().stream())
         .map(row -> readBack(row, join.leftRows()))
+        .toList();
+  }
+
+  private <K, B, V, E, M, R> List<Pair<K, V>> loop(Node.Loop<K, B, V, E, M, R> loop) {
+    Map<Key<K>, B> bases = new LinkedHashMap<>();
+    for (Pair<K, B> entry : rowsOf(loop.from())) {
+      bases.put(
+          new Key<>(readBack(entry.first(), loop.keys())), readBack(entry.second(), loop.bases()));
+    }
+    Map<Key<K>, List<E>> edges = groups(loop.edges());
+    Map<Key<K>, V> values = new LinkedHashMap<>();
+    bases.forEach(
+        (key, base) ->
+            values.put(key, readBack(loop.start().apply(key.value(), base), loop.values())));
+    boolean changes = true;
+    for (int round = 1; round <= loop.rounds() && changes; round++) {
+      Map<Key<K>, List<M>> inboxes = new HashMap<>();
+      for (Map.Entry<Key<K>, V> sender : values.entrySet()) {
+        for (E row : edges.getOrDefault(sender.getKey(), List.of())) {
+          E edge = readBack(row, loop.edgeRows());
+          inboxes
+              .computeIfAbsent(
+                  new Key<>(readBack(loop.target().apply(edge), loop.keys())),
+                  key -> new ArrayList<>())
+              .add(loop.message().apply(sender.getValue(), edge));
+        }
+      }
+      changes = false;
+      for (Map.Entry<Key<K>, B> base : bases.entrySet()) {
+        Optional<R> gathered =
+            Optional.ofNullable(inboxes.get(base.getKey())).map(it -> resultOf(loop.gather(), it));
+        V next = loop.update().apply(base.getKey().value(), base.getValue(), gathered);
+        V last = values.put(base.getKey(), readBack(next, loop.values()));
+        changes |= !Arrays.equals(encode(last, loop.values()), encode(next, loop.values()));
+      }
+    }
+    if (changes && loop.mustSettle()) {
+      throw new AssertionError("The loop '%s' does not settle.".formatted(loop.name()));
+    }
+    return values.entrySet().stream()
+        .map(entry -> new Pair<>(entry.getKey().value(), entry.getValue()))
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package dev.deltaforge.api.graph;
 
+import dev.deltaforge.api.TriFunction;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.costly.CostlyMap;
@@ -179,6 +180,29 @@ public sealed interface Node<T> {
     @Override
     public List<? extends Node<?>> sources() {
       return columns.stream().map(Column::from).toList();
+    }
+  }
+
+  /** Each key's value after some rounds of messages along edges. See {@code Keyed.iterate}. */
+  record Loop<K, B, V, E, M, R>(
+      String name,
+      Node<Pair<K, B>> from,
+      Codec<K> keys,
+      Codec<B> bases,
+      Codec<V> values,
+      BiFunction<? super K, ? super B, ? extends V> start,
+      Grouped<K, E> edges,
+      Codec<E> edgeRows,
+      Function<? super E, ? extends K> target,
+      BiFunction<? super V, ? super E, M> message,
+      Reducer<? super M, R> gather,
+      TriFunction<K, B, Optional<R>, V> update,
+      int rounds,
+      boolean mustSettle)
+      implements Node<Pair<K, V>> {
+    @Override
+    public List<? extends Node<?>> sources() {
+      return List.of(from, edges.from());
     }
   }
 

@@ -226,6 +226,7 @@ public interface Operator {
     SEMI_JOIN(
         "a lookup, or the left rows of a key that gets its first partner or loses its last",
         "it got its first partner or lost its last, so all of its left rows came or went"),
+    LOOP("a row for each edge of each key whose value changes, in each round in which it does"),
     SAVED("constant"),
     TABLE("constant");
 

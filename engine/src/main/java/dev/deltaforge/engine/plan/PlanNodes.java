@@ -88,7 +88,7 @@ final class PlanNodes {
       throw new UnfitJobException(
           "The job chains more than "
               + Stage.LIMIT
-              + " stages, and cannot run. Each join or reducer in a row takes up to three. Split it into jobs of which one reads the other's export.");
+              + " stages, and cannot run. Each join or reducer in a row takes up to three, and each round of a loop one. Split it into jobs of which one reads the other's export.");
     }
     int[] stages = Arrays.stream(levels).map(used::indexOf).toArray();
     return IntStream.range(0, stages.length)

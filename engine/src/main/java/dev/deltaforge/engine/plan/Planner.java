@@ -59,6 +59,7 @@ final class Planner {
             strategy("join with skew buckets", Node.Join.class, JoinRule::plan),
             strategy("semi join with skew buckets", Node.SemiJoin.class, JoinRule::planSemi),
             strategy("zip", Node.Zip.class, ZipRule::plan),
+            strategy("loop", Node.Loop.class, LoopRule::plan),
             strategy("saved rows", Node.Saved.class, SavedRule::plan),
             strategy("table", Graph.Table.class, TableRule::plan));
   }

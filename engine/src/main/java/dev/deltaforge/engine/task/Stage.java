@@ -12,5 +12,5 @@ import java.util.List;
  */
 public record Stage<R extends Serializable>(
     int number, String name, List<Integer> sendsTo, List<? extends Task<R>> tasks) {
-  public static final int LIMIT = 256;
+  public static final int LIMIT = 4096;
 }

@@ -47,28 +47,21 @@ final class Drivers {
     return one != null ? LongStream.of(one) : LongStream.range(0, Long.getLong("seeds", usually));
   }
 
-  /** Adds half as many negative seeds, for which a {@link RandomJob} has semi joins. */
+  /**
+   * Adds half as many negative seeds, for which a {@link RandomJob} has semi joins, and a quarter
+   * as many with saved steps and loops.
+   */
   static LongStream seedsOfBothSigns(int all) {
     long more = Long.getLong("seed") != null ? 0 : seeds(all).count() / 2;
-    return LongStream.concat(seeds(all), LongStream.range(-more, 0));
+    LongStream looped = LongStream.range(0, more / 2).map(it -> RandomJob.SAVED_AND_LOOPED + it);
+    return LongStream.concat(LongStream.concat(seeds(all), LongStream.range(-more, 0)), looped);
   }
 
-  /**
-   * Adds to some seeds so many more, for which a {@link RandomJob} has semi joins anywhere, and
-   * half as many with saved steps too.
-   */
+  /** Adds to some seeds so many more, for which a {@link RandomJob} has semi joins anywhere. */
   static LongStream withSemiJoinsAnywhere(LongStream some, int more) {
     return Long.getLong("seed") != null
         ? some
-        : LongStream.concat(
-            some,
-            seeds(more)
-                .flatMap(
-                    seed ->
-                        seed % 2 == 0
-                            ? LongStream.of(
-                                RandomJob.SEMI_JOINS_ANYWHERE + seed, RandomJob.SAVED_STEPS + seed)
-                            : LongStream.of(RandomJob.SEMI_JOINS_ANYWHERE + seed)));
+        : LongStream.concat(some, seeds(more).map(seed -> RandomJob.SEMI_JOINS_ANYWHERE + seed));
   }
 
   /**

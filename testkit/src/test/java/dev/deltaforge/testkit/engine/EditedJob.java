@@ -58,7 +58,9 @@ public final class EditedJob implements Job {
     /** Totals that mostly share the sort of a table. */
     SHARING,
     /** The basic ones, whose rows are saved. */
-    SAVED
+    SAVED,
+    /** Only the {@link RandomLoops}. */
+    LOOPS
   }
 
   /**
@@ -81,6 +83,10 @@ public final class EditedJob implements Job {
       return seed % 3 == 0
           ? withSemiJoins()
           : new Draft(one, other, seed, knob, published, Kinds.COMPOSED);
+    }
+
+    Draft oftenLooping() {
+      return new Draft(one, other, seed, knob, published, seed % 2 == 0 ? Kinds.LOOPS : kinds);
     }
 
     Draft saved() {
@@ -258,6 +264,8 @@ public final class EditedJob implements Job {
     int knob = draft.knob;
     if (draft.kinds == Kinds.COMPOSED) {
       return RandomAggregates.step(name, random, one, other, knob);
+    } else if (draft.kinds == Kinds.LOOPS) {
+      return RandomLoops.step(name, random, one, other, knob);
     } else if (draft.kinds == Kinds.SHARING) {
       if (knob % 4 > 0) {
         pipeline.output(name + "_items", one, "id");

@@ -138,6 +138,15 @@ class RandomEditsTest {
     assertThat(seen).contains("replay saved");
   }
 
+  @Test
+  void soDoesEveryVersionWithLoops(@TempDir Path folder) throws IOException {
+    Set<String> seen = new HashSet<>();
+    for (long seed = 0; seed < Math.max(8, fewerSeeds().count()); seed++) {
+      checkEdits(seed, Files.createDirectory(folder.resolve("" + seed)), Draft::oftenLooping, seen);
+    }
+    assertThat(seen).contains("replay loop");
+  }
+
   private static void checkEdits(
       long seed, Path folder, UnaryOperator<Draft> kind, Set<String> seen) throws IOException {
     Random random = new Random(~seed * 31);
@@ -341,7 +350,12 @@ class RandomEditsTest {
     try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
       addNests(
           out,
-          List.of(EditedJob.class, RandomJob.class, RandomTotals.class, RandomAggregates.class));
+          List.of(
+              EditedJob.class,
+              RandomJob.class,
+              RandomTotals.class,
+              RandomAggregates.class,
+              RandomLoops.class));
       for (var resource : EditedJob.resourcesOf(drafts).entrySet()) {
         add(out, resource.getKey(), resource.getValue().getBytes(StandardCharsets.UTF_8));
       }

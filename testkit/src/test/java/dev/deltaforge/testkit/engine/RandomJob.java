@@ -28,8 +28,8 @@ record RandomJob(long seed) implements Job {
 
   static final long SEMI_JOINS_ANYWHERE = 1L << 48;
 
-  /** From this seed on, about half of the steps are also saved. */
-  static final long SAVED_STEPS = 1L << 49;
+  /** From this seed on, about half of the steps are also saved, and a third end in a loop. */
+  static final long SAVED_AND_LOOPED = 1L << 49;
 
   /** Joins multiply rows, so a pipeline has only so many. */
   private static final int MOST_JOINS = 2;
@@ -78,7 +78,10 @@ record RandomJob(long seed) implements Job {
                 case 1, 2 -> reduced(random, one, other);
                 default -> joined(random, one, other, joins++);
               };
-      if (seed >= SAVED_STEPS && random.nextBoolean()) {
+      if (seed >= SAVED_AND_LOOPED && random.nextInt(3) == 0) {
+        next = RandomLoops.step("loop", random, next, other, 3);
+      }
+      if (seed >= SAVED_AND_LOOPED && random.nextBoolean()) {
         next = next.saved("saved");
       }
       steps.add(next);

@@ -15,7 +15,7 @@ import java.util.function.BinaryOperator;
  *
  * <p>The checks work on copies that are read back. For one thread.
  */
-final class CheckedSum<V, R> {
+public final class CheckedSum<V, R> {
   private final Reducer.Invertible<?, V, R> reducer;
   private final Codec<V> codec;
   private final boolean hasFloats;
@@ -24,7 +24,7 @@ final class CheckedSum<V, R> {
   private final RowReader in = new RowReader();
   private byte[] zero;
 
-  CheckedSum(Reducer.Invertible<?, V, R> reducer) {
+  public CheckedSum(Reducer.Invertible<?, V, R> reducer) {
     this.reducer = reducer;
     codec = reducer.values();
     hasFloats = mayAddFloats(codec.shape());
@@ -32,7 +32,7 @@ final class CheckedSum<V, R> {
   }
 
   /** Returns the sum with so many copies of a value added, or taken away. */
-  V add(V sum, V value, long copies) {
+  public V add(V sum, V value, long copies) {
     if (copies > 0) {
       V all = Repeat.times(copies, value, onCopies);
       return hasFloats ? addChecked(sum, all) : reducer.add(sum, all);
