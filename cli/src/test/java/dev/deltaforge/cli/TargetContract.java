@@ -263,7 +263,7 @@ abstract class TargetContract {
   }
 
   @Test
-  void aFieldThatReturnsIsEmptyInTheRecordsSentMeanwhile() throws Exception {
+  void aFieldThatWasDroppedCannotReturn() throws Exception {
     String line = "{\"id\":\"%s\",\"size\":5,\"colour\":\"red\"}";
     Path plain = book.file(line.formatted("plain"));
     Path resent = book.file(line.formatted("resent"));
@@ -276,19 +276,14 @@ abstract class TargetContract {
 
     json("submit", target, resent);
     json("submit", target, plain);
-    deploySizes("int size, Optional<String> colour", "least=0").succeeded();
-    settledStatus();
-
-    String empty = line.replace("\"red\"", "null");
-    assertThat(run("get", target, "large").lines())
-        .containsExactlyInAnyOrder(
-            parse(line.formatted("idle")),
-            parse(empty.formatted("plain")),
-            parse(empty.formatted("resent")));
-
-    json("submit", target, resent);
     json("run", target);
-    assertThat(run("get", target, "large").lines()).contains(parse(line.formatted("resent")));
+    var before = run("get", target, "large").lines();
+
+    deploySizes("int size, Optional<String> colour", "least=0")
+        .failed(2, "'colour' was dropped", "another name");
+
+    settledStatus();
+    assertThat(run("get", target, "large").lines()).hasSize(3).isEqualTo(before);
   }
 
   private Cli.Result deploySizes(String fields, String parameter) throws IOException {

@@ -138,6 +138,24 @@ class LoopsTest {
   }
 
   @Test
+  void aHubChangesItsEdgesInALaterRound() {
+    try (JobDriver driver = JobDriver.of(new Hops(9))) {
+      submitChain(driver, 2);
+      driver.submit("pages", LongStream.range(10, 9000).mapToObj(id -> linking(id, 0)).toList());
+      for (long first : List.of(10L, 3000L)) {
+        List<Long> links = LongStream.range(first, first + 5000).boxed().toList();
+        driver.submit("pages", List.of(Change.upsert(new Page(3, false, links))));
+
+        driver.run(Mode.INCREMENTAL);
+
+        assertThat(driver.rows("hops", Distance.class))
+            .hasSize(5004)
+            .contains(new Distance(first + 4999, 4));
+      }
+    }
+  }
+
+  @Test
   void aLimitOutOfRangeIsRefused() {
     assertThatThrownBy(() -> Pipeline.graphOf(new Hops(1001))).hasMessageContaining("1 to 1000");
   }

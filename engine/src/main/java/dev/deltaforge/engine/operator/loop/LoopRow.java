@@ -18,7 +18,9 @@ public enum LoopRow {
   /** A round, and an entry by which its inbox differs from that of the round before. Saved. */
   DIFFERENCE,
   /** An edge that starts at the key. Saved. */
-  EDGE;
+  EDGE,
+  /** Changed edges on their way from round to round: a number, then weights, lengths and edges. */
+  EDGES;
 
   /** Appends this kind to a key. */
   public void write(RowWriter key) {

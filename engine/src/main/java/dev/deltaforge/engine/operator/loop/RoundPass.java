@@ -25,12 +25,18 @@ import java.util.Objects;
  */
 final class RoundPass<K, B, V, E, M, R> {
   private static final int NEVER = Integer.MAX_VALUE;
+  private static final int PACK_BYTES = 4 << 10;
 
   private final Round<K, B, V, E, M, R> round;
   private final Node.Loop<K, B, V, E, M, R> loop;
   private final GroupCursor group;
   private final OperatorContext context;
   private final ZSetCursor saved;
+
+  /** For lookups while {@link #saved} walks a key's edges. */
+  private final ZSetCursor check;
+
+  private final RowWriter pack = new RowWriter();
   private final LoopValues<K, B, V, R> values;
   private final RowReader in = new RowReader();
   private final RowWriter out = new RowWriter();
@@ -63,6 +69,7 @@ final class RoundPass<K, B, V, E, M, R> {
     this.context = context;
     loop = round.loop();
     saved = context.saved(round.sets().get(0));
+    check = context.saved(round.sets().get(0));
     values = new LoopValues<>(loop, group, round.check());
     message = new RowWriter().telling(round.check());
   }
@@ -75,9 +82,7 @@ final class RoundPass<K, B, V, E, M, R> {
     hasRow = group.next();
     isHandedOn = false;
     if (isAt(LoopRow.DUE) && fieldsOf(group).readLong() > round.number()) {
-      for (; hasRow; hasRow = group.next()) {
-        handOn();
-      }
+      handOnTheRest();
       return;
     }
     Inbox<R> messages = take(LoopRow.MESSAGE);
@@ -162,20 +167,18 @@ final class RoundPass<K, B, V, E, M, R> {
   }
 
   private void sendAlongEdges(Step before, Step after) {
-    Cursor changes = new ChangedEdges();
+    boolean isStill = before.isStill() && after.isStill();
+    if (isStill && round.number() > 0) {
+      handOnTheRest();
+      return;
+    }
+    Cursor changes = round.number() == 0 ? new NewEdges() : new PackedEdges();
     boolean isSameStart = Arrays.equals(before.from, after.from);
-    if ((before.isStill() && after.isStill())
-        || (isSameStart && Arrays.equals(before.to, after.to))) {
+    if (isSameStart && Arrays.equals(before.to, after.to)) {
       // The edges that stay send what they did.
       while (changes.next()) {
-        if (round.number() == 0
-            && changes.weight() < 0
-            && saved.weightOf(changes.row(), changes.length()) < -changes.weight()) {
-          throw OperatorFailures.belowZero();
-        } else if (!after.isStill()) {
-          send(after.to, changes, changes.weight());
-          send(after.from, changes, -changes.weight());
-        }
+        send(after.to, changes, changes.weight());
+        send(after.from, changes, -changes.weight());
       }
       return;
     }
@@ -224,6 +227,12 @@ final class RoundPass<K, B, V, E, M, R> {
     }
   }
 
+  private void handOnTheRest() {
+    for (; hasRow; hasRow = group.next()) {
+      handOn();
+    }
+  }
+
   private boolean isAt(LoopRow kind) {
     return hasRow && kind.isKindOf(group, group);
   }
@@ -236,19 +245,65 @@ final class RoundPass<K, B, V, E, M, R> {
     entries.forEach(entry -> inbox.add(entry, 0, entry.length, 1));
   }
 
-  /** The rest of the key's rows, each of which is handed on as it passes. */
-  private final class ChangedEdges extends Cursor {
+  /** The key's changed edges as the start gets them. It has them saved, and packs them. */
+  private final class NewEdges extends Cursor {
     private boolean hasBegun;
+    private int packs;
 
     @Override
     public boolean next() {
       hasRow = hasBegun ? group.next() : hasRow;
       hasBegun = true;
+      if (pack.length() > (hasRow ? PACK_BYTES : 0)) {
+        context.send(round.next(), pack, 1);
+        pack.truncate(0);
+        isHandedOn = true;
+      }
       if (hasRow) {
-        handOn();
         standOn(group);
+        if (weight < 0 && check.weightOf(row, length) < -weight) {
+          throw OperatorFailures.belowZero();
+        }
+        out.truncate(0).writeBytes(row, 0, length);
+        context.send(round.result(), out, weight);
+        if (pack.length() == 0) {
+          LoopRow.EDGES.begin(group, pack).writeLong(packs++);
+        }
+        pack.writeLong(weight);
+        pack.writeLong(length - LoopRow.fieldsAt(group));
+        pack.writeBytes(row, LoopRow.fieldsAt(group), length);
       }
       return hasRow;
+    }
+  }
+
+  /** The same edges in a later round, which hands each pack on. */
+  private final class PackedEdges extends Cursor {
+    private int position;
+
+    PackedEdges() {
+      LoopRow.EDGE.begin(group, prefix);
+      extend(0, prefix.bytes(), 0, prefix.length());
+    }
+
+    @Override
+    public boolean next() {
+      if (hasRow && position == group.length()) {
+        hasRow = group.next();
+        position = 0;
+      }
+      if (!hasRow) {
+        return false;
+      } else if (position == 0) {
+        handOn();
+        var unusedNumber = fieldsOf(group).readLong();
+        position = in.position();
+      }
+      weight = in.reset(group.row(), position).readLong();
+      int bytes = (int) in.readLong();
+      extend(LoopRow.fieldsAt(group), group.row(), in.position(), bytes);
+      position = in.position() + bytes;
+      return true;
     }
   }
 }
