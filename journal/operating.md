@@ -23,3 +23,12 @@ A new store gets 40 partitions a core instead of eight. On 100,000 pages and two
 - A Spark master that thaws still leads for a moment, and declares every worker lost. Versions then paused for 15 s.
 - Records that `repair` had named were dropped as unchanged when they came again, since no reader had met the damage. It now sets the store's flag.
 - A small run keeps keys and bodies in one file. If that is lost and in no backup, not even the keys are known, and only `restore --salvage` helps.
+
+## The trial
+
+`OperationsIT` has three zones, six to nine workers and 8,700 pages, of which `wget` fetches about six a second. It froze the active NameNode's zone for three minutes, lost a zone with its disks, added two workers, retired two,
+used a spot worker, froze the holders of some state for two minutes, and upgraded zone by zone. After each event the tables equalled a rerun, and of over 600 versions only the first was a full run.
+On a machine with three times as much work as cores, versions paused for 14 s at the freeze and 20 s at the loss. It passed once, and has not run on separate machines.
+
+Caches hid the frozen state there. `an-outage-of-two-minutes-starts-a-full-run.py` empties them: its run waited, and ended after 103 s as an incremental one.
+The second release is the same build with another name in every jar. On a local store, `webindex` was then deployed anew, and every step kept its state.

@@ -1,31 +1,26 @@
 package dev.deltaforge.lifecycle.restore;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.input.LostBodies;
 import dev.deltaforge.engine.state.SetNames;
-import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.blob.BlobFile;
-import dev.deltaforge.store.blob.BlobPointer;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.text.RowJson;
-import dev.deltaforge.zset.SegmentReader;
-import dev.deltaforge.zset.ZSetCursor;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Says what some lost files cost a store. It reads none of them. */
 public record LostRecords(Store store, Set<String> lost) {
@@ -57,49 +52,30 @@ public record LostRecords(Store store, Set<String> lost) {
     State state = newest();
     List<Keys> all = new ArrayList<>();
     for (String input : SetNames.inputsIn(state)) {
-      List<BlobFile> blobs =
-          state.blobFiles(SetNames.records(input)).stream()
-              .filter(it -> !Collections.disjoint(it.paths(), lost))
-              .toList();
-      if (!blobs.isEmpty()) {
-        // Otherwise a record that is sent again would be dropped as unchanged.
-        store.damagedBodies().note(new DamagedFileException(blobs.get(0).file(), "it is lost"));
+      LostBodies bodies = new LostBodies(store, state, input, lost);
+      if (!bodies.isEmpty()) {
+        bodies.expectRepeats();
         Path file = Files.createDirectories(folder).resolve("lost-keys.%s.jsonl".formatted(input));
-        try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file))) {
-          all.add(new Keys(input, writeKeys(state, input, blobs, out), file.toString()));
-        }
+        all.add(new Keys(input, write(bodies, input, file), file.toString()));
       }
     }
     return all;
   }
 
-  private long writeKeys(State state, String input, List<BlobFile> blobs, OutputStream out)
-      throws IOException {
+  private long write(LostBodies bodies, String input, Path file) throws IOException {
     Shape.Struct key =
         new Deployments(store)
             .declaring(input, Jobs.current(store))
             .input(Optional.of(input))
             .keyShape();
-    Set<Long> ids = blobs.stream().map(BlobFile::id).collect(Collectors.toSet());
-    long records = 0;
-    try (SegmentReader files = new SegmentReader(store.storage())) {
-      ZSetCursor rows = files.set(state.segments(SetNames.records(input)));
-      for (int partition = 0; partition < store.partitions(); partition++) {
-        int own = partition;
-        if (blobs.stream().noneMatch(it -> it.overlaps(own, own))) {
-          continue;
-        }
-        for (rows.selectPartition(partition); rows.next(); ) {
-          if (BlobPointer.isIn(rows.row(), rows.length())
-              && ids.contains(BlobPointer.in(rows.row(), rows.length()).fileId())) {
-            out.write(RowJson.render(key, rows.row()));
-            out.write('\n');
-            records++;
-          }
-        }
+    try (PrintWriter out = new PrintWriter(Files.newBufferedWriter(file))) {
+      long records =
+          bodies.forEach(row -> out.println(new String(RowJson.render(key, row), UTF_8)));
+      if (out.checkError()) {
+        throw new IOException("Cannot write " + file);
       }
+      return records;
     }
-    return records;
   }
 
   private State newest() {
