@@ -31,6 +31,10 @@ INGEST_LIST_SECONDS = 10
 # So many at once go to the ingest process on the client's own machine, if there is one.
 MOST_LOCAL_UPLOADS = 4
 ROWS_IN_A_SPLIT = 250_000
+MOST_FILES_TOGETHER = 64
+MOST_BYTES_TOGETHER = 16 << 20
+MOST_BYTES_FOR_ONE_PROCESS = 512 << 10
+LONGEST_TARGET = 4000
 MOST_STAGINGS = 3
 # How servers of all releases refuse receipts that have become obsolete.
 STAGE_AGAIN = "Send its files again"
@@ -107,30 +111,41 @@ class Client:
                 name=name, snapshot=snapshot, confirm=confirm, reset_order=reset_order, skip_revisits=skip_revisits)
             return self._upload(Request("PUT", target, "input_version", body))
 
+    def submit_files(
+        self,
+        paths: Sequence["str | os.PathLike[str]"],
+        *,
+        input: str = "-",
+        id: str | None = None,
+        ignore_table_log: bool = False,
+    ) -> Row:
+        """Sends the changes in several files as one batch, in which a later file's line wins."""
+        id = uuid.uuid4().hex if id is None else id
+        with contextlib.closing(contextlib.ExitStack()) as stack:
+            files = [(input, *stack.enter_context(self._opened(path, input, ignore_table_log))) for path in paths]
+            sizes = tuple(body.seek(0, io.SEEK_END) for _, body, _ in files)
+            target = _target("inputs", input, "batches", id, "files", name=tuple(it[2] for it in files), bytes=sizes)
+            # More is parsed sooner by several ingest processes than by one.
+            fits = sum(sizes) <= MOST_BYTES_FOR_ONE_PROCESS or (
+                sum(sizes) <= MOST_BYTES_TOGETHER and not self._ingest_processes()["urls"])
+            if not (fits and 0 < len(files) <= MOST_FILES_TOGETHER and len(target) <= LONGEST_TARGET):
+                return self._stage_and_accept(files, id, _target("inputs", input, "batches", id))
+            together = io.BytesIO()
+            for _, body, _ in files:
+                body.seek(0)
+                shutil.copyfileobj(body, together)
+            return self._upload(Request("PUT", target, "input_version", together))
+
     def submit_all(
         self, contents: Mapping[str, Content], *, id: str | None = None, ignore_table_log: bool = False
     ) -> Row:
         """Sends changes of several inputs as one batch, so that no version has only some of them."""
         id = uuid.uuid4().hex if id is None else id
-        # So the files of a repeat are read under the rules that first accepted them.
-        batch = {"DeltaForge-Batch": urllib.parse.quote(id, safe="")}
-        with contextlib.closing(contextlib.ExitStack()) as files:
-            uploads: list[Request] = []
-            for input, content in contents.items():
-                body, name = files.enter_context(self._opened(content, input, ignore_table_log))
-                uploads.append(Request("POST", _target("inputs", input, "files", name=name), "receipt", body, batch))
-
-            def stage_and_accept() -> Row:
-                receipts = json.dumps({"receipts": [self._upload(it)["receipt"] for it in uploads]}).encode()
-                return self._ask(Request("POST", _target("batches", id), "input_version", io.BytesIO(receipts)))
-
-            for _ in range(MOST_STAGINGS - 1):
-                try:
-                    return stage_and_accept()
-                except DeltaForgeError as refusal:
-                    if STAGE_AGAIN not in refusal.detail:
-                        raise
-            return stage_and_accept()
+        with contextlib.closing(contextlib.ExitStack()) as stack:
+            files = [
+                (input, *stack.enter_context(self._opened(content, input, ignore_table_log)))
+                for input, content in contents.items()]
+            return self._stage_and_accept(files, id, _target("batches", id))
 
     def run(self, mode: str = "auto") -> Row:
         """Returns the report of a run, once all batches accepted so far are published."""
@@ -278,6 +293,26 @@ class Client:
                 for record in content:
                     copy.write(line_of(record, is_float))
                 yield copy, None
+
+    def _stage_and_accept(self, files: Sequence[tuple[str, IO[bytes], str | None]], id: str, target: str) -> Row:
+        """Takes the input, the bytes and the name of each file."""
+        # So the files of a repeat are read under the rules that first accepted them.
+        batch = {"DeltaForge-Batch": urllib.parse.quote(id, safe="")}
+        uploads = [
+            Request("POST", _target("inputs", input, "files", name=name), "receipt", body, batch)
+            for input, body, name in files]
+
+        def attempt() -> Row:
+            receipts = json.dumps({"receipts": [self._upload(it)["receipt"] for it in uploads]}).encode()
+            return self._ask(Request("POST", target, "input_version", io.BytesIO(receipts)))
+
+        for _ in range(MOST_STAGINGS - 1):
+            try:
+                return attempt()
+            except DeltaForgeError as refusal:
+                if STAGE_AGAIN not in refusal.detail:
+                    raise
+        return attempt()
 
     def _upload(self, request: Request) -> Row:
         """Offers a large upload to one of the workers' ingest processes, and falls back on the servers."""

@@ -57,6 +57,13 @@ final class ErrorResponseException extends DeltaForgeException {
     return status == 401 || status == 403;
   }
 
+  /**
+   * Returns whether an older server lacks the route, or a gateway will not pass so large a body.
+   */
+  boolean isOfTheRoute() {
+    return status == 404 || status == 405 || status == 413;
+  }
+
   Duration retryAfter() {
     return retryAfter;
   }

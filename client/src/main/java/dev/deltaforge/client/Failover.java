@@ -82,6 +82,23 @@ final class Failover {
     return servers.stream().anyMatch(server -> server.toString().startsWith("https:"));
   }
 
+  boolean hasIngestProcesses() {
+    return ingest.filter(IngestProcesses::areListed).isPresent();
+  }
+
+  /** As {@link #ask}, but returns nothing if the request must be made in another way. */
+  <T> Optional<T> askIfTaken(Request request, Class<T> type) {
+    try {
+      return Optional.of(ask(request, type));
+    } catch (DeltaForgeException e) {
+      Throwable answer = e instanceof ErrorResponseException ? e : e.getCause();
+      if (answer instanceof ErrorResponseException error && error.isOfTheRoute()) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
   /** Returns the response, which is JSON. */
   <T> T ask(Request request, Class<T> type) {
     return ask(request, type, 0);

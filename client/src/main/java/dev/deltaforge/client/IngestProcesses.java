@@ -110,6 +110,11 @@ final class IngestProcesses {
     }
   }
 
+  boolean areListed() {
+    listIfDue();
+    return !takers.isEmpty();
+  }
+
   /** Only a caller that has no list waits for another's question. */
   private void listIfDue() {
     if (takers.isEmpty()) {

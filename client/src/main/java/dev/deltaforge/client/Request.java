@@ -74,6 +74,10 @@ final class Request {
     return isLargeUpload;
   }
 
+  int targetLength() {
+    return path.length() + query.length();
+  }
+
   boolean isRead() {
     return method.equals("GET");
   }

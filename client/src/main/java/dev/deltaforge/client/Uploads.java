@@ -11,18 +11,32 @@ import dev.deltaforge.protocol.Headers;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.protocol.Submitted;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Sends files as one batch: each is staged by itself, and one last request accepts them all. */
+/**
+ * Sends files as one batch: small ones in one request. Otherwise each is staged by itself, and one
+ * last request accepts them all.
+ */
 final class Uploads {
   private static final int AT_ONCE = 16;
   private static final int MOST_STAGINGS = 3;
+
+  /** A staged file costs a server about 7 ms. These are the limits of one request. */
+  private static final int MOST_FILES_TOGETHER = 64;
+
+  private static final long MOST_BYTES_TOGETHER = 16 << 20;
+  private static final int LONGEST_TARGET = 4000;
+
+  /** More is parsed sooner by several ingest processes than by one. */
+  private static final long MOST_BYTES_FOR_ONE_PROCESS = 512 << 10;
 
   /** How servers of all releases refuse receipts that have become obsolete. */
   private static final String STAGE_AGAIN = "Send its files again";
@@ -55,6 +69,7 @@ final class Uploads {
 
   Submitted submit(JointBatch batch, Map<String, List<Path>> files) {
     if (batch.shares().size() != 1) {
+      VisibleWriters.refuseAmong(files.values().stream().flatMap(List::stream).toList());
       return stageAndAccept(batch.id(), files, request(batch, ""));
     }
     JointBatch.Share only = batch.shares().get(0);
@@ -62,15 +77,35 @@ final class Uploads {
   }
 
   Submitted submit(NewBatch batch, List<Path> files) {
+    VisibleWriters.refuseAmong(files);
     if (files.size() == 1) {
-      VisibleWriters.refuseAmong(files);
       return servers.ask(withFile(request("PUT", batch), files.get(0)), Submitted.class);
     }
-    return stageAndAccept(batch.id(), Map.of(batch.input(), files), request("POST", batch));
+    return submitTogether(batch, files)
+        .orElseGet(
+            () -> stageAndAccept(batch.id(), Map.of(batch.input(), files), request("POST", batch)));
+  }
+
+  /** Returns nothing if the files must be staged instead. */
+  private Optional<Submitted> submitTogether(NewBatch batch, List<Path> files) {
+    if (files.isEmpty() || files.size() > MOST_FILES_TOGETHER) {
+      return Optional.empty();
+    }
+    Request request = request("PUT", batch, "/files");
+    List<BodyPublisher> bodies = files.stream().map(Uploads::bodyOf).toList();
+    for (int i = 0; i < files.size(); i++) {
+      request.with("name", nameOf(files.get(i))).with("bytes", bodies.get(i).contentLength());
+    }
+    BodyPublisher body = BodyPublishers.concat(bodies.toArray(BodyPublisher[]::new));
+    if (body.contentLength() > MOST_BYTES_TOGETHER
+        || request.targetLength() > LONGEST_TARGET
+        || (body.contentLength() > MOST_BYTES_FOR_ONE_PROCESS && servers.hasIngestProcesses())) {
+      return Optional.empty();
+    }
+    return servers.askIfTaken(request.uploading(body), Submitted.class);
   }
 
   private Submitted stageAndAccept(String id, Map<String, List<Path>> byInput, Request accept) {
-    VisibleWriters.refuseAmong(byInput.values().stream().flatMap(List::stream).toList());
     for (int tries = 1; ; tries++) {
       // A later try has every body written, so that no clean-up can overtake it.
       List<String> receipts = stageAll(id, byInput, tries == 1);
@@ -120,6 +155,10 @@ final class Uploads {
   }
 
   private static Request withFile(Request request, Path file) {
+    return request.with("name", nameOf(file)).uploading(bodyOf(file));
+  }
+
+  private static BodyPublisher bodyOf(Path file) {
     // Java would send a pipe's size, which is 0, and so an empty batch.
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       throw new DeltaForgeException(
@@ -133,7 +172,7 @@ final class Uploads {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE, "Cannot read %s. Nothing was accepted.".formatted(file));
     }
-    return request.with("name", nameOf(file)).uploading(FileBody.of(FileState.of(file)));
+    return FileBody.of(FileState.of(file));
   }
 
   /**

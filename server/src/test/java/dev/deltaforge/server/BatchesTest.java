@@ -13,6 +13,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.protocol.Submitted;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.net.Socket;
 import java.net.URI;
@@ -23,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -30,6 +32,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 
 class BatchesTest extends ServerCase {
@@ -48,6 +51,65 @@ class BatchesTest extends ServerCase {
     client.run("auto");
 
     assertThat(words(client)).isEqualTo(Map.of("a", 1L));
+  }
+
+  @Test
+  void filesOfOneRequestCountInOrderAndAsIfTheyWereStaged() throws IOException {
+    Client client = Rig.client(rig.start());
+    List<Path> files = new ArrayList<>();
+    Map<String, Long> expected = new HashMap<>(Map.of("last", 1L));
+    for (int i = 0; i < 12; i++) {
+      files.add(folder.resolve(i + (i % 2 == 0 ? ".jsonl.gz" : ".jsonl")));
+      OutputStream file = Files.newOutputStream(files.get(i));
+      try (OutputStream out = i % 2 == 0 ? new GZIPOutputStream(file) : file) {
+        for (int line = 0; line < 3000; line++) {
+          out.write(document(i + "-" + line, "w" + i));
+        }
+        // It has no line break at its end.
+        out.write(
+            "{\"id\": \"all\", \"text\": \"%s\"}"
+                .formatted(i == 11 ? "last" : "early")
+                .getBytes(UTF_8));
+      }
+      expected.put("w" + i, 3000L);
+    }
+    NewBatch batch = BATCH.withId("together");
+
+    client.submit(batch, files);
+    client.run("auto");
+
+    assertThat(words(client)).isEqualTo(expected);
+    List<String> receipts = files.stream().map(file -> client.stage(batch, file)).toList();
+    assertThat(client.accept(batch, receipts).duplicate()).isTrue();
+    assertThat(client.submit(batch, files).duplicate()).isTrue();
+  }
+
+  @Test
+  void aBadFileAmongSeveralIsNamedAndRefusesThemAll() throws IOException {
+    Client client = Rig.client(rig.start());
+    Path good = Files.write(folder.resolve("good.jsonl"), document("1", "a"));
+    Path bad = Files.writeString(folder.resolve("bad.jsonl"), "\n{\"id\": []}\n");
+    NewBatch batch = BATCH.withId("mended");
+
+    for (int tries = 0; tries < 2; tries++) {
+      assertRefused(ErrorCode.BAD_INPUT, () -> client.submit(batch, List.of(good, bad, good)))
+          .hasMessageContaining("line 2 of bad.jsonl");
+    }
+
+    assertThat(client.status().accepted()).isZero();
+    Files.write(bad, document("2", "b"));
+    assertThat(client.submit(batch, List.of(good, bad, good)).duplicate()).isFalse();
+  }
+
+  @Test
+  void theListedSizesMustBeThoseOfTheBody() throws IOException {
+    Server server = rig.start();
+    for (String query : List.of("", "name=a&bytes=1", "name=a&name=b&bytes=0", "name=a&bytes=-0")) {
+      assertThat(Rig.raw(server, "PUT /v1/inputs/-/batches/1/files?" + query, EMPTY).status())
+          .as(query)
+          .isEqualTo(400);
+    }
+    assertThat(Rig.client(server).status().accepted()).isZero();
   }
 
   @Test

@@ -62,6 +62,7 @@ class LateCopiesTest extends ServerCase {
     BATCHES(
         LateCopiesTest::batches,
         "PUT /v1/inputs/{input}/batches/{id}",
+        "PUT /v1/inputs/{input}/batches/{id}/files",
         "POST /v1/inputs/{input}/batches/{id}",
         "POST /v1/batches/{id}",
         "PUT /v1/inputs/{input}/quarantines/{id}",
@@ -206,6 +207,7 @@ class LateCopiesTest extends ServerCase {
   private void batches() throws IOException {
     Path file = Files.write(folder.resolve("a.jsonl"), Rig.document("1", "old"));
     publish("old");
+    client.submit(Rig.BATCH, List.of(file, file));
     client.accept(Rig.BATCH, List.of(client.stage("documents", file)));
     client.accept(JointBatch.withId("joint"), List.of(client.stage("documents", file)));
     client.quarantine(ofDocument("out"));

@@ -28,9 +28,10 @@ public interface Acceptor {
    * Lines that are checked and durable, and are to become a batch.
    *
    * @param batch has no locations
+   * @param files their parts all lie in one file of the store
    * @param reader a random name of the process that wrote the file
    */
-  record Handover(JointBatch batch, Outlook outlook, StagedBatch file, String reader) {}
+  record Handover(JointBatch batch, Outlook outlook, List<StagedBatch> files, String reader) {}
 
   /** Begins an upload. One of {@link #accept(Handover)} and {@link #end} should follow. */
   Ticket begin(String id);

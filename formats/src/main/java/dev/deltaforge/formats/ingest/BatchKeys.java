@@ -42,10 +42,10 @@ final class BatchKeys implements RequestKeys, AutoCloseable {
     noteInput(submission.input().orElse(Submission.UNNAMED_INPUT));
   }
 
-  /** For a request that carries one file. */
-  BatchKeys(Submission submission, FileKeys.KeyedStream file) {
+  /** For a request that carries its files. */
+  BatchKeys(Submission submission, List<FileKeys.KeyedStream> files) {
     this(submission);
-    noteFiles(() -> Optional.of(List.of(file.key())));
+    noteFiles(() -> Optional.of(files.stream().map(file -> file.key()).toList()));
   }
 
   /** A request that leaves its input out is the same as one that names it. */

@@ -12,6 +12,7 @@ import dev.deltaforge.formats.stream.UploadReadAhead;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.protocol.FileState;
 import dev.deltaforge.store.metadata.RequestKeys;
+import java.io.EOFException;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -140,13 +141,23 @@ public final class FileKeys {
   /** Sums the bytes that pass. Its reader may close it, and the rest can still be summed. */
   private static class Summed extends BulkStream {
     private final InputStream source;
+    private final long limit;
     private final CRC32C checksum = new CRC32C();
     private long size;
     private boolean hasEnded;
     private IOException failure;
 
-    Summed(InputStream source) {
+    /**
+     * The source must have {@code limit} bytes, of which it takes no more, unless that is {@link
+     * SentFile#WHOLE_BODY}.
+     */
+    Summed(InputStream source, long limit) {
+      this.limit = limit;
       this.source = source;
+    }
+
+    long limit() {
+      return limit;
     }
 
     /** Reads what is left, and returns the key of all the bytes. */
@@ -174,8 +185,12 @@ public final class FileKeys {
         throw failure;
       }
       try {
-        int count = hasEnded ? -1 : source.read(into, offset, length);
+        int most = (int) Math.min(length, limit - size);
+        int count = hasEnded || size == limit ? -1 : source.read(into, offset, most);
         hasEnded = count < 0;
+        if (hasEnded && size < limit && limit != SentFile.WHOLE_BODY) {
+          throw new EOFException("the body ends before its files do");
+        }
         if (!hasEnded) {
           checksum.update(into, offset, count);
           size += count;
@@ -197,8 +212,13 @@ public final class FileKeys {
     private FileKey key;
 
     KeyedStream(String name, StreamCompression stated, InputStream source) {
-      super(source);
-      this.name = name;
+      this(SentFile.alone(name, stated), source);
+    }
+
+    KeyedStream(SentFile file, InputStream source) {
+      super(source, file.bytes());
+      name = file.name();
+      StreamCompression stated = file.compression();
       compression = stated == StreamCompression.UNSTATED ? StreamCompression.ofName(name) : stated;
     }
 
@@ -213,7 +233,7 @@ public final class FileKeys {
     /** Returns the decompressed bytes of this stream, which are summed too. */
     InputStream plain(Decompressor decompressor) throws IOException {
       isBegun = true;
-      plain = new Summed(decompressor.open());
+      plain = new Summed(decompressor.open(), SentFile.WHOLE_BODY);
       return plain;
     }
 

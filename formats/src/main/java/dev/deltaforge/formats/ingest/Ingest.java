@@ -45,6 +45,7 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -214,7 +215,8 @@ public final class Ingest implements AutoCloseable {
   /** Accepts what a client sends as one batch. The name tells its format, as a file's does. */
   public Submitted submit(
       Submission submission, String name, StreamCompression compression, InputStream sent) {
-    return reader().submit(submission, name, compression, sent, UploadWait.ALONE);
+    return reader()
+        .submit(submission, List.of(SentFile.alone(name, compression)), sent, UploadWait.ALONE);
   }
 
   /**
@@ -361,30 +363,45 @@ public final class Ingest implements AutoCloseable {
   /**
    * Parses an upload that has its turn: into its one file if it has that, or else into its folder.
    */
-  StagedBatch receive(
+  List<StagedBatch> receive(
       BatchIngestion ingestion,
-      KeyedStream sent,
-      UploadReadAhead bytes,
+      List<KeyedStream> sent,
+      UploadReadAhead body,
       Optional<UploadFile> file,
       Marking marking) {
-    String name = sent.name();
     ParseConfig config =
         ingestion.config(file.map(UploadFile::path).orElseGet(ingestion.upload()::folder), 0);
     FileIO files = file.map(UploadFile::files).orElse(store.storage());
-    UploadSource source =
-        new UploadSource(
-            name, sent.compression(), bytes, config.bodies() != Layout.PASSING, sent::plain);
+    List<UploadSource> sources = new ArrayList<>();
     try {
-      ParsedFile lines = parser(ingestion, config, files, marking).parse(List.of(source)).get(0);
-      return ingestion.staged(lines, BatchFiles.isPartialExport(name) ? name : null, sent.key());
+      for (KeyedStream each : sent) {
+        UploadReadAhead bytes = sent.size() == 1 ? body : body.splitOff(each.limit());
+        sources.add(
+            new UploadSource(
+                each.name(),
+                each.compression(),
+                bytes,
+                config.bodies() != Layout.PASSING,
+                each::plain));
+      }
+      List<ParsedFile> lines = parser(ingestion, config, files, marking).parse(sources);
+      List<StagedBatch> staged = new ArrayList<>();
+      for (int i = 0; i < sent.size(); i++) {
+        String name = sent.get(i).name();
+        String partialExport = BatchFiles.isPartialExport(name) ? name : null;
+        staged.add(ingestion.staged(lines.get(i), partialExport, sent.get(i).key()));
+      }
+      return staged;
     } catch (DeltaForgeException e) {
-      if (Attempt.isRefusal(e)) {
-        // The bytes that were read ahead are gone afterwards.
-        var unused = sent.key(() -> sent.compression().decompress(bytes));
+      // The bytes that were read ahead are gone afterwards.
+      for (int i = 0; i < sources.size() && Attempt.isRefusal(e); i++) {
+        UploadSource source = sources.get(i);
+        var unused = sent.get(i).key(() -> source.compression().decompress(source.bytes()));
       }
       throw e;
     } finally {
-      sent.closeDecompressor();
+      sent.forEach(KeyedStream::closeDecompressor);
+      sources.forEach(source -> source.bytes().close());
     }
   }
 

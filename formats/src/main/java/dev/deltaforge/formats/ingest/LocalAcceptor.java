@@ -110,7 +110,7 @@ public final class LocalAcceptor implements Acceptor {
    * of a store has the same secret, so a reader may have written to another one.
    */
   private boolean requireFile(Handover upload) {
-    List<Part> parts = upload.file().lines().parts();
+    List<Part> parts = upload.files().stream().flatMap(it -> it.lines().parts().stream()).toList();
     if (parts.isEmpty() || upload.outlook().earlier() != null) {
       return false;
     }

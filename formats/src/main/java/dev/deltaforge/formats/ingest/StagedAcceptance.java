@@ -26,7 +26,7 @@ record StagedAcceptance(Store store, Ingestions ingestions, OrderKinds orderKind
   Submitted accept(Acceptor.Handover upload) {
     List<Submission> share = upload.batch().submissions();
     BatchKeys keys = new BatchKeys(share.get(0));
-    keys.noteFiles(() -> Optional.of(List.of(upload.file().fileKey())));
+    keys.noteFiles(() -> Optional.of(upload.files().stream().map(StagedBatch::fileKey).toList()));
     store.follow(upload.outlook());
     // A job that was deployed while the lines were read has its say.
     var unused = store.peekSchemas();
@@ -39,7 +39,7 @@ record StagedAcceptance(Store store, Ingestions ingestions, OrderKinds orderKind
           return accept(
               ingestion,
               List.of(keys),
-              List.of(List.of(upload.file())),
+              List.of(upload.files()),
               ingestions.knownChecks(),
               ErrorCode.UNAVAILABLE);
         };

@@ -18,11 +18,17 @@ import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.UploadFile;
 import dev.deltaforge.store.metadata.Attempt;
 import dev.deltaforge.store.metadata.RequestKeys;
+import dev.deltaforge.store.model.Part;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Parses what clients send and makes it durable, for an {@link Acceptor} to judge and commit. It
@@ -34,16 +40,12 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) implements Uploads 
 
   @Override
   public Submitted submit(
-      Submission submission,
-      String name,
-      StreamCompression compression,
-      InputStream sent,
-      UploadWait uploadWait) {
-    KeyedStream bytes = new KeyedStream(name, compression, sent);
+      Submission submission, List<SentFile> files, InputStream sent, UploadWait uploadWait) {
+    List<KeyedStream> bytes = files.stream().map(file -> new KeyedStream(file, sent)).toList();
     BatchKeys keys = new BatchKeys(submission, bytes);
     Ticket ticket = acceptor.begin(submission.id());
     UploadFile file = ingest.store().fileOf(ticket.outlook());
-    StagedBatch lines = null;
+    List<StagedBatch> lines = null;
     try {
       lines =
           read(
@@ -73,7 +75,7 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) implements Uploads 
       UploadWait uploadWait,
       boolean isResendable) {
     KeyedStream bytes = new KeyedStream(name, compression, sent);
-    BatchKeys keys = new BatchKeys(batch, bytes);
+    BatchKeys keys = new BatchKeys(batch, List.of(bytes));
     Ticket ticket = acceptor.begin(batch.id());
     try {
       return read(
@@ -97,7 +99,10 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) implements Uploads 
             .receive(
                 sent,
                 uploadWait,
-                bytes -> ingest.receive(ingestion, sent, bytes, Optional.empty(), marking));
+                bytes ->
+                    ingest
+                        .receive(ingestion, List.of(sent), bytes, Optional.empty(), marking)
+                        .get(0));
     // The answer to a repeat names the URLs to fetch again too.
     if (!ingestion.isRepeat() || ingestion.hasRevisits(staged.lines())) {
       ingestion.upload().keep();
@@ -105,12 +110,12 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) implements Uploads 
     return staged;
   }
 
-  private StagedBatch read(
+  private <T> T read(
       Submission submission,
       Ticket ticket,
       BatchKeys keys,
       RequestKeys ifRefused,
-      Function<BatchIngestion, StagedBatch> work) {
+      Function<BatchIngestion, T> work) {
     ingest.store().follow(ticket.outlook());
     return Attempt.make(
         ticket.outlook(),
@@ -142,12 +147,15 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) implements Uploads 
         });
   }
 
-  private StagedBatch write(
-      BatchIngestion ingestion, KeyedStream sent, UploadWait uploadWait, UploadFile file) {
+  private List<StagedBatch> write(
+      BatchIngestion ingestion, List<KeyedStream> sent, UploadWait uploadWait, UploadFile file) {
     try {
       return ingest
           .admission()
-          .receive(sent, uploadWait, bytes -> parse(ingestion, sent, bytes, file))
+          .receive(
+              new SequenceInputStream(Collections.enumeration(sent)),
+              uploadWait,
+              bytes -> parse(ingestion, sent, bytes, file))
           .get();
     } finally {
       file.stopExpecting();
@@ -155,24 +163,25 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) implements Uploads 
   }
 
   /** Returns what is left to do after the upload's turn. */
-  private Supplier<StagedBatch> parse(
-      BatchIngestion ingestion, KeyedStream sent, UploadReadAhead bytes, UploadFile file) {
+  private Supplier<List<StagedBatch>> parse(
+      BatchIngestion ingestion, List<KeyedStream> sent, UploadReadAhead bytes, UploadFile file) {
     // Tiny uploads may come so fast that one is always being parsed.
     if (bytes.isComplete() && bytes.gathered() > TINY_BYTES) {
       file.expect();
     }
     Marking marking = ingest.markingOf(ingestion, /* isWholeBatch= */ true);
-    StagedBatch parsed = ingest.receive(ingestion, sent, bytes, Optional.of(file), marking);
+    List<StagedBatch> parsed = ingest.receive(ingestion, sent, bytes, Optional.of(file), marking);
     if (file.heldBytes() <= TINY_BYTES) {
       return () -> store(ingestion, parsed, file);
     }
-    StagedBatch inTurn = store(ingestion, parsed, file);
+    List<StagedBatch> inTurn = store(ingestion, parsed, file);
     return () -> inTurn;
   }
 
   /** A batch that is never accepted keeps its pack for a day, so a doubtful one shares none. */
-  private static StagedBatch store(BatchIngestion ingestion, StagedBatch parsed, UploadFile file) {
-    ParsedFile lines = parsed.lines();
+  private static List<StagedBatch> store(
+      BatchIngestion ingestion, List<StagedBatch> parsed, UploadFile file) {
+    ParsedFile lines = ParsedFile.join(parsed.stream().map(StagedBatch::lines).toList());
     if (ingestion.isRepeat() && !ingestion.hasRevisits(lines)) {
       return parsed;
     } else if (ingestion.earlier().isPresent()
@@ -181,8 +190,14 @@ public record UploadReader(Ingest ingest, Acceptor acceptor) implements Uploads 
       file.storeAlone();
       return parsed;
     }
-    return ingestion.staged(
-        lines.movedTo(file.pack(lines.parts())), parsed.partialExport(), parsed.fileKey());
+    Iterator<Part> packed = file.pack(lines.parts()).iterator();
+    List<StagedBatch> moved = new ArrayList<>();
+    for (StagedBatch each : parsed) {
+      List<Part> parts = Stream.generate(packed::next).limit(each.lines().parts().size()).toList();
+      moved.add(
+          ingestion.staged(each.lines().movedTo(parts), each.partialExport(), each.fileKey()));
+    }
+    return moved;
   }
 
   private Submitted handOver(Handover upload, UploadFile file) {

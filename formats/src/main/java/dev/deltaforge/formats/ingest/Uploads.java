@@ -6,16 +6,15 @@ import dev.deltaforge.formats.stream.UploadWait;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import java.io.InputStream;
+import java.util.List;
 
 /** Reads what clients send, in this process or in another. Thread-safe. */
 public interface Uploads {
-  /** Accepts what a client sends as one batch. The name tells its format, as a file's does. */
+  /**
+   * Accepts the files of a body as one batch. Several are read whole, and then parsed in parallel.
+   */
   Submitted submit(
-      Submission submission,
-      String name,
-      StreamCompression compression,
-      InputStream sent,
-      UploadWait uploadWait);
+      Submission submission, List<SentFile> files, InputStream sent, UploadWait uploadWait);
 
   /**
    * Checks and keeps one file of a batch that any process may accept within a day.

@@ -61,9 +61,12 @@ public record UploadSource(
   }
 
   private Part.Original appendTo(SegmentFile file) {
-    long start = file.append(new byte[0], 0);
-    bytes.peek().forEach(piece -> file.append(piece, piece.length));
-    return new Part.Original(file.path(), start, file.size() - start);
+    // Other sources write to this file too, and the archive must stay in one piece.
+    synchronized (file) {
+      long start = file.append(new byte[0], 0);
+      bytes.peek().forEach(piece -> file.append(piece, piece.length));
+      return new Part.Original(file.path(), start, file.size() - start);
+    }
   }
 
   /** A run has only the first byte to tell the compression by. */

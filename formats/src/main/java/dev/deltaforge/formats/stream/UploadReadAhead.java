@@ -31,6 +31,7 @@ public final class UploadReadAhead extends BulkStream {
   /** The pieces that have been read, or null if those are dropped. */
   private List<Waiting> retained;
 
+  private long unreceived;
   private Spool filling;
   private int spooled;
   private long gathered;
@@ -39,6 +40,11 @@ public final class UploadReadAhead extends BulkStream {
 
   /** Leaves {@code client} open. */
   UploadReadAhead(InputStream client, Supplier<Spool> spools) {
+    this(client, spools, Long.MAX_VALUE);
+  }
+
+  private UploadReadAhead(InputStream client, Supplier<Spool> spools, long mostBytes) {
+    unreceived = mostBytes;
     this.client = client;
     this.spools = spools;
   }
@@ -57,6 +63,18 @@ public final class UploadReadAhead extends BulkStream {
         spooled += block.length;
         gathered += block.length;
       }
+    }
+  }
+
+  /** Moves the next bytes to a buffer of their own, for another thread. The caller closes that. */
+  public UploadReadAhead splitOff(long bytes) {
+    var piece = new UploadReadAhead(this, spools, bytes);
+    try {
+      piece.gather(Long.MAX_VALUE);
+      return piece;
+    } catch (RuntimeException e) {
+      piece.close();
+      throw e;
     }
   }
 
@@ -134,7 +152,8 @@ public final class UploadReadAhead extends BulkStream {
   private byte[] receive() {
     try {
       byte[] block = new byte[BLOCK_BYTES];
-      int count = client.readNBytes(block, 0, BLOCK_BYTES);
+      int count = client.readNBytes(block, 0, (int) Math.min(BLOCK_BYTES, unreceived));
+      unreceived -= count;
       return count == BLOCK_BYTES ? block : Arrays.copyOf(block, count);
     } catch (IOException e) {
       throw brokeOff(e);

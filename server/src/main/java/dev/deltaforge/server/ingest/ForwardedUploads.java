@@ -6,6 +6,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Acceptor;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
+import dev.deltaforge.formats.ingest.SentFile;
 import dev.deltaforge.formats.ingest.Uploads;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadWait;
@@ -43,12 +44,7 @@ record ForwardedUploads(Supplier<Lease> workers, Acceptor acceptor) implements U
   record Start(long channel, byte[] upload) implements Messages.Addressed {}
 
   /** All that the worker must know of an upload, apart from its body. */
-  record Upload(
-      JointBatch batch,
-      String name,
-      StreamCompression compression,
-      boolean isStaged,
-      boolean isResendable) {}
+  record Upload(JointBatch batch, List<SentFile> files, boolean isStaged, boolean isResendable) {}
 
   /** What the worker may ask. */
   enum Verb {
@@ -66,12 +62,8 @@ record ForwardedUploads(Supplier<Lease> workers, Acceptor acceptor) implements U
 
   @Override
   public Submitted submit(
-      Submission submission,
-      String name,
-      StreamCompression compression,
-      InputStream sent,
-      UploadWait uploadWait) {
-    var upload = new Upload(JointBatch.of(submission, List.of()), name, compression, false, false);
+      Submission submission, List<SentFile> files, InputStream sent, UploadWait uploadWait) {
+    var upload = new Upload(JointBatch.of(submission, List.of()), files, false, false);
     return WIRE.read(new Forwarding(sent, uploadWait).serve(upload), Submitted.class);
   }
 
@@ -83,7 +75,12 @@ record ForwardedUploads(Supplier<Lease> workers, Acceptor acceptor) implements U
       InputStream sent,
       UploadWait uploadWait,
       boolean isResendable) {
-    var upload = new Upload(JointBatch.of(batch, List.of()), name, compression, true, isResendable);
+    var upload =
+        new Upload(
+            JointBatch.of(batch, List.of()),
+            List.of(SentFile.alone(name, compression)),
+            true,
+            isResendable);
     return WIRE.read(new Forwarding(sent, uploadWait).serve(upload), StagedBatch.class);
   }
 

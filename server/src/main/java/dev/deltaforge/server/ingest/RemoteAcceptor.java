@@ -129,7 +129,7 @@ final class RemoteAcceptor implements Acceptor {
 
   @Override
   public Submitted accept(Handover upload) {
-    List<String> order = orderFor(upload.batch(), List.of(List.of(upload.file())));
+    List<String> order = orderFor(upload.batch(), List.of(upload.files()));
     String begun = begunAt.get(upload.outlook().upload());
     try {
       return firstAnswer(

@@ -59,12 +59,12 @@ public final class UploadService implements BiConsumer<Link, Link.Question> {
     return upload.isStaged()
         ? reader.stage(
             batch,
-            upload.name(),
-            upload.compression(),
+            upload.files().get(0).name(),
+            upload.files().get(0).compression(),
             server.new Body(),
             server,
             upload.isResendable())
-        : reader.submit(batch, upload.name(), upload.compression(), server.new Body(), server);
+        : reader.submit(batch, upload.files(), server.new Body(), server);
   }
 
   private synchronized Ingest ingest() {

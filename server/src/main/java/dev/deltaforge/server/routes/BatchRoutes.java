@@ -16,6 +16,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Acceptor;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
+import dev.deltaforge.formats.ingest.SentFile;
 import dev.deltaforge.formats.ingest.Uploads;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.formats.stream.UploadWait;
@@ -42,6 +43,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Takes batches: in one request, or as staged files that one last request accepts together. */
 public final class BatchRoutes {
@@ -49,6 +51,10 @@ public final class BatchRoutes {
   private static final String FAILOVER = "DeltaForge-Failover";
 
   private static final String STORE = "DeltaForge-Store";
+
+  private static final int LONGEST_NAME = 1024;
+  private static final int MOST_FILES = 64;
+  private static final int MOST_MIB = 16;
 
   private final Ingest ingest;
   private final Acceptor acceptor;
@@ -78,7 +84,8 @@ public final class BatchRoutes {
   public List<Route> routes(RequestLimiters limiters) {
     String batch = "/v1/inputs/{input}/batches/{id}";
     return List.of(
-        new Route(PUT, batch, WRITE, limiters.uploads(), this::submit),
+        new Route(PUT, batch, WRITE, limiters.uploads(), this::submitOne),
+        new Route(PUT, batch + "/files", WRITE, limiters.uploads(), this::submitSeveral),
         new Route(POST, "/v1/inputs/{input}/files", WRITE, limiters.uploads(), this::stage),
         new Route(POST, batch, WRITE, limiters.uploads(), this::accept),
         new Route(POST, "/v1/batches/{id}", WRITE, limiters.uploads(), this::acceptJoint));
@@ -106,16 +113,49 @@ public final class BatchRoutes {
     return Map.of("name", input.name(), "fields", TableSchemas.fieldsOf(shape));
   }
 
-  private void submit(Context request) throws IOException {
+  private void submitOne(Context request) throws IOException {
+    submit(request, List.of(SentFile.alone(name(request), compression(request))));
+  }
+
+  private void submitSeveral(Context request) throws IOException {
+    submit(request, listedFiles(request));
+  }
+
+  private void submit(Context request, List<SentFile> files) throws IOException {
     checkStore(request);
     Responses.json(
         request,
-        reader.submit(
-            submission(request),
-            name(request),
-            compression(request),
-            request.bodyInputStream(),
-            uploadWait(request)));
+        reader.submit(submission(request), files, request.bodyInputStream(), uploadWait(request)));
+  }
+
+  /** They are held whole until they are parsed, so they must be few and small. */
+  private static List<SentFile> listedFiles(Context request) {
+    var given = new RequestParameters(request);
+    List<String> names = given.all("name");
+    List<String> sizes = given.all("bytes");
+    boolean isSound =
+        compression(request) == StreamCompression.UNSTATED
+            && !names.isEmpty()
+            && names.size() <= MOST_FILES
+            && names.size() == sizes.size()
+            && names.stream().allMatch(name -> !name.isEmpty() && name.length() <= LONGEST_NAME)
+            && sizes.stream().allMatch(size -> size.matches("[0-9]{1,9}"))
+            && sizes.stream().mapToLong(Long::parseLong).sum()
+                == request.req().getContentLengthLong()
+            && request.req().getContentLengthLong() <= MOST_MIB << 20;
+    if (!isSound) {
+      throw new BadRequestResponse(
+          """
+          Give 'name' and 'bytes' for each of 1 to %d files, no Content-Encoding, and a Content-Length \
+          that is their sum, of %d MiB at most. Nothing was accepted. Stage more or larger files."""
+              .formatted(MOST_FILES, MOST_MIB));
+    }
+    return IntStream.range(0, names.size())
+        .mapToObj(
+            i ->
+                new SentFile(
+                    names.get(i), StreamCompression.UNSTATED, Long.parseLong(sizes.get(i))))
+        .toList();
   }
 
   private void stage(Context request) throws IOException {
@@ -236,7 +276,7 @@ public final class BatchRoutes {
           default -> "the request's body";
         };
     String name = new RequestParameters(request).text("name").orElse(unnamed);
-    if (name.length() > 1024) {
+    if (name.length() > LONGEST_NAME) {
       throw new BadRequestResponse("'name' may have 1,024 characters at most.");
     }
     return name;
