@@ -132,6 +132,18 @@ class ClientTest(unittest.TestCase):
         step = next(steps)
         self.assertEqual([it["op"] for changes in step.changes.values() for it in changes], ["upsert", "upsert"])
 
+    def test_several_files_are_one_batch_whether_sent_together_or_staged(self) -> None:
+        client = self.connect("now")
+        files = [self.folder / f"{n}.jsonl" for n in range(3)]
+        for n, file in enumerate(files):
+            file.write_text(json.dumps({"id": str(min(n, 1)), "text": f"w{n}"}))
+
+        client.wait_for(client.submit_files(files, id="three")["input_version"])
+
+        self.assertEqual([row["word"] for row in client.get("words").rows], ["w0", "w2"])
+        with unittest.mock.patch("deltaforge._client.MOST_FILES_TOGETHER", 1):
+            self.assertTrue(client.submit_files(files, id="three")["duplicate"])
+
     def test_a_partition_folder_gives_its_value(self) -> None:
         client = self.connect("now")
         file = self.folder / "text=tea" / "part.csv"

@@ -57,6 +57,7 @@ final class Failover {
   private final List<Endpoint> servers;
   private final Optional<IngestProcesses> ingest;
   private final Duration retryTimeout;
+  private volatile boolean wasNotTaken;
   private volatile int preferred;
   private volatile boolean isWorthWaitingFor;
 
@@ -86,13 +87,17 @@ final class Failover {
     return ingest.filter(IngestProcesses::areListed).isPresent();
   }
 
-  /** As {@link #ask}, but returns nothing if the request must be made in another way. */
+  /**
+   * As {@link #ask}, but returns nothing if the request must be made in another way, as then must
+   * all later ones.
+   */
   <T> Optional<T> askIfTaken(Request request, Class<T> type) {
     try {
-      return Optional.of(ask(request, type));
+      return wasNotTaken ? Optional.empty() : Optional.of(ask(request, type));
     } catch (DeltaForgeException e) {
       Throwable answer = e instanceof ErrorResponseException ? e : e.getCause();
       if (answer instanceof ErrorResponseException error && error.isOfTheRoute()) {
+        wasNotTaken = true;
         return Optional.empty();
       }
       throw e;

@@ -204,7 +204,10 @@ class ClientTest {
     var statuses = List.of(400, 200).iterator();
     HttpHandler server =
         call -> {
-          if (call.getRequestURI().getPath().endsWith("/files")) {
+          if (call.getRequestMethod().equals("PUT")) {
+            // A gateway will not pass both files in one request.
+            reply(call, 413, "<html>");
+          } else if (call.getRequestURI().getPath().endsWith("/files")) {
             reply(call, 200, "{\"receipt\": \"r\"}");
           } else {
             reply(call, statuses.next(), statuses.hasNext() ? overtaken : ACCEPTED);
@@ -215,7 +218,7 @@ class ClientTest {
     Submitted accepted = client(serve(server)).submit(NewBatch.of("crawl"), List.of(file, file));
 
     assertThat(accepted.inputVersion()).isEqualTo(7);
-    assertThat(requests).hasSize(6);
+    assertThat(requests).hasSize(1 + 2 * 3);
   }
 
   @Test

@@ -20,8 +20,14 @@ public final class SeenLines {
 
   private static final int BUCKET = WAYS * ENTRY;
 
+  /** About so many of the latest bytes decide whether it is used. */
+  private static final long RECENT_BYTES = 16 << 20;
+
   private final Stripe[] stripes = new Stripe[STRIPES];
   private final long mostLongsOfAStripe;
+
+  private long recentBytes;
+  private long recentEqualBytes;
 
   private static final class Stripe {
     long[] slots = new long[BUCKET];
@@ -35,6 +41,24 @@ public final class SeenLines {
   SeenLines(long budgetBytes) {
     mostLongsOfAStripe = budgetBytes / Long.BYTES / STRIPES;
     Arrays.setAll(stripes, any -> new Stripe());
+  }
+
+  /** Notes lines that were compared with their records, and how many bytes of them were equal. */
+  public synchronized void noteCompared(long bytes, long equalBytes) {
+    recentBytes += bytes;
+    recentEqualBytes += equalBytes;
+    while (recentBytes > RECENT_BYTES) {
+      recentBytes /= 2;
+      recentEqualBytes /= 2;
+    }
+  }
+
+  /**
+   * Returns false while under a third of the lines equal their records, since a miss costs about a
+   * third of what a hit saves. That share is known without it, so it comes back on by itself.
+   */
+  public synchronized boolean isWorthAsking() {
+    return 3 * recentEqualBytes >= recentBytes || recentBytes < RECENT_BYTES / 4;
   }
 
   /** Returns whether any line had the long string with this hash. */

@@ -17,6 +17,7 @@ import dev.deltaforge.formats.marker.FingerprintRange;
 import dev.deltaforge.formats.stream.UploadWait;
 import dev.deltaforge.server.election.Candidate;
 import dev.deltaforge.server.election.Election;
+import dev.deltaforge.server.election.SingleServerElection;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.server.peer.Calls;
 import dev.deltaforge.server.peer.Peers;
@@ -36,6 +37,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -54,6 +56,7 @@ public final class ServerUploads implements AutoCloseable {
   private final BatchRoutes batches;
   private final String storeName;
   private final JarReplicas jarReplicas;
+  private final AtomicBoolean isTiming = new AtomicBoolean();
   private final Roster roster = new Roster(System::nanoTime);
   private final CoalescedCall<Void, List<String>> listings = new CoalescedCall<>(any -> list());
   private final ScheduledExecutorService timer =
@@ -131,16 +134,28 @@ public final class ServerUploads implements AutoCloseable {
     peers.serve(
         Roster.TOPIC,
         Roster.Report.class,
-        report ->
-            new Roster.Reply(
-                roster.hear(report).orElse(null),
-                election.leads(),
-                roster.generation(),
-                otherLeader().orElse(null)));
+        report -> {
+          startTimer();
+          return new Roster.Reply(
+              roster.hear(report).orElse(null),
+              election.leads(),
+              roster.generation(),
+              otherLeader().orElse(null));
+        });
+  }
+
+  /** A lone server has nothing to keep up until an ingest process reports. */
+  public void start() {
+    if (!(election instanceof SingleServerElection)) {
+      startTimer();
+    }
   }
 
   /** Keeps the list up to date while another server leads, and else the jars' replicas. */
-  public void start() {
+  private void startTimer() {
+    if (isTiming.getAndSet(true) || timer.isShutdown()) {
+      return;
+    }
     long millis = Roster.REPORT_EVERY.toMillis();
     var unused =
         timer.scheduleWithFixedDelay(

@@ -21,7 +21,6 @@ import dev.deltaforge.server.standby.Standby;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.cache.DiskCache;
 import dev.deltaforge.store.io.Storage;
-import dev.deltaforge.store.log.IdentityGuard;
 import dev.deltaforge.worker.child.ChildRunner;
 import dev.deltaforge.worker.child.ChildWorker;
 import dev.deltaforge.zset.BlockCache;
@@ -32,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -171,22 +169,15 @@ public final class ServeCommand extends Subcommand {
       report(
           Map.of("url", server.url()), () -> "Serving %s at %s".formatted(location, server.url()));
 
-      awaitEnd(stop, store.identityGuard());
+      // The server's own looks at the logs notice a store that has been replaced.
+      store.identityGuard().whenStopped(stop::countDown);
+      stop.await();
       standby.ifPresent(Standby::close);
     } finally {
       child.ifPresent(ChildWorker::close);
     }
     store.identityGuard().checkNotStopped();
     return DONE;
-  }
-
-  /** The server's own looks at the logs notice a store that has been replaced. */
-  private static void awaitEnd(CountDownLatch stop, IdentityGuard guard)
-      throws InterruptedException {
-    boolean ends = false;
-    while (!ends) {
-      ends = stop.await(1, TimeUnit.SECONDS) || guard.isStopped();
-    }
   }
 
   /** Not a shutdown hook, which would race with those by which Spark and HDFS shut down. */

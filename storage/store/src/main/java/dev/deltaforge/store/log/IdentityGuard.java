@@ -2,6 +2,7 @@ package dev.deltaforge.store.log;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -13,6 +14,8 @@ public final class IdentityGuard {
   private final String location;
   private final BooleanSupplier isUntouched;
   private final BooleanSupplier isReplaced;
+
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
   /** Null until the store is stopped. */
   private volatile String reason;
@@ -57,6 +60,11 @@ public final class IdentityGuard {
     }
   }
 
+  /** Runs a brief action once the store is stopped, or now if it is. */
+  public void whenStopped(Runnable action) {
+    var unused = stopped.thenRun(action);
+  }
+
   public boolean isStopped() {
     return reason != null;
   }
@@ -70,6 +78,7 @@ public final class IdentityGuard {
 
   DeltaForgeException stop(String why) {
     reason = why;
+    stopped.complete(null);
     return failure();
   }
 
