@@ -207,7 +207,7 @@ class LateCopiesTest extends ServerCase {
   private void batches() throws IOException {
     Path file = Files.write(folder.resolve("a.jsonl"), Rig.document("1", "old"));
     publish("old");
-    client.submit(Rig.BATCH, List.of(file, file));
+    client.submit(Rig.BATCH.withId("together"), List.of(file, file));
     client.accept(Rig.BATCH, List.of(client.stage("documents", file)));
     client.accept(JointBatch.withId("joint"), List.of(client.stage("documents", file)));
     client.quarantine(ofDocument("out"));
