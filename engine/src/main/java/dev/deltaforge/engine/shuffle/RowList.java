@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.shuffle;
 
+import dev.deltaforge.zset.Words;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
@@ -121,7 +122,13 @@ public final class RowList {
 
   /** Returns the whole row that it stands on, routed. */
   public RowWriter row() {
-    row.truncate(prefixEnd).writeBytes(bytes.bytes(), suffixStart, suffixEnd);
+    int size = suffixEnd - suffixStart;
+    if (prefixEnd + size <= row.bytes().length) {
+      Words.append(bytes.bytes(), suffixStart, row.bytes(), prefixEnd, size);
+      row.truncate(prefixEnd + size);
+    } else {
+      row.truncate(prefixEnd).writeBytes(bytes.bytes(), suffixStart, suffixEnd);
+    }
     if (wholeKey != null) {
       wholeKey.skip(in.reset(row.bytes(), Partitions.PREFIX));
       Partitions.route(row.bytes(), in.position(), partitions);

@@ -116,14 +116,14 @@ final class MapOutput implements RowOutput {
     int channel = list.channel();
     int prefixLength = list.prefixEnd() - Partitions.PREFIX;
     long prefix = secretHash.hashBytesToLong(list.bytes(), Partitions.PREFIX, prefixLength);
-    long seed = MIXER.hashLongLongToLong(prefix, channelIds[channel]);
+    long seed = MIXER.hashLongLongToLong(prefix, channelIds[channel]) | 1;
     boolean mayCancel = !onlyHashes && holding && (list.weight() > 0 || !held.isEmpty());
     int prefixEnd = list.via() == channel ? list.prefixEnd() : NO_PREFIX;
     long all = 0;
     for (list.rewind(); list.next(); ) {
       long suffix =
           secretHash.hashBytesToLong(list.bytes(), list.suffixStart(), list.suffixLength());
-      long rowHash = MIXER.hashLongLongToLong(suffix, seed);
+      long rowHash = suffix * seed;
       all += rowHash;
       if (mayCancel) {
         holdOrPassOn(rowHash, channel, list.via(), list.row(), prefixEnd, list.weight());
