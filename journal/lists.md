@@ -7,6 +7,8 @@ Each of 9.6 million totals was then decoded twice, copied between modules twice,
 
 ## What we built
 
+Lists are now [made in the sink](rows-less-often.md), without `ListPacker`.
+
 **Lists** (`ListPacker`, `ListUnpacker`, about 330 lines with their wiring). Unlike [bags](bags.md), which took twice the lines, the receiver has no hash table: it sorts a prefix's suffixes with the usual radix sort.
 Packing comes after a record's output hash, so saved state is unchanged. The audit's digests first covered lists as they were sent, so a bug in packing or unpacking would have passed. They are now of the rows before packing and after unpacking, which takes fewer lines, and one more hash for each row.
 
