@@ -1,11 +1,11 @@
 package dev.deltaforge.engine.shuffle;
 
-import dev.deltaforge.zset.Words;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.Varints;
+import dev.deltaforge.zset.Words;
 import java.util.Arrays;
 
 /**
