@@ -66,6 +66,18 @@ class EndlessCheckTest {
   }
 
   @Test
+  void aCheckThatKeepsItsInterruptRefusesItsLineAndLeavesNone() {
+    Executable loop =
+        () -> {
+          while (!Thread.currentThread().isInterrupted()) {
+            Thread.onSpinWait();
+          }
+        };
+
+    assertThat(outcomeOf(loop)).isEqualTo("makes the job's check take over 1 s");
+  }
+
+  @Test
   void aCheckThatSleepsRefusesItsLine() {
     assertThat(outcomeOf(() -> Thread.sleep(Long.MAX_VALUE)))
         .isEqualTo("makes the job's check take over 1 s");
@@ -100,7 +112,8 @@ class EndlessCheckTest {
                     .problemWith(lines);
                 outcome.complete("passed");
               } catch (RuntimeException e) {
-                outcome.complete(e.getMessage());
+                // An interrupt that lingered would fail the thread's next read or write.
+                outcome.complete(Thread.interrupted() ? "still interrupted" : e.getMessage());
               }
             });
     checker.setDaemon(true);
