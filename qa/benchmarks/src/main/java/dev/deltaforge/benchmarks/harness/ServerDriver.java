@@ -6,6 +6,7 @@ import dev.deltaforge.benchmarks.meter.Meter;
 import dev.deltaforge.client.Client;
 import dev.deltaforge.client.NewBatch;
 import dev.deltaforge.client.Query;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Verification;
@@ -72,7 +73,14 @@ public final class ServerDriver {
 
   /** Deletes every page by a snapshot without lines, off the meter. */
   public void empty(Path noLines) {
-    client.submit(NewBatch.of("crawl").withKind(Submission.Kind.CONFIRMED_RESET), List.of(noLines));
+    NewBatch batch = NewBatch.of("crawl");
+    try {
+      client.submit(batch.withKind(Submission.Kind.CONFIRMED_RESET), List.of(noLines));
+    } catch (DeltaForgeException e) {
+      // Release 0.3.1 knows no reset.
+      check(e.getMessage().contains("reset_order"), "%s", e.getMessage());
+      client.submit(batch.withKind(Submission.Kind.SNAPSHOT.confirmed()), List.of(noLines));
+    }
     client.run("full");
     clean(1);
     meter.awaitRest();
