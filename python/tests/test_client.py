@@ -136,11 +136,11 @@ class ClientTest(unittest.TestCase):
         client = self.connect("now")
         files = [self.folder / f"{n}.jsonl" for n in range(3)]
         for n, file in enumerate(files):
-            file.write_text(json.dumps({"id": str(min(n, 1)), "text": f"w{n}"}))
+            file.write_text(json.dumps({"id": str(min(n, 1)), "text": "abc"[n]}))
 
         client.wait_for(client.submit_files(files, id="three")["input_version"])
 
-        self.assertEqual([row["word"] for row in client.get("words").rows], ["w0", "w2"])
+        self.assertEqual([row["word"] for row in client.get("words").rows], ["a", "c"])
         with unittest.mock.patch("deltaforge._client.MOST_FILES_TOGETHER", 1):
             self.assertTrue(client.submit_files(files, id="three")["duplicate"])
 
