@@ -131,7 +131,7 @@ public record Salvage(Store old, Store restored, Path folder) {
     var isPartial = new AtomicBoolean();
     if (logged != null && logged.operation() == null) {
       for (Batch share : Batch.byInput(List.of(logged))) {
-        Path file = folder.resolve("batch-%d.%s.jsonl".formatted(receipt.number(), share.input()));
+        Path file = folder.resolve("batch-%s.%s.jsonl".formatted(receipt.number(), share.input()));
         files.put(share.input(), file.toString());
         Consumer<ReadableLines> work =
             lines -> {
