@@ -154,7 +154,7 @@ record WarcCapture(Kind kind, String reason, Head head, byte[] html) {
    * Returns whether it is one of the {@link Detours}, after which a crawler often gets the page.
    */
   boolean isDetour() {
-    return kind == Kind.FAILED && head != null;
+    return kind == Kind.FAILED && !head.equals(Head.NONE);
   }
 
   private static WarcCapture ofResponse(
