@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.client.Client;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConsumerLimit;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.Mode;
@@ -242,6 +243,7 @@ class RunsTest extends ServerCase {
     submit(client, "2", "a");
     client.run("auto");
     client.saveConsumer("mirror", 1, client.status().versionId(), ConsumerLimit.DEFAULT);
+    client.addConnector(ConnectorSpec.sink("search", new MemorySink.Target().url), null);
     submit(client, "3", "a");
 
     String metrics = Rig.raw(server, "GET /metrics").body();

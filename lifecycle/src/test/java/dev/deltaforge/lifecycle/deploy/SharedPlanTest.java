@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.job.CostlyVersions;
 import dev.deltaforge.engine.job.JobBinding;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.plan.PlannedStep;
@@ -30,7 +31,7 @@ class SharedPlanTest {
         record Row(String id) {}
 
         public void define(Pipeline job) {
-          var map = CostlyMap.of("ask", String.class, String.class, text -> text);
+          var map = CostlyMap.of("ask", String.class, String.class, text -> text).version("1");
           Rows<Row> rows = job.input(Input.of("rows", Row.class, "id"));
           job.output("answers", rows.costlyMap(map, Row::id, Row.class, (row, a) -> new Row(a)), "id");
         }
@@ -67,7 +68,8 @@ class SharedPlanTest {
   void bindingACostlyMapToOtherAnswersGivesAnotherPlan() {
     Plan.of(graph);
 
-    job.bind(new JobBinding("", Map.of("ask#0", "00000000000000aa")));
+    String key = CostlyVersions.keyOf(CostlyVersions.mapsOf(graph).get(0));
+    job.bind(new JobBinding("", Map.of(key, "00000000000000aa")));
 
     assertThat(Plan.of(graph).planNodes())
         .anyMatch(it -> it.operator().sets().contains(AnswerSets.of("ask", "00000000000000aa")));

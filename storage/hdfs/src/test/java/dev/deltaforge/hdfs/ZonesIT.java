@@ -32,6 +32,8 @@ class ZonesIT {
         "dfs.block.replicator.classname", BlockPlacementPolicyRackFaultTolerant.class.getName());
     settings.setInt("dfs.namenode.stale.datanode.interval", 3000);
     settings.setBoolean("dfs.namenode.avoid.write.stale.datanode", true);
+    // As the launcher sets it. A block is not counted as lost while a copy of it is awaited.
+    settings.setInt("dfs.namenode.reconstruction.pending.timeout-sec", 60);
     hdfs = new MiniHdfs(folder, List.of("/a", "/a", "/a", "/b", "/c"), settings);
     hdfs.client.setInt("deltaforge.hdfs.least-zones", 2);
     hdfs.client.setBoolean("dfs.datanode.synconclose", true);
