@@ -16,12 +16,12 @@ public record Sizes(int workers, int dataNodes, int workerCores) {
 
   /** A DataNode serves its machine's tasks, and keeps the disk that goes with so many cores. */
   public String dataNodeJvm() {
-    return "-Xmx%dm -XX:ActiveProcessorCount=%d"
+    return "-Xmx%sm -XX:ActiveProcessorCount=%s"
         .formatted(256 + 128 * workerCores, Math.max(2, workerCores / 2));
   }
 
   public String masterJvm() {
-    return "-Xmx%dm".formatted(768 + workers);
+    return "-Xmx%sm".formatted(768 + workers);
   }
 
   SettingsFile forHdfsClients() {
