@@ -111,7 +111,7 @@ public final class Loop<K, B, V> {
                           target,
                           message,
                           lawful,
-                          update,
+                          new Adapters.WithKey<>(update),
                           rounds,
                           mustSettle),
                       loop.bases.keyCodec(),

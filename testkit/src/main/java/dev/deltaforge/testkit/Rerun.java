@@ -306,7 +306,7 @@ final class Rerun {
       for (Map.Entry<Key<K>, B> base : bases.entrySet()) {
         Optional<R> gathered =
             Optional.ofNullable(inboxes.get(base.getKey())).map(it -> resultOf(loop.gather(), it));
-        V next = loop.update().apply(base.getKey().value(), base.getValue(), gathered);
+        V next = loop.update().apply(new Pair<>(base.getKey().value(), base.getValue()), gathered);
         V last = values.put(base.getKey(), readBack(next, loop.values()));
         changes |= !Arrays.equals(encode(last, loop.values()), encode(next, loop.values()));
       }

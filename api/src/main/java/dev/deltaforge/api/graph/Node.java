@@ -1,6 +1,5 @@
 package dev.deltaforge.api.graph;
 
-import dev.deltaforge.api.TriFunction;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.costly.CostlyMap;
@@ -196,7 +195,7 @@ public sealed interface Node<T> {
       Function<? super E, ? extends K> target,
       BiFunction<? super V, ? super E, M> message,
       Reducer<? super M, R> gather,
-      TriFunction<K, B, Optional<R>, V> update,
+      BiFunction<Pair<K, B>, Optional<R>, V> update,
       int rounds,
       boolean mustSettle)
       implements Node<Pair<K, V>> {

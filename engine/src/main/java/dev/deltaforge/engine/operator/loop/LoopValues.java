@@ -3,6 +3,7 @@ package dev.deltaforge.engine.operator.loop;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.api.graph.Pair;
 import dev.deltaforge.engine.operator.GroupCursor;
 import dev.deltaforge.engine.operator.OperatorFailures;
 import dev.deltaforge.zset.Cursor;
@@ -65,7 +66,7 @@ final class LoopValues<K, B, V, R> {
     V value =
         round == 0
             ? loop.start().apply(key, decoded)
-            : loop.update().apply(key, decoded, inbox.result());
+            : loop.update().apply(new Pair<>(key, decoded), inbox.result());
     loop.values()
         .write(out.truncate(0), Objects.requireNonNull(value, OperatorFailures.NULL_RESULT));
     return out.toArray();
