@@ -1,6 +1,8 @@
 package dev.deltaforge.api.codec;
 
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -80,7 +82,24 @@ public interface Codec<T> {
 
   /** Returns the codec of lists of these values. */
   default Codec<List<T>> list() {
-    return new ListCodec<>(new Shape.Many(shape()), this);
+    Codec<List<T>> plain =
+        from(
+            new Shape.Many(shape()),
+            (out, values) -> {
+              for (T value : values) {
+                out.writeBoolean(true);
+                write(out, value);
+              }
+              out.writeBoolean(false);
+            },
+            in -> {
+              List<T> values = new ArrayList<>();
+              while (in.readBoolean()) {
+                values.add(read(in));
+              }
+              return Collections.unmodifiableList(values);
+            });
+    return new ListCodec<>(this, plain);
   }
 
   /** Returns the codec of values that may be absent. The absent value sorts first. */

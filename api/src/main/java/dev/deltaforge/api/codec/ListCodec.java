@@ -1,26 +1,25 @@
 package dev.deltaforge.api.codec;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
-/** The codec of lists: a true before each element, and a false at the end. */
-record ListCodec<T>(Shape shape, Codec<T> elements) implements Codec<List<T>> {
+/**
+ * For the engine, not for jobs: a codec of lists that tells the codec of its elements.
+ *
+ * @param plain does the work, and stands for this in the hashes that stores record
+ */
+public record ListCodec<T>(Codec<T> elements, Codec<List<T>> plain) implements Codec<List<T>> {
+  @Override
+  public Shape shape() {
+    return plain.shape();
+  }
+
   @Override
   public void write(RowWriter out, List<T> values) {
-    for (T value : values) {
-      out.writeBoolean(true);
-      elements.write(out, value);
-    }
-    out.writeBoolean(false);
+    plain.write(out, values);
   }
 
   @Override
   public List<T> read(RowReader in) {
-    List<T> values = new ArrayList<>();
-    while (in.readBoolean()) {
-      values.add(elements.read(in));
-    }
-    return Collections.unmodifiableList(values);
+    return plain.read(in);
   }
 }

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.job;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.deltaforge.api.codec.ListCodec;
 import java.io.File;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -93,7 +94,9 @@ public abstract class ObjectWalker {
   /** Hashes one object, with {@link #hashOf} for each that it refers to. */
   protected final long hashParts(Object value) {
     Class<?> type = value.getClass();
-    if (type.isArray()) {
+    if (value instanceof ListCodec<?> lists) {
+      return hashParts(lists.plain());
+    } else if (type.isArray()) {
       return hashArray(value);
     } else if ((type.isRecord() && !isJdk(type)) || !goesByElements(value)) {
       return hashFields(value);
