@@ -8,7 +8,7 @@ known when they were written; `docs/` says how things are now.
 | bugs | [one page for each](bugs/README.md), [the leads that are left](leads.md), [what the fixes cost](cost-of-the-fixes.md) |
 | rules that closed bugs | [hangs and wrong clocks](hangs-and-clocks.md), [private stores, and a full run that erases](privacy-and-erasure.md), [every wait has a deadline on its progress](deadlines.md), [doubtful CSV](doubtful-csv.md), [rows that are exactly what the job made](exact-rows.md), [format 7](format-7.md), [iceberg's commits in a bucket](iceberg-commits-in-buckets.md), [a Kafka source takes only what it can show](kafka-evidence.md), [a topic's keys prove that no tombstone was missed](kafka-tombstones.md), [declarations in place of Kafka's evidence](kafka-declarations.md), [late copies of requests](late-copies.md), [shares of memory](memory-shares.md), [real deletes in OpenSearch](opensearch-deletes.md), [what lowers a key's order value](order-events.md), [changing a PostgreSQL column under open snapshots](postgres-rewrites.md), [each table in a target proves its version](proofs-in-targets.md), [real jars for a sealed job](real-jars.md), [a replay decides nothing, and one inventory says what a store needs](replay-and-inventory.md), [what a replay needs of the versions also lies in the retention log](replay-notes.md), [sinks that wait](sinks-that-wait.md), [slices and full disks](slices-and-full-disks.md), [a replay or reload is one batch](one-batch-reloads.md), [a file's place, and when a position moves](source-order-and-rewinds.md), [a store's identity, and the takeover](store-identity.md), [random tests of restores, late copies and passing faults](twins-and-passing-faults.md), [sources after an upgrade](upgraded-sources.md), [a lasting verdict needs evidence](verdicts.md), [a restore copies](restore-copies.md), [an input's order is fixed](fixed-order.md) |
 | the idea | [records and sums of segments](design.md), [the file format](file-format.md), [the first whole version](baseline-commit.md), [values that come back](values.md) |
-| cost follows the change | [hot keys](hot-keys.md), [routes and thresholds](routes-and-thresholds.md), [a join's delta rule](join-delta-rule.md), [semi and anti joins](semi-joins.md), [top-k](top-k.md), [retraction](retraction.md), [incremental or full](switch.md), [a small change that fans out](fan-out.md), [merges](merges.md), [blob files](blob-files.md), [bodies as differences](body-differences.md) |
+| cost follows the change | [hot keys](hot-keys.md), [routes and thresholds](routes-and-thresholds.md), [a join's delta rule](join-delta-rule.md), [semi and anti joins](semi-joins.md), [loops and saved steps](loops.md), [top-k](top-k.md), [retraction](retraction.md), [incremental or full](switch.md), [a small change that fans out](fan-out.md), [merges](merges.md), [blob files](blob-files.md), [bodies as differences](body-differences.md) |
 | the store | [the logs](logs.md), [HDFS](hdfs.md), [reading tables](reading-tables.md), [reads without a hand-over](fast-reads.md), [the inbox and backups](inbox-and-backup.md), [catching up after a restore](catching-up.md), [unseen failovers](unseen-failovers.md), [stores of the releases](released-stores.md), [what may be deleted](what-may-be-deleted.md), [rollbacks](rollback.md), [kept versions](kept-versions.md), [restoring, and giving room back](restore-and-room.md), [format 6](format-6.md), [manifests](manifests.md), [bounded runs](bounded-runs.md), [final refusals](final-refusals.md), [the ids of versions](version-ids.md), [checks of exports](export-checks.md), [a store's own folders](own-folders.md), [a store without folders](object-store.md), [S3](s3.md), [Kubernetes](kubernetes.md) |
 | the cluster | [the server](server.md), [the launcher](launcher.md), [zones](zones.md), [operating without outages](operating.md), [Spark's exchange](spark-exchange.md), [a tick's cost](spark-tick.md), [homes and the cache](spark-homes-and-cache.md), [slow workers](spark-slow-workers.md), [253 workers](scale.md), [three of its misses](after-253.md), [wide builds](wide-builds.md), [their shuffle over a grid](grid-shuffle.md), [how wide a run is](width.md), [cold workers](cold-workers.md), [a damaged network](damaged-network.md), [a new leader](new-leader.md), [the election through the store](store-election.md), [the standby](standby.md), [resident workers](resident-workers.md), [one worker that can be ended](one-worker.md), [idle workers](idle-workers.md), [a burst of uploads](upload-bursts.md), [packs and ingest processes](packs.md), [a crawl on many workers](wide-ingest.md), [its cost with noisy pages](noisy-cluster.md), [how deep](depth.md), [full runs](full-runs.md), [prefetching](prefetch.md), [stock Spark](stock-spark.md), [what each mechanism gains](ablation.md), [a team's own cluster](own-cluster.md), [trials on 253, 66 and 260 workers](earlier-trials.md), [the run on 1,000 machines](thousand-run.md), [its misses](thousand.md), [the stand-in on 250 workers](two-hundred-fifty.md), [its slow ticks](slow-ticks.md), [the stand-in for 0.3](thousand-again.md), [class archives and the guard](class-archives.md), [full workers](dense-workers.md), [a frozen DataNode](frozen-datanodes.md), [uneven servers](uneven-servers.md), [lookups on a cold cache](cold-lookups.md), [a cluster that never rests](sustained.md), [revisits on the keys' owners](revisit-owners.md) |
 | speed | [ingest](ingest.md), [gzip](gzip.md), [extraction](extraction.md), [a page's bytes](bytes-of-a-page.md), [the Spark baseline](baseline.md), [the web crawl, DuckDB and a fair comparison](web-crawl.md), [the engine](speed.md), [fewer copies and stages](fewer-copies.md), [shortlists](shortlists.md), [bags](bags.md), [lists and rankings on bytes](lists.md), [handling each row less often](rows-less-often.md), [narrow rows](narrow-rows.md), [sorting once, and sharing a sort](sorting-once.md), [a third pass over the tick](tick-overheads.md), [early cutoff and a fourth pass](early-cutoff.md), [a poll after every read, and a fifth pass](fifth-pass.md), [earlier benchmarks](earlier-benchmarks.md), [sending only what is new](only-new.md), [markers for unchanged bodies](markers.md), [warm lookups and the cost of compaction](warm-lookups.md), [what a tick costs](tick-cost.md), [the cost of a day](cost-of-a-day.md), [builds on real pages](real-page-builds.md), [the daily bill](daily-bill.md), [the roofline of a noisy day](noisy-day.md), [WARC into rows](warc-into-rows.md), [ordinary files](ordinary-files.md), [idle servers](idle-servers.md) |
