@@ -28,8 +28,8 @@ class TooLongJobTest {
   void aJobOfTooManyStagesIsRefusedBeforeItHasAStore(@TempDir Path folder) throws IOException {
     List<Path> jar = List.of(JobJars.build(folder, folder.resolve("mine.jar"), SOURCE));
 
-    new Deployer("Mine", jar, Map.of("rounds", "100"));
-    assertThatThrownBy(() -> new Deployer("Mine", jar, Map.of("rounds", "130")))
-        .hasMessageContaining("256 stages");
+    new Deployer("Mine", jar, Map.of("rounds", "2000"));
+    assertThatThrownBy(() -> new Deployer("Mine", jar, Map.of("rounds", "2080")))
+        .hasMessageContaining("4096 stages");
   }
 }

@@ -75,6 +75,7 @@ final class SpeculativeWrite {
     attempts.submit(() -> attempt(first, CatchUp.NOTHING));
     long start = System.nanoTime();
     int failed = 0;
+    ExecutionException reported = null;
     try {
       for (int started = 1; ; ) {
         long hedgeDelay = Math.max(leastDelayMillis, SLOW_FACTOR * usualMillis.get());
@@ -90,11 +91,16 @@ final class SpeculativeWrite {
             return file;
           }
         } catch (ExecutionException e) {
+          boolean hadNoPipeline = String.valueOf(e.getCause().getMessage()).startsWith(NO_PIPELINE);
+          if (reported == null || !hadNoPipeline) {
+            // An attempt that reached the DataNodes can say what they lack.
+            reported = e;
+          }
           if (++failed == MOST_ATTEMPTS || isRefusal(e.getCause())) {
             giveUp();
-            throw Hdfs.causeOf(e);
+            throw Hdfs.causeOf(reported);
           }
-          if (String.valueOf(e.getCause().getMessage()).startsWith(NO_PIPELINE)) {
+          if (hadNoPipeline) {
             // Each pipeline crosses every zone, also a lost one until the NameNode misses it.
             Thread.sleep((failed - 1) * leastDelayMillis);
           }
