@@ -3,6 +3,7 @@ package dev.deltaforge.hdfs;
 import dev.deltaforge.store.io.Folders;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -26,6 +27,7 @@ final class SpeculativeWrite {
   private static final int MOST_ATTEMPTS = 5;
   private static final int SLOW_FACTOR = 5;
   private static final String NO_PIPELINE = "Unable to create new block";
+  private static final Duration UNTIL_A_ZONE_IS_MISSED = Duration.ofSeconds(10);
 
   /** Gives a speculative attempt's empty file the pieces that came before this one. */
   interface CatchUp {
@@ -75,6 +77,7 @@ final class SpeculativeWrite {
     attempts.submit(() -> attempt(first, CatchUp.NOTHING));
     long start = System.nanoTime();
     int failed = 0;
+    int uncounted = 0;
     ExecutionException reported = null;
     try {
       for (int started = 1; ; ) {
@@ -96,16 +99,15 @@ final class SpeculativeWrite {
             // An attempt that reached the DataNodes can say what they lack.
             reported = e;
           }
-          if (++failed == MOST_ATTEMPTS || isRefusal(e.getCause())) {
+          if (hadNoPipeline && System.nanoTime() - start < UNTIL_A_ZONE_IS_MISSED.toNanos()) {
+            // Until then the NameNode offers a lost zone's DataNodes, even those that are excluded.
+            Thread.sleep(uncounted++ == 0 ? 0 : leastDelayMillis);
+          } else if (++failed == MOST_ATTEMPTS || isRefusal(e.getCause())) {
             giveUp();
             throw Hdfs.causeOf(reported);
           }
-          if (hadNoPipeline) {
-            // Each pipeline crosses every zone, also a lost one until the NameNode misses it.
-            Thread.sleep((failed - 1) * leastDelayMillis);
-          }
         }
-        if (started < MOST_ATTEMPTS && !winner.isDone()) {
+        if (started < MOST_ATTEMPTS + uncounted && !winner.isDone()) {
           started++;
           attempts.submit(() -> attempt(this::newSpeculativeFile, catchUp));
         }

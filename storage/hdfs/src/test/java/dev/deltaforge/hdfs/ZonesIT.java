@@ -49,7 +49,7 @@ class ZonesIT {
   }
 
   @Test
-  void aFileIsAcceptedOnlyWhileTwoZonesTakeIt() throws IOException {
+  void aFileIsAcceptedOnlyWhileTwoZonesTakeIt() throws Exception {
     assertThat(write("input/calm")).containsExactlyInAnyOrder("/a", "/b", "/c");
 
     hdfs.cluster.stopDataNode(4);
@@ -57,7 +57,12 @@ class ZonesIT {
 
     hdfs.cluster.stopDataNode(3);
     assertThatThrownBy(() -> write("input/two-away")).hasMessageContaining("replicas lie in [/a]");
-    assertThat(write("state/file")).containsExactly("/a", "/a", "/a");
+    // The writer of a derived file does not wait until the NameNode has heard of every replica.
+    List<String> zones = write("state/file");
+    for (; zones.size() < 3; zones = zonesOf("state/file")) {
+      Thread.sleep(100);
+    }
+    assertThat(zones).containsExactly("/a", "/a", "/a");
     assertThat(storage.secure("state/file")).isFalse();
   }
 
