@@ -73,6 +73,13 @@ class PausedBatchesTest extends ServerCase {
     slowLink.createContext(
         "/v1/inputs/documents/batches",
         call -> {
+          if (call.getRequestURI().getPath().endsWith("/files")) {
+            // So the client stages its files, as it does with large ones.
+            call.getRequestBody().readAllBytes();
+            call.sendResponseHeaders(413, -1);
+            call.close();
+            return;
+          }
           overtake();
           forward(call, server);
         });

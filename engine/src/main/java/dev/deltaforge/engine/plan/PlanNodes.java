@@ -3,8 +3,10 @@ package dev.deltaforge.engine.plan;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.errors.UnfitJobException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -80,8 +82,10 @@ final class PlanNodes {
 
   List<Plan.PlanNode> inStages() {
     int[] levels = new int[operators.size()];
-    for (int channel = 0; channel < levels.length; channel++) {
-      pushBack(channel, levels);
+    // The rounds of a few loops are too many to recurse over.
+    Deque<Integer> moved = new ArrayDeque<>(IntStream.range(0, levels.length).boxed().toList());
+    while (!moved.isEmpty()) {
+      pushBack(moved.pop(), levels, moved);
     }
     List<Integer> used = Arrays.stream(levels).distinct().sorted().boxed().toList();
     if (used.size() > Stage.LIMIT) {
@@ -106,7 +110,7 @@ final class PlanNodes {
   /**
    * Levels come in threes: one for most operators, then one for skew paths, one for external ones.
    */
-  private void pushBack(int channel, int[] levels) {
+  private void pushBack(int channel, int[] levels, Deque<Integer> moved) {
     for (int next : sendsTo.get(channel)) {
       int placeInThree =
           switch (operators.get(next).placement()) {
@@ -118,7 +122,7 @@ final class PlanNodes {
           withSenders.contains(next) ? levels[channel] : levelAfter(levels[channel], placeInThree);
       if (levels[next] < level) {
         levels[next] = level;
-        pushBack(next, levels);
+        moved.push(next);
       }
     }
   }

@@ -16,11 +16,17 @@ class TooLongJobTest {
         record Item(long id, long code) {}
         public void define(Pipeline job) {
           Rows<Item> items = job.input(Input.of("items", Item.class, "id"));
-          for (int i = job.parameters().integer("rounds"); i > 0; i--) {
-            items = items.groupBy(Long.class, Item::id)
-                .reduce("least " + i, Reducers.min(Long.class, Item::code)).map(Item.class, Item::new);
+          var edges = items.groupBy(Long.class, Item::id);
+          Keyed<Long, Long> least = edges.reduce("least", Reducers.min(Long.class, Item::code));
+          for (int i = job.parameters().integer("loops"); i > 0; i--) {
+            least = least.iterate("loop " + i, Long.class)
+                .start((id, code) -> code)
+                .send(edges, Item::code, (code, item) -> code)
+                .gather(Reducers.min(Long.class, code -> code))
+                .update((id, code, gathered) -> gathered.orElse(code))
+                .rounds(Loop.MOST_ROUNDS);
           }
-          job.output("items", items, "id");
+          job.output("items", least.map(Item.class, Item::new), "id");
         }
       }""";
 
@@ -28,8 +34,8 @@ class TooLongJobTest {
   void aJobOfTooManyStagesIsRefusedBeforeItHasAStore(@TempDir Path folder) throws IOException {
     List<Path> jar = List.of(JobJars.build(folder, folder.resolve("mine.jar"), SOURCE));
 
-    new Deployer("Mine", jar, Map.of("rounds", "2000"));
-    assertThatThrownBy(() -> new Deployer("Mine", jar, Map.of("rounds", "2080")))
+    new Deployer("Mine", jar, Map.of("loops", "4"));
+    assertThatThrownBy(() -> new Deployer("Mine", jar, Map.of("loops", "5")))
         .hasMessageContaining("4096 stages");
   }
 }
