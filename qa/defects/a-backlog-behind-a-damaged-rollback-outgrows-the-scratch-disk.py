@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A rollback would bring back a damaged record, and producers go on sending. It must be refused with the file's name,
-so that their backlog is published on a small scratch disk. Once the file is restored, the rollback must pass."""
+so that their backlog is published on a small scratch disk. Once the file is restored, the rollback must pass
+on that disk too, with a backlog behind it."""
 import glob
 import os
 from common import build, df, rows, verdict, write
@@ -42,7 +43,11 @@ code, text = told("run", store, env=env)
 if code:
     verdict(True, f"the backlog is not published: {text[-400:]}")
 swap(sound)
-df("rollback", store, "--to", "1", "--confirm")
-df("run", store)
+df("rollback", store, "--to", "1", "--confirm", env=env)
+df("submit", store, f"{DATA}/later.jsonl")
+code, text = told("run", store, env=env)
+if code:
+    verdict(True, f"the rollback is not published with its backlog: {text[-400:]}")
 df("verify", store)
-verdict({it["id"]: it for it in rows(store, "out")} != {it["id"]: it for it in DOCS}, "the rows after the rollback")
+found = {it["id"]: it for it in rows(store, "out")}
+verdict(len(found) != 44_000 or any(found.get(it["id"]) != it for it in DOCS), "the rows after the rollback")
