@@ -262,3 +262,117 @@ and fails unless both give the same tables. These are medians and ranges of thre
 
 The first two rows must be at most 0.3×, and the goal is 0.1×, which new JVMs miss. Most of their cost is starting and compiling, which does not shrink with the store: on 2,000 pages the second row is 0.76×.
 An edit of the first module costs a full run. [The journal](modules.md#measurements) has the cost of dividing the job.
+
+## Release 0.3, against its targets
+
+The manual once had these comparisons. Unless another commit is named, figures are of `2bf8893b`, on 8 cores of an AMD EPYC, with `--against ../e6e3e644`. The rounds ran side by side, on 8 of the machine's 32 cores each.
+
+| load | core-seconds | floor | DuckDB's warm rerun | in reruns | wait, seconds |
+| --- | --- | --- | --- | --- | --- |
+| small tick | 0.44 to 0.47 | 0.25 | 42 to 43 | 1/90 | 0.2 |
+| small day | 4.5 to 4.6 | 3 | 42 to 43 | 1/9 | 0.8 |
+| small recrawl | 9.1 to 9.5 | 7 | 42 to 43 | 0.22 | 1.5 to 1.7 |
+| small build, warm | 73 to 80 | 43 | 42 to 43 | 1.8 | 11 to 13 |
+| small build, in a new JVM | 131 to 135 | | | | 20 |
+| web tick (`9f119889`) | 0.24 to 0.28 | 0.10 | 15 | 0.83 for 48 | 0.1 |
+| noisy web tick (`9f119889`) | 0.52 to 0.59 | 0.28 | 15 | 1.8 for 48 | |
+| web recrawl | 4.6 to 5.5 | 2.7 | 15 to 19 | 0.30 | 0.8 to 1.0 |
+| TPC-H build, in a new JVM | 82 to 98 | 24 to 78 | 3.1 to 3.6 | 27 | 21 to 24 |
+| TPC-H refresh | 0.80 to 0.86 | 0.4 | 3.1 to 3.6 | 1/4 | 0.7 |
+
+The floor of the small build was measured, with a hand-fused program that saves the same tables and most of the state. The other floors are estimates from that program and from timed loops, all on a busy machine.
+TPC-H's build has one for query 1 alone and one for all 22 queries, and its refresh only the latter. Two of TPC-H's three rounds are of `e655b052`.
+
+[Later changes](rows-less-often.md) save about a tenth of a small day or recrawl, and less of a tick or a build.
+
+**Most loads miss their targets,** which are shares of the cost in `e6e3e644`:
+
+| load | share | target | |
+| --- | --- | --- | --- |
+| small tick | 0.99 to 1.07 | 0.75 | missed |
+| small day | 0.93 to 0.95 | 0.8 | missed |
+| small recrawl | 0.86 to 0.92 | 0.7 | missed |
+| small build, warm | 0.73 to 0.88 | 0.7 | missed |
+| small build, in a new JVM | 0.76 to 0.77 | 0.8 | met, but `e655b052` gave 0.81 to 0.88 |
+| web tick; noisy web tick (`9f119889`) | 0.92 to 0.97; 0.95 to 0.96 | 0.7; 0.8 | missed |
+| web recrawl | 0.58 to 0.63 | 0.6 | missed in two rounds |
+| TPC-H build; refresh | 0.38 to 0.57; 0.63 to 0.79 | 0.65; 0.9 | met |
+| a cached read; with `at_least` | 0.53 to 0.63; 0.42 to 0.52 | 0.5 | missed; met in two rounds |
+
+`--html FOLDER` uses edited copies of your own pages. On 8,000 copies of 258 pages from the open web, ticks had shares of 0.97 to 1.17. In a single round, noisy ticks had 0.86 and recrawls 0.75. Those rounds shared their cores.
+
+| a day, at `a5fea4a5` | core-seconds | GB on disk |
+| --- | --- | --- |
+| one nightly rerun on DuckDB | 51 to 52 | 0.96 |
+| 48 noisy ticks | 56 to 57 | 1.03 |
+| 48 quiet ticks (one round) | 20 | 0.93 |
+| in addition, the waiting server | 23 to 35 | |
+| once, the first crawl | 135 to 137 | 0.90 |
+
+So 48 noisy versions take the work of 1.1 reruns, and 1.5 to 1.8 with the waiting. On other such machines the rerun has cost as little as 39.
+
+Ticks follow each other within seconds, so the waiting is scaled up from the minutes after the last tick. We have not run a server through a real day.
+The disk [goes on growing](body-differences.md#thirty-days) for about 20 noisy days, by some 40%. Smaller crawls compare worse with a rerun.
+
+Each of 64 connections reads random keys of `pages`, and asks again as soon as it has an answer. The readers share the server's cores.
+An error or another key's row fails the command, but a row's values are not checked. A reader that waits sends nothing, so a stall lowers the rate more than it raises the p99.
+
+| | thousand reads a second | p99, ms | core-µs a read (estimated floor: 45) |
+| --- | --- | --- | --- |
+| at rest | 63 to 77 | 2.6 to 2.9 | 56 to 68 |
+| with `at_least` | 74 to 81 | 2.1 to 2.3 | 49 to 54 |
+| while days run back to back | 31 to 45 | 7.3 to 10.6 | |
+
+- **A warm build** follows the other loads, and a snapshot that empties the store. The JIT compilers still take a sixth of a small tick.
+
+The version after the last refresh must pass `verify`, and equal the rerun's tables. Each version of TPC-H is compared with DuckDB's answers.
+
+The reruns use the same extraction code as `webindex`, parse each page once, and write Parquet without syncing it. They count a domain's terms in hand-written code, because plain SQL cost more.
+They read the gzip files, and two runs to warm up are not timed. [DuckDB](web-crawl.md#the-rerun-on-duckdb) is the cheaper one: on the daily bill's pages, [Spark](baseline.md) cost 1.5 times as much at `39707cc3`.
+Without a subcommand, `qa/benchmarks/run` compares a million pages with both.
+
+`qa/benchmarks/run growth` takes about 45 minutes, and exits with 3 if a figure misses its limit. Its scenario `dense` needs the right to make a cgroup. These are single runs on busy machines.
+
+| scenario | measure | result | limit | commit |
+| --- | --- | --- | --- | --- |
+| `corpus` | 400 changed pages, on 2 million against 200,000 | 1.07× | 1.5× | `90f2b2b` |
+| `leaders` | deleting a key's top 100 values, of 30 million against 3 million | 0.98× | 1.5× | `90f2b2b` |
+| `partitions` | a tick on 2,000 partitions against 64 | 1.03× | 2× | `90f2b2b` |
+| `age` | the p99 of 300 ticks against their median: cost; wait | 1.50×; 1.86× | 2× | `b25c046` |
+| `dense` | a tick's wait on 3.3 million pages, with one core, 4 GiB and a cold page cache: the median; the first | 4.3 s; **11.6 s** | 10 s | `b25c046` |
+
+With all versions kept, 30 days took a million small pages from 2.2 to 5.2 GB, and 22,000 web pages from 0.9 to 1.5 GB (`6ac7c6f`).
+
+`qa/benchmarks/run churn` finds the crossover between incremental and full runs. `qa/benchmarks/run auto` compares `auto` with the better forced mode.
+At `46d11f40`, `auto` cost 0.99 to 1.17 times as much over all rounds of a job, against a limit of 1.2. Single rounds reached 1.62.
+
+`qa/benchmarks/run commit` makes runs of 125 shards on a million segments. At `e26cdd29`, a commit wrote 0.20 MB on average. The median run spent 0.22 s outside its stages, and the slowest 0.71 s.
+
+## A changed job
+
+`qa/benchmarks/changed-job 500000` edits `webindex` and deploys it. It compares the backfill with a full run, and fails unless both give the same tables.
+These shares of a full run are medians of three, on 500,000 pages and 4 cores, as recorded at `61b1fafa`.
+
+| edit | in new JVMs | through a warm server |
+| --- | --- | --- |
+| the top 10 pages become 20 | 0.14 | 0.07 |
+| the same, with Lucene in the first map | 0.11 | 0.10 |
+| the top 20 terms become 30, which replays the largest table (one run) | 0.25 | 0.19 |
+
+An edit of the first module costs a full run.
+
+These subcommands of `qa/benchmarks/run` start a cluster on this machine, and check its tables at the end.
+
+| subcommand | measures | results |
+| --- | --- | --- |
+| `ticks` | 96 uploads at once to 16 workers, and with `--failures` what a fault adds | [journal](slow-ticks.md#the-local-targets) |
+| `batches` | batches accepted a second | [journal](packs.md#measurements) |
+| `recrawl` | core-seconds a GB by role, and the bytes that DataNodes write | [journal](packs.md#measurements) |
+| `revisits` | recrawls in WARC, 98% of them revisit records | |
+| `sustained` | noisy WARC without a pause, a deployment meanwhile, and a backlog | [journal](sustained.md#measurements) |
+
+On 32 cores at `7fc4ecf8`, a tick was visible after 1.15 s and cost 15 core-seconds. A killed leader added 0.8 to 1.3 s, and a frozen one 4.3 to 5.1 s.
+The failure `leader-cut-off` must run under `qa/fault-tests/isolated`, as root and after a build.
+
+`qa/benchmarks/run --servers URLS` drives running servers, which need a new store and `--every off`.
+`qa/benchmarks/run spark --master URL` makes the rerun on your own Spark, where every worker needs `qa/benchmarks/target` at the same path.

@@ -133,7 +133,7 @@ To settle it, build on 16 of a large cluster's own machines.
 
 ## The Spark rerun
 
-[The baseline](../docs/reference/benchmarks.md#the-reruns) of the same commit ran last, once, on the 252 workers that were left, with the same heap and three replicas, over the generator's own
+[The baseline](../docs/reference/benchmarks.md#method) of the same commit ran last, once, on the 252 workers that were left, with the same heap and three replicas, over the generator's own
 crawl as load 39 left it. Converting that to Parquet was not timed, and was its only warm-up. It took **546 s and 66,000 core-seconds**.
 So our build was 1.15 times dearer; the two days were 19 and 13 times cheaper, the cold recrawl 3.9 times, and the storm 1.5 times. A tick is 74 times cheaper if whole machines are counted, tunnels
 and all, and 85 times if Spark is charged only for its tasks' threads.

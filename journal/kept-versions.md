@@ -83,3 +83,7 @@ Now that bound holds only for the versions that `--keep` or a consumer keeps. An
 
 With 3,000 pages and 600 versions of 6 pages each, the store fell from 11 to 5.7 times that of `--keep 48` (98 MiB against 17). The goal of 3 times is missed, and out of reach for this rule. One sampled version wrote 68 kB of table rows, 58 kB of operators' state and a log entry of 16 kB, so the table rows alone exceed that goal.
 Only a limit in bytes on the default hour would meet it.
+
+## What `--keep` cost in release 0.3
+
+At `1390636b`, a crawl with new tokens in every fetch took 0.96 GB with `--keep 2` and 1.02 GB with `--keep 48`, for the same CPU time (one round of `qa/benchmarks/run daily --keep 2,12 --text`, on 8 cores of an AMD EPYC). When the crawler sent only text and links, the same day took 10 core-seconds instead of 63, and 0.35 GB.

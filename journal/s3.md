@@ -73,3 +73,14 @@ A warm ingest process sent exactly one request for an upload. With 990 such proc
 - An interrupted export leaves its staged files, and a killed `init` its few logs.
 - A cluster cannot switch to a restored store, as it can on HDFS, since nothing fences the old one.
 - Keys do not start with a hash, so cold reads share a few prefixes.
+
+## What a tick costs
+
+At `62ec00e2`, with 20 ms added to each read and 50 ms to each write, a tick of 8 uploads on 200,000 pages took this long (three runs of `qa/benchmarks/run s3 --ticks 4`, on 8 cores of an AMD EPYC):
+
+| cache | until a reader sees the tick | requests, with clean-up |
+| --- | --- | --- |
+| warm | 1.2 to 1.7 s | 163 to 238 |
+| empty | 7.2 to 7.6 s | 2,247 to 2,463 |
+
+At `cd8a490a`, a warm tick of 990 uploads on 125 executors took under 1,900 requests (`qa/benchmarks/s3-executors 125 --pages 1000000 --uploads 990 --partitions 250`).
