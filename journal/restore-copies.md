@@ -29,7 +29,23 @@ A clean-up checks the store's identity and then deletes. In between, a copy with
 | --- | --- |
 | a random prefix for new files alone | The victims are the copied files |
 | a random prefix in every storage | It changes each path that operators and tools know, where holding the folder is already safe |
-| **in a bucket, a random name in each folder of each store and copy** | Chosen. It costs a process two requests. A plain copy keeps the name, and stays exposed |
+| **in a bucket, a random name in each folder of each store and copy** | Chosen. It costs a process two requests. A plain copy keeps the name: see below |
 | **outside Linux, garbage leaves through a folder with a random name** | Chosen. That folder is made before the check, so the successor lacks it |
 
 A store without logs now fails the check, since it may be a copy in the making. And a commit in a bucket also looks for the charter, in the same round trip: once a sealed store is deleted, the seal's slot is free again.
+
+### A plain copy in a bucket
+
+A plain copy has its original's keys. If it is put in the original's place while a clean-up is frozen after its check, that clean-up deletes files which the older copy needs.
+No program can stop that delete: the request may have left already, and it is the same request as a sound one. What a program can decide is whether anything depends on those keys.
+
+| option | verdict |
+| --- | --- |
+| a conditional delete | The copy has the same ETag. Only directory buckets take a time as the condition |
+| sign the delete before the check, so that it expires | It narrows the gap to minutes, and depends on clocks |
+| the copy moves its files to a new name when it first opens | It is `backup` a second time, in place and with several servers at once |
+| refuse only a copy at its original's place | A copy that replaces an earlier copy, as in a staging bucket, is just as exposed, and shows no trace of it |
+| **no plain copy in a bucket is a store** | Chosen. Only `backup`, `restore` and `repair --from` read it. The first two fail if a file is missing, and draw a new name |
+
+So a name is cleaned by one store only, and nothing is ever confirmed on files that another store's clean-up can reach. The cost is a second copy after a failover to a replicated bucket.
+A bucket that is rolled back with its objects' own times, as by removing delete markers, answers every request as the original once did. No program can tell it from the original.

@@ -13,6 +13,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.s3server.Relay;
 import dev.deltaforge.s3server.Relay.Fate;
 import dev.deltaforge.s3server.S3Server;
+import dev.deltaforge.store.Fixtures;
 import dev.deltaforge.store.Retention;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.faults.Disk;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.core.sync.RequestBody;
 
 /** Requests of a backup or a restore that reach the bucket after their sender has gone on. */
 class LateRequestsTest {
@@ -85,6 +87,52 @@ class LateRequestsTest {
 
     Storage reader = reconnect();
     assertThat(garbage).isNotEmpty().allMatch(it -> reader.status(it).isPresent());
+  }
+
+  @Test
+  void aPlainCopyThatASleepingCleanUpCanReachNeverBecomesTheStore() {
+    submit(store, "pending");
+    store.copyTo(target);
+    List<String> garbage = target.list("uploads").stream().map(it -> "uploads/" + it).toList();
+    Bucket aside = Bucket.at(server.newLocation(), bucket::client);
+    Bucket next = Bucket.at(server.newLocation(), bucket::client);
+    copyKeys(bucket, aside);
+    long stamp = stampOfPointer();
+
+    target.delete(
+        garbage,
+        () -> {
+          // A bucket keeps whole seconds, and no copy is put back within its original's first.
+          do {
+            copyKeys(aside, bucket);
+          } while (stampOfPointer() == stamp);
+          copyKeys(aside, bucket);
+          assertThatThrownBy(() -> Store.open(reconnect()))
+              .hasMessageContaining("is a plain copy")
+              .hasMessageContaining("deltaforge backup");
+          Store.openToCopy(reconnect()).copyTo(new S3Storage(next));
+        });
+
+    Store successor = Store.open(new S3Storage(next));
+    assertThat(Fixtures.wordsOf(successor, Fixtures.run(successor).number()))
+        .containsExactly("pending");
+  }
+
+  private long stampOfPointer() {
+    return target.status("logs/home").orElseThrow().modifiedNanos();
+  }
+
+  private static void copyKeys(Bucket from, Bucket to) {
+    var client = from.client();
+    for (var object :
+        client
+            .listObjectsV2Paginator(it -> it.bucket(from.name()).prefix(from.root()))
+            .contents()) {
+      String key = to.root() + object.key().substring(from.root().length());
+      byte[] bytes =
+          client.getObjectAsBytes(it -> it.bucket(from.name()).key(object.key())).asByteArray();
+      client.putObject(it -> it.bucket(to.name()).key(key), RequestBody.fromBytes(bytes));
+    }
   }
 
   @Test

@@ -38,7 +38,7 @@ class RcloneIT {
           .list("")
           .forEach(
               top -> sound.walk(top, any -> true, (path, it) -> copy(sound, path, it, bucket)));
-      Store copy = Store.open(new S3Storage(bucket));
+      Store copy = Store.openToCopy(new S3Storage(bucket));
 
       assertThatThrownBy(() -> Fixtures.submit(copy, "more"))
           .hasMessageContaining("ignores If-None-Match");

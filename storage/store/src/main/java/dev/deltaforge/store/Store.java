@@ -111,6 +111,11 @@ public final class Store implements AutoCloseable {
     return new Store(storage, StoreLogs.open(storage), Clock.systemUTC(), limits);
   }
 
+  /** Opens the source of a copy, which may also be a plain copy in a bucket. */
+  public static Store openToCopy(Storage storage) {
+    return new Store(storage, StoreLogs.openToCopy(storage), Clock.systemUTC());
+  }
+
   public Limits limits() {
     return limits;
   }

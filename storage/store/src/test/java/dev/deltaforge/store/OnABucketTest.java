@@ -84,18 +84,17 @@ class OnABucketTest {
   }
 
   @Test
-  void aPlainCopyNeverUsesItsOriginalsVersionNumbers() {
-    advance(Store.create(bucket.connect(), 1), "b", 1);
+  void aPlainCopyIsRefusedButABackupOfItGoesOnWithOtherVersionNumbers() {
+    List<String> words = advance(Store.create(bucket.connect(), 1), "b", 1);
     Disk copy = bucket.copyAs("copy", 0);
+    Disk next = Disk.bucket("next", 0);
 
-    advance(Store.open(bucket.connect()), "c", 1);
-    advance(Store.open(copy.connect()), "d", 1);
-    long jumped = Store.open(copy.connect()).head().number();
-    advance(Store.open(copy.connect()), "e", 1);
+    assertFails(ErrorCode.BAD_USAGE, () -> Store.open(copy.connect()));
+    Store.openToCopy(copy.connect()).copyTo(next.connect());
 
-    assertThat(Store.open(bucket.connect()).head().number()).isEqualTo(2);
-    assertThat(jumped).isGreaterThan(1_000_000);
-    assertThat(Store.open(copy.connect()).head().number()).isEqualTo(jumped + 1);
+    assertThat(wordsOf(Store.open(next.connect()), 1)).isEqualTo(words);
+    advance(Store.open(next.connect()), "d", 1);
+    assertThat(Store.open(next.connect()).head().number()).isGreaterThan(1_000_000);
   }
 
   @Test

@@ -41,7 +41,7 @@ public final class BackupCommand extends Subcommand {
 
   @Override
   public Integer call() {
-    try (Store store = Store.open(Storage.at(source));
+    try (Store store = Store.openToCopy(Storage.at(source));
         Storage target = Storage.at(copy)) {
       var change =
           new RepartitionedCopy(

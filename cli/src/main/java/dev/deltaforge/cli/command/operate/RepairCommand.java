@@ -49,7 +49,7 @@ public final class RepairCommand extends Subcommand {
       FileRepair repair = new FileRepair(store, damaged);
       List<String> fetched = new ArrayList<>();
       for (String from : backups) {
-        try (Store backup = Store.open(Storage.at(from))) {
+        try (Store backup = Store.openToCopy(Storage.at(from))) {
           fetched.addAll(repair.fetchFrom(backup));
         }
       }

@@ -79,7 +79,7 @@ public final class RestoreCommand extends Subcommand {
         "--salvage and --take-over need --catch-up-from.");
     require(
         salvage == null || !salvage.toString().contains(":/"), "--salvage needs a local folder.");
-    try (Store backup = Store.open(Storage.at(backupLocation))) {
+    try (Store backup = Store.openToCopy(Storage.at(backupLocation))) {
       Restore restore = new Restore(backup, location);
       if (noCatchUp) {
         restore.withoutCatchUp();

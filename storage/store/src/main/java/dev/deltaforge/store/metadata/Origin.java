@@ -38,7 +38,11 @@ record Origin(
   }
 
   /** All that a charter says. */
-  record Charter(StoreLogs.StoreMetadata metadata, Origin origin, StoreIdentity identity) {}
+  record Charter(
+      StoreLogs.StoreMetadata metadata,
+      Origin origin,
+      StoreIdentity identity,
+      boolean isPlainCopy) {}
 
   /** The logs in whose charter an origin is saved. */
   record Place(FileIO files, LogStore logs, String home) {
@@ -56,7 +60,8 @@ record Origin(
             origin,
             provenance instanceof Provenance.Copied copy
                 ? StoreIdentity.ofPlainCopy(metadata.id() + copy.trace())
-                : origin.identity(metadata));
+                : origin.identity(metadata),
+            provenance instanceof Provenance.Copied);
       }
     }
 

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -140,6 +141,31 @@ public record StoreLogs(
 
   /** Reads the metadata, and nothing else until it is asked for. */
   public static StoreLogs open(Storage storage) {
+    return openInstalled(storage, charter -> refuseIfPlainCopyInBucket(storage, charter));
+  }
+
+  /** As {@link #open}, but it also takes a plain copy in a bucket. */
+  public static StoreLogs openToCopy(Storage storage) {
+    return openInstalled(storage, charter -> {});
+  }
+
+  /**
+   * A plain copy has its original's keys. A bucket deletes by key, at any later time, so a clean-up
+   * that was frozen in an earlier store at this place could delete what the copy needs.
+   */
+  private static void refuseIfPlainCopyInBucket(Storage storage, Origin.Charter charter) {
+    if (charter.isPlainCopy() && storage.folders().isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          %1$s is a plain copy of a store. In a bucket, its original's clean-up could still delete \
+          its files, so it is not used and was left as it is. Make a store from it with \
+          `deltaforge backup %1$s NEW`, and use NEW."""
+              .formatted(storage.location()));
+    }
+  }
+
+  private static StoreLogs openInstalled(Storage storage, Consumer<Origin.Charter> check) {
     Optional<String> home = LogStore.of(storage).home();
     if (home.isEmpty()) {
       throw new DeltaForgeException(
@@ -147,16 +173,18 @@ public record StoreLogs(
           "There is no store at %s. Make one with `deltaforge init`."
               .formatted(storage.location()));
     }
-    return openInstalled(storage, home.get());
+    return openInstalled(storage, home.get(), check);
   }
 
-  private static StoreLogs openInstalled(Storage storage, String home) {
+  private static StoreLogs openInstalled(
+      Storage storage, String home, Consumer<Origin.Charter> check) {
     LogStore logs = LogStore.of(storage);
     Supplier<Optional<OptionalLong>> stamp =
         () -> storage.folders().map(it -> it.lastingStamp(logs.charter(home)));
     Optional<OptionalLong> opened = stamp.get();
     Function<String, Origin.Charter> charterIn = it -> new Origin.Place(storage, logs, it).read();
     Origin.Charter charter = charterIn.apply(home);
+    check.accept(charter);
     var guard =
         new IdentityGuard(
             storage.location(),
