@@ -81,6 +81,20 @@ public final class Pipeline {
 
   /** Returns the current records of an input: one for each key. */
   public <T extends Record> Rows<T> input(Input<T> input) {
+    if (input.reading().isPresent()) {
+      throw new IllegalArgumentException(
+          "Pass what readAs has returned for the input '%s'.".formatted(input.name()));
+    }
+    return new Rows<>(declare(input), input.type());
+  }
+
+  /** Returns what an input's function makes of each of its current records. */
+  @SuppressWarnings("unchecked") // The source of such an input yields its function's results.
+  public <R> Rows<R> input(Input.Read<R> read) {
+    return new Rows<>((Node<R>) declare(read.input()), read.result());
+  }
+
+  private <T extends Record> Node<T> declare(Input<T> input) {
     claim("input", input.name());
     if (input.shape().names().contains(input.deleteMarker())) {
       throw new IllegalArgumentException(
@@ -90,7 +104,7 @@ public final class Pipeline {
     input.orderField().ifPresent(field -> checkOrder(input, field));
     checkFields("input '" + input.name() + "'", "", input.shape(), false);
     scope.add(input);
-    return new Rows<>(new Node.Source<>(input), input.type());
+    return new Node.Source<>(input);
   }
 
   private static void checkOrder(Input<?> input, String field) {
@@ -104,6 +118,9 @@ public final class Pipeline {
       problem = "its record spells in another letter case";
     } else if (index >= 0 && index < input.keyFields()) {
       problem = "is part of its key";
+    } else if (index >= 0 && input.reading().isPresent()) {
+      problem =
+          "its record declares. With readAs an earlier record may be kept, so leave that field out of the record";
     } else if (index >= 0 && !canOrder(input.shape().fields().get(index).shape())) {
       problem = "is not an Instant, a long, an int, or a String that holds one";
     } else {

@@ -218,7 +218,9 @@ final class Failover {
         } else if (error.code().blame() == ErrorCode.Blame.CALLER) {
           throw error;
         }
+        noteFailure(request, error);
       } catch (IOException e) {
+        request.askForWholeLines();
         taker.avoid();
       } finally {
         request.withoutHeader(IngestProcesses.STORE);
@@ -267,6 +269,7 @@ final class Failover {
                 ? error
                 : Answers.unknown(request, error.getMessage(), error);
           }
+          noteFailure(request, error);
           mayHaveArrived = true;
           pauseMillis = Math.max(pauseMillis, error.retryAfter().toMillis());
           problems.append("\n  %s: %s".formatted(server, error.getMessage()));
@@ -274,6 +277,7 @@ final class Failover {
           isWorthWaitingFor |= !isOfACertificate(e);
           problems.append("\n  %s: cannot connect (%s)".formatted(server, e));
         } catch (IOException e) {
+          request.askForWholeLines();
           silent += e instanceof HttpTimeoutException ? 1 : 0;
           isWorthWaitingFor = true;
           mayHaveArrived = true;
@@ -308,5 +312,12 @@ final class Failover {
   private static boolean isOfACertificate(Throwable failure) {
     return failure instanceof CertificateException
         || (failure.getCause() != null && isOfACertificate(failure.getCause()));
+  }
+
+  /** A process that was only busy must not be sent more to write. */
+  private static void noteFailure(Request request, ErrorResponseException error) {
+    if (error.code() != ErrorCode.OVERLOADED) {
+      request.askForWholeLines();
+    }
   }
 }

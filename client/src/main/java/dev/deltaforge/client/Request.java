@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.Headers;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
@@ -64,6 +65,13 @@ final class Request {
   Request uploading(BodyPublisher lines) {
     isLargeUpload = lines.contentLength() >= LARGE_UPLOAD_BYTES;
     return sending(lines);
+  }
+
+  /** Is called before a retry: an input's function may be what ended the last try. */
+  void askForWholeLines() {
+    if (!isRead()) {
+      headers.put(Headers.WHOLE_LINES, "true");
+    }
   }
 
   void withoutHeader(String name) {

@@ -14,6 +14,7 @@ import java.util.List;
  * @param lastFailure why the last run failed; null if it did not
  * @param deployment the newest deployment while it is building, or if it failed; otherwise null
  * @param sample how long the sampled check takes to reach every record; null until it has begun
+ * @param noise what the newest version says about ignored noise, or null
  * @param holds the run and the cutover that the job's checks hold, if any
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -25,6 +26,7 @@ public record Status(
     JsonNode lastFailure,
     JsonNode deployment,
     JsonNode sample,
+    JsonNode noise,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ConnectorStatus> connectors,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ConsumerStatus> consumers,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Hold> holds) {
@@ -44,6 +46,7 @@ public record Status(
         failure,
         deployment,
         sample,
+        noise,
         connectors,
         consumers,
         holds);

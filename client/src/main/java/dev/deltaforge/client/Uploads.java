@@ -10,6 +10,7 @@ import dev.deltaforge.protocol.FileState;
 import dev.deltaforge.protocol.Headers;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission.Kind;
+import dev.deltaforge.protocol.Submission.Noise;
 import dev.deltaforge.protocol.Submitted;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -52,7 +53,9 @@ final class Uploads {
   }
 
   static Request request(String method, NewBatch batch, String below) {
-    return new Request(method, "/v1/inputs/%s/batches/%s" + below, batch.input(), batch.id())
+    return with(
+            batch.noise(),
+            new Request(method, "/v1/inputs/%s/batches/%s" + below, batch.input(), batch.id()))
         .with("snapshot", batch.kind().isSnapshot() ? true : null)
         .with("confirm", batch.kind().isConfirmed() ? true : null)
         .with("reset_order", batch.kind().resetsOrder() ? true : null)
@@ -64,16 +67,24 @@ final class Uploads {
     for (JointBatch.Share share : batch.shares()) {
       request = request.with(share.kind().parameter(), share.input());
     }
-    return request;
+    return with(batch.noise(), request);
+  }
+
+  private static Request with(Noise noise, Request request) {
+    return request
+        .withHeader(Headers.EXACT, noise == Noise.EXACT ? true : null)
+        .withHeader(Headers.WHOLE_LINES, noise == Noise.KEPT ? true : null);
   }
 
   Submitted submit(JointBatch batch, Map<String, List<Path>> files) {
     if (batch.shares().size() != 1) {
       VisibleWriters.refuseAmong(files.values().stream().flatMap(List::stream).toList());
-      return stageAndAccept(batch.id(), files, request(batch, ""));
+      return stageAndAccept(batch.id(), batch.noise(), files, request(batch, ""));
     }
     JointBatch.Share only = batch.shares().get(0);
-    return submit(new NewBatch(only.input(), batch.id(), only.kind()), files.get(only.input()));
+    return submit(
+        new NewBatch(only.input(), batch.id(), only.kind(), batch.noise()),
+        files.get(only.input()));
   }
 
   Submitted submit(NewBatch batch, List<Path> files) {
@@ -83,7 +94,7 @@ final class Uploads {
     }
     return submitTogether(batch, files)
         .orElseGet(
-            () -> stageAndAccept(batch.id(), Map.of(batch.input(), files), request("POST", batch)));
+            () -> stageAndAccept(batch.id(), batch.noise(), Map.of(batch.input(), files), request("POST", batch)));
   }
 
   /** Returns nothing if the files must be staged instead. */
@@ -105,10 +116,10 @@ final class Uploads {
     return servers.askIfTaken(request.uploading(body), Submitted.class);
   }
 
-  private Submitted stageAndAccept(String id, Map<String, List<Path>> byInput, Request accept) {
+  private Submitted stageAndAccept(String id, Noise noise, Map<String, List<Path>> byInput, Request accept) {
     for (int tries = 1; ; tries++) {
       // A later try has every body written, so that no clean-up can overtake it.
-      List<String> receipts = stageAll(id, byInput, tries == 1);
+      List<String> receipts = stageAll(id, noise, byInput, tries == 1);
       try {
         return accept(accept, receipts);
       } catch (ErrorResponseException e) {
@@ -119,13 +130,14 @@ final class Uploads {
     }
   }
 
-  private List<String> stageAll(String id, Map<String, List<Path>> byInput, boolean isResendable) {
+  private List<String> stageAll(
+      String id, Noise noise, Map<String, List<Path>> byInput, boolean isResendable) {
     List<Supplier<String>> uploads = new ArrayList<>();
     byInput.forEach(
         (input, files) -> {
           for (Path file : files) {
             int offset = uploads.size();
-            uploads.add(() -> stage(input, id, file, offset, isResendable));
+            uploads.add(() -> stage(input, id, noise, file, offset, isResendable));
           }
         });
     return Parallel.call(AT_ONCE, uploads);
@@ -134,13 +146,14 @@ final class Uploads {
   /** The batch's id may be null. */
   String stage(String input, String batch, Path file) {
     VisibleWriters.refuseAmong(List.of(file));
-    return stage(input, batch, file, 0, /* isResendable= */ false);
+    return stage(input, batch, Noise.IGNORED, file, 0, /* isResendable= */ false);
   }
 
-  private String stage(String input, String batch, Path file, int offset, boolean isResendable) {
+  private String stage(
+      String input, String batch, Noise noise, Path file, int offset, boolean isResendable) {
     Request request =
         withFile(
-            new Request("POST", "/v1/inputs/%s/files", input)
+            with(noise, new Request("POST", "/v1/inputs/%s/files", input))
                 .withHeader("DeltaForge-Batch", batch)
                 .withHeader(Headers.RESENDABLE, isResendable),
             file);

@@ -6,10 +6,12 @@ import dev.deltaforge.engine.compaction.Compactor;
 import dev.deltaforge.engine.input.Erasure;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.SampleReport;
+import dev.deltaforge.engine.job.JobBinding;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.Arrivals;
 import dev.deltaforge.engine.report.ShardRunner;
 import dev.deltaforge.engine.run.ModeChoice;
+import dev.deltaforge.engine.run.NoiseReport;
 import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.RunPhase;
 import dev.deltaforge.engine.run.RunPhase.Start;
@@ -222,6 +224,7 @@ public final class NextVersion implements AutoCloseable {
     ObjectNode saved = JSON.valueToTree(report);
     SampleReport.after(base, result.state(), now)
         .ifPresent(sample -> saved.set(SampleReport.FIELD, Json.WIRE.tree(sample)));
+    NoiseReport.addTo(saved, run, base, batches, result);
     Arrivals.addTo(saved, base, batches, job.graph());
     SourcePoint.addTo(saved, base, batches);
     Version version =
@@ -233,6 +236,10 @@ public final class NextVersion implements AutoCloseable {
             job.identity(),
             result.tables(job.graph()),
             saved);
+    if (!base.job().equals(job.identity())
+        && JobBinding.of(job).inputs().values().stream().anyMatch(it -> it.since() > 0)) {
+      run.store().fenceFunctions();
+    }
     draft.commit(version, result.state(), result.written());
     return report.withVersionId(version.id());
   }

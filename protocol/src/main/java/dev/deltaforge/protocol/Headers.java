@@ -11,5 +11,11 @@ public final class Headers {
   /** If true, the sender of a staged file keeps that file, and stages it again when asked to. */
   public static final String RESENDABLE = "DeltaForge-Resendable";
 
+  /** Is {@code true} for a batch whose lines must replace the kept records, noise and all. */
+  public static final String EXACT = "DeltaForge-Exact";
+
+  /** Is {@code true} for an upload during which an input's function is not to be called. */
+  public static final String WHOLE_LINES = "DeltaForge-Whole-Lines";
+
   private Headers() {}
 }

@@ -4,10 +4,12 @@ import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Submission.Kind;
+import dev.deltaforge.protocol.Submission.Noise;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -22,7 +24,7 @@ import java.util.stream.Stream;
  * @param shares one for each input. They are kept in the order of the inputs' names
  * @param ignoresTableLog as in {@link Submission}
  */
-public record JointBatch(String id, List<Share> shares, boolean ignoresTableLog) {
+public record JointBatch(String id, List<Share> shares, boolean ignoresTableLog, Noise noise) {
   /**
    * What a batch has for one input.
    *
@@ -32,6 +34,7 @@ public record JointBatch(String id, List<Share> shares, boolean ignoresTableLog)
 
   public JointBatch {
     Submission.checkId(id);
+    noise = Objects.requireNonNullElse(noise, Noise.IGNORED);
     shares = shares.stream().sorted(Comparator.comparing(Share::input)).toList();
     if (shares.stream().map(Share::input).distinct().count() < shares.size()) {
       throw refusal("A batch may name each input only once, with all its files.");
@@ -49,7 +52,7 @@ public record JointBatch(String id, List<Share> shares, boolean ignoresTableLog)
   /** Returns the batch of one input. */
   public static JointBatch of(Submission only, List<String> locations) {
     Share share = new Share(only.input().orElse(Submission.UNNAMED_INPUT), only.kind(), locations);
-    return new JointBatch(only.id(), List.of(share), only.ignoresTableLog());
+    return new JointBatch(only.id(), List.of(share), only.ignoresTableLog(), only.noise());
   }
 
   /** Adds upserts and deletes for an input. */
@@ -65,7 +68,7 @@ public record JointBatch(String id, List<Share> shares, boolean ignoresTableLog)
   public JointBatch with(String input, Kind kind, List<String> locations) {
     Share share = new Share(input, kind, List.copyOf(locations));
     return new JointBatch(
-        id, Stream.concat(shares.stream(), Stream.of(share)).toList(), ignoresTableLog);
+        id, Stream.concat(shares.stream(), Stream.of(share)).toList(), ignoresTableLog, noise);
   }
 
   /** Returns what is asked for each share, and throws if there is none. */
@@ -74,7 +77,8 @@ public record JointBatch(String id, List<Share> shares, boolean ignoresTableLog)
       throw refusal("A batch needs at least one input.");
     }
     return shares.stream()
-        .map(it -> new Submission(id, Submission.inputOf(it.input), it.kind, ignoresTableLog))
+        .map(
+            it -> new Submission(id, Submission.inputOf(it.input), it.kind, ignoresTableLog, noise))
         .toList();
   }
 
@@ -94,6 +98,14 @@ public record JointBatch(String id, List<Share> shares, boolean ignoresTableLog)
       byInput.computeIfAbsent(halves[0], first -> new ArrayList<>()).add(halves[1]);
     }
     return byInput;
+  }
+
+  public JointBatch(String id, List<Share> shares, boolean ignoresTableLog) {
+    this(id, shares, ignoresTableLog, Noise.IGNORED);
+  }
+
+  public JointBatch with(Noise other) {
+    return new JointBatch(id, shares, ignoresTableLog, other);
   }
 
   private static DeltaForgeException refusal(String why) {

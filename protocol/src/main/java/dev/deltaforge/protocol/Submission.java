@@ -2,6 +2,7 @@ package dev.deltaforge.protocol;
 
 import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.ErrorCode;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -13,7 +14,8 @@ import java.util.UUID;
  * @param ignoresTableLog whether its files may lie in a table with a log, such as one of Delta
  *     Lake, because the caller knows that they all count
  */
-public record Submission(String id, Optional<String> input, Kind kind, boolean ignoresTableLog) {
+public record Submission(
+    String id, Optional<String> input, Kind kind, boolean ignoresTableLog, Noise noise) {
   /** Stands in a URL for an input that was left out. */
   public static final String UNNAMED_INPUT = "-";
 
@@ -73,6 +75,11 @@ public record Submission(String id, Optional<String> input, Kind kind, boolean i
 
   public Submission {
     checkId(id);
+    noise = Objects.requireNonNullElse(noise, Noise.IGNORED);
+  }
+
+  public Submission(String id, Optional<String> input, Kind kind, boolean ignoresTableLog) {
+    this(id, input, kind, ignoresTableLog, Noise.IGNORED);
   }
 
   public Submission(String id, Optional<String> input, Kind kind) {
@@ -99,18 +106,34 @@ public record Submission(String id, Optional<String> input, Kind kind, boolean i
   }
 
   public Submission withId(String newId) {
-    return new Submission(newId, input, kind, ignoresTableLog);
+    return new Submission(newId, input, kind, ignoresTableLog, noise);
   }
 
   public Submission withInput(String name) {
-    return new Submission(id, Optional.of(name), kind, ignoresTableLog);
+    return new Submission(id, Optional.of(name), kind, ignoresTableLog, noise);
   }
 
   public Submission withKind(Kind newKind) {
-    return new Submission(id, input, newKind, ignoresTableLog);
+    return new Submission(id, input, newKind, ignoresTableLog, noise);
   }
 
   public Submission ignoringTableLog() {
-    return new Submission(id, input, kind, true);
+    return new Submission(id, input, kind, true, noise);
+  }
+
+  public Submission with(Noise other) {
+    return new Submission(id, input, kind, ignoresTableLog, other);
+  }
+
+  /**
+   * What becomes of a line for which its input's function gives the same as for the kept record.
+   */
+  public enum Noise {
+    /** It need not be stored. */
+    IGNORED,
+    /** It is stored, and the function is not called until the run: it may have ended a process. */
+    KEPT,
+    /** As {@link #KEPT}, and no later line brings back the record that it replaces. */
+    EXACT
   }
 }

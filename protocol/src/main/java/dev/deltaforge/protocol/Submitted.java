@@ -19,6 +19,8 @@ import java.util.Map;
  * @param lacksNewFields whether it is a duplicate of a batch that was accepted before its input
  *     gained a field, or a wider number. Any values that its lines have for those were not kept
  * @param warnings what may be amiss with its files, such as a column that one lacks
+ * @param noise how many lines were not stored, since they differ from their kept records only in
+ *     what the input's function ignores
  */
 public record Submitted(
     long inputVersion,
@@ -28,7 +30,8 @@ public record Submitted(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long otherUrlRevisits,
     @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = Refetch.class) Refetch refetch,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksNewFields,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Warning> warnings) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Warning> warnings,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long noise) {
   /**
    * One thing that may be amiss with some files.
    *
@@ -84,6 +87,6 @@ public record Submitted(
   }
 
   public Submitted(long inputVersion, boolean duplicate, long skipped) {
-    this(inputVersion, duplicate, skipped, List.of(), 0, Refetch.NONE, false, List.of());
+    this(inputVersion, duplicate, skipped, List.of(), 0, Refetch.NONE, false, List.of(), 0);
   }
 }

@@ -219,7 +219,7 @@ class ElectionIT extends ServerCase {
     Runnable run = () -> viaSecond.run("auto");
     assertCancels("run", run);
     assertThat(viaSecond.status())
-        .isEqualTo(new Status(0, "0".repeat(16), 0, 1, null, null, null, null, null, null));
+        .isEqualTo(new Status(0, "0".repeat(16), 0, 1, null, null, null, null, null, null, null));
 
     run.run();
     assertCancels("verify", () -> viaSecond.verify(1, Progress.IGNORED));

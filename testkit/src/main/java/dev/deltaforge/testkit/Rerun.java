@@ -10,6 +10,7 @@ import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.graph.Pair;
 import dev.deltaforge.api.graph.RowCopier;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.testkit.sample.Contents;
 import java.math.BigInteger;
@@ -114,7 +115,9 @@ final class Rerun {
 
   private List<?> evaluate(Node<?> node) {
     if (node instanceof Node.Source<?> source) {
-      return List.copyOf(inputs.get(source.input().name()));
+      return inputs.get(source.input().name()).stream()
+          .map(it -> seenOf(source.input(), it))
+          .toList();
     } else if (node instanceof Node.Costly<?, ?, ?> costly) {
       return costly(costly);
     } else if (node instanceof Node.Reduce<?, ?, ?> reduce) {
@@ -386,5 +389,11 @@ final class Rerun {
       rows.forEach(again);
       return Optional.ofNullable(again.rows);
     }
+  }
+
+  private static <T extends Record> Object seenOf(Input<T> input, Object record) {
+    return input.reading().isEmpty()
+        ? record
+        : input.reading().get().function().apply(input.type().cast(record));
   }
 }

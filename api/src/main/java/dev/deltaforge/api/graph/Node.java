@@ -23,7 +23,7 @@ public sealed interface Node<T> {
   /** Returns the steps that feed it. */
   List<? extends Node<?>> sources();
 
-  /** The records of an input. */
+  /** The records of an input, or the results of its {@link Input#reading}. */
   record Source<T extends Record>(Input<T> input) implements Node<T> {
     @Override
     public String name() {

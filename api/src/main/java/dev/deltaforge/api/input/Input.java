@@ -24,6 +24,7 @@ import java.util.function.Function;
  * @param orderField the field whose greatest value decides which line of a key counts
  * @param keyCheck says what is wrong with a key, given its fields; applies to deletes too
  * @param recordCheck says what is wrong with an upserted record
+ * @param reading the function whose results the job sees in place of the records
  */
 public record Input<T extends Record>(
     String name,
@@ -33,7 +34,48 @@ public record Input<T extends Record>(
     String deleteMarker,
     Optional<String> orderField,
     Optional<Check<List<Object>>> keyCheck,
-    Optional<Check<T>> recordCheck) {
+    Optional<Check<T>> recordCheck,
+    Optional<ReadFunction<T, ?>> reading) {
+  /** Makes an input whose records the job sees as they are. */
+  public Input(
+      String name,
+      Class<T> type,
+      Shape.Struct shape,
+      int keyFields,
+      String deleteMarker,
+      Optional<String> orderField,
+      Optional<Check<List<Object>>> keyCheck,
+      Optional<Check<T>> recordCheck) {
+    this(
+        name,
+        type,
+        shape,
+        keyFields,
+        deleteMarker,
+        orderField,
+        keyCheck,
+        recordCheck,
+        Optional.empty());
+  }
+
+  /** An input of which the job sees only an {@code R} for each record. */
+  public static final class Read<R> {
+    private final Input<?> input;
+    private final Class<R> result;
+
+    private Read(Input<?> input, Class<R> result) {
+      this.input = input;
+      this.result = result;
+    }
+
+    public Input<?> input() {
+      return input;
+    }
+
+    public Class<R> result() {
+      return result;
+    }
+  }
 
   /**
    * A validation, which returns what is wrong, or nothing. A batch in which one line has a problem
@@ -65,7 +107,8 @@ public record Input<T extends Record>(
 
   /** Names the delete marker, which is {@code deleted} by default. */
   public Input<T> deletedWhen(String field) {
-    return new Input<>(name, type, shape, keyFields, field, orderField, keyCheck, recordCheck);
+    return new Input<>(
+        name, type, shape, keyFields, field, orderField, keyCheck, recordCheck, reading);
   }
 
   /**
@@ -82,18 +125,68 @@ public record Input<T extends Record>(
    */
   public Input<T> orderedBy(String field) {
     return new Input<>(
-        name, type, shape, keyFields, deleteMarker, Optional.of(field), keyCheck, recordCheck);
+        name,
+        type,
+        shape,
+        keyFields,
+        deleteMarker,
+        Optional.of(field),
+        keyCheck,
+        recordCheck,
+        reading);
   }
 
   /** Refuses lines, deletes included, for whose key fields {@code check} reports a problem. */
   public Input<T> checkingKeys(Check<List<Object>> check) {
     return new Input<>(
-        name, type, shape, keyFields, deleteMarker, orderField, Optional.of(check), recordCheck);
+        name,
+        type,
+        shape,
+        keyFields,
+        deleteMarker,
+        orderField,
+        Optional.of(check),
+        recordCheck,
+        reading);
   }
 
   /** Refuses upserts for which {@code check} reports a problem. */
   public Input<T> checkingRecords(Check<T> check) {
     return new Input<>(
-        name, type, shape, keyFields, deleteMarker, orderField, keyCheck, Optional.of(check));
+        name,
+        type,
+        shape,
+        keyFields,
+        deleteMarker,
+        orderField,
+        keyCheck,
+        Optional.of(check),
+        reading);
+  }
+
+  /**
+   * Declares that the job sees of each record only what a pure function makes of it, such as a
+   * page's text and links. A line whose result equals that of its key's kept record is then no
+   * change, and need not be stored: the store may keep the earlier record.
+   *
+   * <p>Another function would read that earlier record, so {@code deploy} changes or removes this
+   * one only with {@code --reread}.
+   *
+   * @param result a type that can be saved
+   */
+  public <R> Read<R> readAs(Class<R> result, Function<? super T, ? extends R> function) {
+    Optional<ReadFunction<T, ?>> declared = Optional.of(new ReadFunction<T, R>(result, function));
+    return new Read<>(
+        new Input<>(
+            name,
+            type,
+            shape,
+            keyFields,
+            deleteMarker,
+            orderField,
+            keyCheck,
+            recordCheck,
+            declared),
+        result);
   }
 }

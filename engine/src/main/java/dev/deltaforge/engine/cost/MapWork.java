@@ -48,6 +48,14 @@ public record MapWork(InputVolume old, InputVolume fresh, long mappedBytes, long
     return Math.max(0, mappedBytes - unmappedBytes);
   }
 
+  /**
+   * Returns what share of the new records' bytes gave the very rows of the records they replaced.
+   */
+  public double idleShare() {
+    return Math.min(
+        1, (double) (old.bytes() + fresh.bytes() - mappedBytes) / Math.max(1, fresh.bytes()));
+  }
+
   /** Returns what the kept input will be after it. */
   public InputVolume appliedTo(InputVolume kept) {
     return kept.minus(old).plus(fresh);

@@ -17,19 +17,24 @@ import java.util.function.Function;
  * Reads a record of any schema version as the fields of one record type. A record is its partition,
  * key, fingerprint and body. For one thread.
  */
-final class RecordDecoder {
+public final class RecordDecoder {
   private final KeyScales keyScales;
   private final BodyDecoder bodies;
   private final RowWriter fields = new RowWriter();
 
-  RecordDecoder(InputSchema schema, Shape.Struct wanted, Shape.Struct key) {
+  public RecordDecoder(InputSchema schema, Shape.Struct wanted, Shape.Struct key) {
     keyScales = new KeyScales(wanted, key);
     bodies = new BodyDecoder(schema, wanted);
   }
 
   /** Returns all the fields, those of the key first, in a buffer that the next call reuses. */
   RowWriter fieldsOf(RowWriter record, int keyEnd) {
-    fields.truncate(0).writeBytes(record.bytes(), Partitions.PREFIX, keyEnd);
+    return fieldsOf(record, Partitions.PREFIX, keyEnd);
+  }
+
+  /** The same, for a row that has something else before its key. */
+  public RowWriter fieldsOf(RowWriter record, int keyStart, int keyEnd) {
+    fields.truncate(0).writeBytes(record.bytes(), keyStart, keyEnd);
     bodies.decode(record.bytes(), keyEnd + PartLayout.FINGERPRINT, record.length(), fields);
     keyScales.restore(fields);
     return fields;

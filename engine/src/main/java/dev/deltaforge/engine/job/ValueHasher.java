@@ -113,10 +113,11 @@ public final class ValueHasher extends ObjectWalker {
 
   @Override
   protected void addField(Field field, Object owner, HashStream64 out) {
-    // Stores have recorded the hashes of inputs from before they could be ordered.
+    // Stores have recorded the hashes of inputs from before they could be ordered, or have a
+    // function.
     if (owner instanceof Input<?> input
-        && input.orderField().isEmpty()
-        && field.getName().equals("orderField")) {
+        && ((input.orderField().isEmpty() && field.getName().equals("orderField"))
+            || (input.reading().isEmpty() && field.getName().equals("reading")))) {
       return;
     }
     out.putString(field.getType().getName()).putLong(hashOf(read(field, owner)));

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.operator;
 
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.shuffle.Shards;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.StateEdit;
@@ -68,6 +69,7 @@ public interface Coordinator<C extends Serializable, R extends Serializable> {
    */
   record Context(
       Store store,
+      JobCode job,
       Runner runner,
       Shards shards,
       State base,

@@ -17,23 +17,36 @@ final class InputRule {
   private InputRule() {}
 
   static <T extends Record> void plan(StepBuilder step, Input<T> input) {
-    plan(step, InputLayout.of(input), Optional.of(Codec.of(input.type())));
+    Class<?> seen = input.reading().isPresent() ? input.reading().get().result() : input.type();
+    plan(
+        step,
+        InputLayout.of(input),
+        Optional.of(Codec.of(seen)),
+        input.reading().map(any -> input));
+    input
+        .reading()
+        .ifPresent(
+            any ->
+                step.applied(
+                    "The job sees '%s' only as %s, so a line that gives the same as its key's kept record need not be stored.",
+                    input.name(), seen.getSimpleName()));
     step.applied(
         "An upsert or a delete in '%s' reaches the maps only if it changes the saved record with its key.",
         input.name());
   }
 
   static void planBorrowed(StepBuilder step, InputLayout input) {
-    plan(step, input, Optional.empty());
+    plan(step, input, Optional.empty(), Optional.empty());
     step.applied(
         "'%s' is an input of another job, so its records are kept but not mapped.", input.name());
   }
 
-  private static <T> void plan(StepBuilder step, InputLayout input, Optional<Codec<T>> codec) {
+  private static <T> void plan(
+      StepBuilder step, InputLayout input, Optional<Codec<T>> codec, Optional<Input<?>> read) {
     String name = input.name();
     Shape key = input.keyShape();
     Flow<T> records = step.output();
-    int mapper = step.add(new Mapper<>(input, key, codec, records), records);
+    int mapper = step.add(new Mapper<>(input, key, codec, read, records), records);
     int quarantine = step.add(new QuarantineWriter(input, key));
     int order = step.add(new OrderWriter(name, key));
     // It sends no stamps, but their writer must wait for the stage that may write.

@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.cost.CostModel;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.job.JobCode;
@@ -18,6 +19,7 @@ import dev.deltaforge.store.model.Version;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Describes a plan, with what a version knows of its state and its keys. */
 public final class Explainer {
@@ -73,8 +75,24 @@ public final class Explainer {
   private List<Explanation.Rule> rules() {
     return plan.steps().stream()
         .sorted(Comparator.comparingInt(step -> step.main().stage()))
-        .flatMap(step -> step.notes().stream().map(note -> describe(step, note)))
+        .flatMap(
+            step ->
+                Stream.concat(
+                    step.notes().stream().map(note -> describe(step, note)), adviceOnNoise(step)))
         .toList();
+  }
+
+  private Stream<Explanation.Rule> adviceOnNoise(PlannedStep step) {
+    double idleShare = NoiseReport.of(version).idleShare();
+    if (!(step.declaration() instanceof Input<?> input)
+        || input.reading().isPresent()
+        || idleShare <= 0.5) {
+      return Stream.empty();
+    }
+    String advice =
+        "In the last run, %.0f%% of the changed records' bytes changed no row. If those are this input's, declare what the job sees of it with Input.readAs, and such lines will not be stored."
+            .formatted(100 * idleShare);
+    return Stream.of(new Explanation.Rule(step.name(), "ignore noise", false, advice));
   }
 
   private static Explanation.Rule describe(PlannedStep step, RuleNote note) {

@@ -161,7 +161,8 @@ public record Run(
       PendingInput pending,
       Destination destination,
       boolean full) {
-    var context = new Coordinator.Context(store, runner, shards, base, destination, irreplaceable);
+    var context =
+        new Coordinator.Context(store, job, runner, shards, base, destination, irreplaceable);
     SourceCoordinator<?, ?> source = Plan.startSource(job.graph(), context, pending);
     TaskBuilder tasks =
         new TaskBuilder(

@@ -4,7 +4,9 @@ import dev.deltaforge.api.codec.Utf8;
 import dev.deltaforge.api.input.CaseSensitive;
 import dev.deltaforge.api.input.ReplacesSurrogates;
 import dev.deltaforge.examples.webindex.html.Html;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** What a reader sees of a page. Two fetches that differ only in their markup have equal ones. */
 @CaseSensitive
@@ -15,19 +17,26 @@ public record Extract(String url, String text, List<Outlink> links) {
 
   /** Reads the page at {@code url}, which must have a normal form. */
   public static Extract of(String url, String html) {
+    Extract read = of(url, Utf8.of(html));
+    return new Extract(read.url, Surrogates.mend(read.text), read.links);
+  }
+
+  static Extract of(String url, Utf8 html) {
     String source = Surrogates.mend(url);
-    Html read = Html.read(Utf8.of(html), source);
-    List<Outlink> links =
-        Page.anchorsByTarget(read, source, Page.normalForm(source)).entrySet().stream()
-            .map(link -> new Outlink(link.getKey(), link.getValue()))
-            .toList();
-    return new Extract(source, Surrogates.mend(read.text()), links);
+    return of(source, Html.read(html, source));
+  }
+
+  static Extract of(String source, Html read) {
+    Map<String, String> anchors = Page.anchorsByTarget(read, source, Page.normalForm(source));
+    List<Outlink> links = new ArrayList<>(anchors.size());
+    anchors.forEach((target, anchor) -> links.add(new Outlink(target, anchor)));
+    return new Extract(source, read.text(), links);
   }
 
   /** Another crawler may have made this, so its links go through the same rules as a page's. */
   Page page() {
     List<Html.Anchor> anchors =
         links.stream().map(link -> new Html.Anchor(url, link.target, "", link.anchor)).toList();
-    return Page.of(url, new Html(text, anchors));
+    return Page.of(of(url, new Html(text, anchors)));
   }
 }

@@ -19,12 +19,28 @@ public final class Extraction implements JobModule<Counts> {
   @Override
   public Counts define(Pipeline pipeline) {
     // Stage 1: extract. A page goes no further than the first map if that gives what it did before.
-    Rows<Page> crawl =
+    Input<Fetched> crawl =
+        Input.of("crawl", Fetched.class, "url").checkingKeys(Extraction::checkUrl);
+    if (ignoresNoise(pipeline)) {
+      // An extract also hides the tokens that some sites put in the fragments of their links.
+      var extracts = crawl.readAs(Extract.class, page -> Extract.of(page.url(), page.html()));
+      return Counts.of(pipeline, pipeline.input(extracts).map(Page.class, Page::of));
+    }
+    Rows<Page> pages =
         pipeline
-            .input(Input.of("crawl", Fetched.class, "url").checkingKeys(Extraction::checkUrl))
+            .input(crawl)
             .map(Page.Parsed.class, fetched -> Page.Parsed.of(fetched.url(), fetched.html()))
             .map(Page.class, Page.Parsed::page);
-    return Counts.of(pipeline, crawl);
+    return Counts.of(pipeline, pages);
+  }
+
+  private static boolean ignoresNoise(Pipeline pipeline) {
+    String noise = pipeline.parameters().string("noise", "keep");
+    if (!noise.matches("keep|ignore")) {
+      throw new IllegalArgumentException(
+          "The parameter 'noise' must be keep or ignore, but is '%s'.".formatted(noise));
+    }
+    return noise.equals("ignore");
   }
 
   static Optional<String> checkUrl(List<Object> key) {

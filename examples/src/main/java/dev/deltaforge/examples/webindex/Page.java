@@ -31,28 +31,27 @@ public record Page(String domain, List<String> terms, List<Link> links) {
     }
 
     Page page() {
-      return Page.of(source, read);
+      return Page.of(Extract.of(source, read));
     }
   }
 
-  static Page of(String source, Html read) {
+  /** The links must be in normal form, with one for each target. */
+  static Page of(Extract read) {
+    String source = read.url();
     String domain = Domains.of(source);
     String self = normalForm(source);
-    Map<String, String> anchors = anchorsByTarget(read, source, self);
+    List<Extract.Outlink> anchors = read.links();
     // A target that starts like the page up to its path has the same host, and needs no lookup.
     String origin = self.substring(0, self.indexOf('/', self.indexOf("//") + 2) + 1);
     String domainOfOrigin = self.equals(source) ? domain : Domains.of(self);
     List<Link> links = new ArrayList<>(anchors.size());
-    anchors.forEach(
-        (target, anchor) ->
-            links.add(
-                new Link(
-                    source,
-                    domain,
-                    target,
-                    target.startsWith(origin) ? domainOfOrigin : Domains.of(target),
-                    anchor,
-                    PAGE_WEIGHT / anchors.size())));
+    for (Extract.Outlink link : anchors) {
+      String target = link.target();
+      String targetDomain = target.startsWith(origin) ? domainOfOrigin : Domains.of(target);
+      links.add(
+          new Link(
+              source, domain, target, targetDomain, link.anchor(), PAGE_WEIGHT / anchors.size()));
+    }
     // Several steps read a page, and would each get a copy of a list that they could change.
     return new Page(
         domain,

@@ -2,6 +2,7 @@ package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.Stamp;
+import dev.deltaforge.engine.job.InputFunction;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.schema.InputSchema;
@@ -49,6 +50,7 @@ import java.util.stream.Stream;
  * @param schema the one in which its lines are parsed
  * @param earlier the batch that had this id, of whichever input, when this one began
  * @param lacksNewFields whether this repeats a batch whose schema kept less than is kept now
+ * @param function as {@link InputJobs#function}
  */
 record BatchIngestion(
     Store store,
@@ -61,7 +63,9 @@ record BatchIngestion(
     Optional<Receipt> earlier,
     boolean lacksNewFields,
     Upload upload,
-    RevisitGuard revisits)
+    RevisitGuard revisits,
+    InputFunction function,
+    FunctionFence fence)
     implements AutoCloseable {
 
   static BatchIngestion begin(
@@ -71,7 +75,8 @@ record BatchIngestion(
       Submission submission,
       Optional<Receipt> earlier,
       Attempt attempt,
-      KeptKeys.Owners owners) {
+      KeptKeys.Owners owners,
+      FunctionFence fence) {
     jobs.requireKnownChecks();
     Input<?> input = jobs.input();
     InputSchema schema = jobs.schemaIn(store).save();
@@ -86,7 +91,9 @@ record BatchIngestion(
         earlier,
         false,
         store.upload(attempt),
-        new RevisitGuard(new InputKeys(store, input.name(), schema.key()), owners));
+        new RevisitGuard(new InputKeys(store, input.name(), schema.key()), owners),
+        jobs.function(),
+        fence);
   }
 
   /** Begins a {@link Repeat} of the batch that has this receipt. */
@@ -112,7 +119,9 @@ record BatchIngestion(
         Optional.of(first),
         !now.losesNothingIn(then.number()),
         store.upload(),
-        new RevisitGuard(new InputKeys(store, input.name(), then.key()), owners));
+        new RevisitGuard(new InputKeys(store, input.name(), then.key()), owners),
+        new InputFunction(0, InputFunction.of(job, input.name()).since()),
+        null);
   }
 
   /** Returns this ingestion with another upload in place of its own, which must be unused. */
@@ -129,7 +138,9 @@ record BatchIngestion(
         earlier,
         lacksNewFields,
         shared,
-        revisits);
+        revisits,
+        function,
+        fence);
   }
 
   boolean isRepeat() {
@@ -165,7 +176,8 @@ record BatchIngestion(
         knownBytes,
         isRepeat()
             ? new Repeat(earlier.orElseThrow()).reading()
-            : isSnapshot() ? Reading.NEW_SNAPSHOT : Reading.NEW);
+            : isSnapshot() ? Reading.NEW_SNAPSHOT : Reading.NEW,
+        function.since());
   }
 
   List<StagedBatch> staged(List<ParsedFile> parsed, List<FileSource> files) {
@@ -194,7 +206,8 @@ record BatchIngestion(
             .toList(),
         partialExport,
         fileKey,
-        submission.id());
+        submission.id(),
+        function);
   }
 
   /**
@@ -202,9 +215,13 @@ record BatchIngestion(
    * the store has by then. It may seal the schemas for good, so every other refusal comes first.
    *
    * @param check a further check of each file that is in a usable schema
+   * @param ifStale the code of a refusal after which the files must be read again
    */
   Supplier<Batch> guard(
-      List<StagedBatch> files, OrderKinds orderKinds, Consumer<StagedBatch> check) {
+      List<StagedBatch> files,
+      OrderKinds orderKinds,
+      Consumer<StagedBatch> check,
+      ErrorCode ifStale) {
     if (isRepeat()) {
       return () -> repeated(files);
     }
@@ -214,6 +231,11 @@ record BatchIngestion(
       checkSchemas(files, declaredNow());
     }
     ParsedFile lines = ParsedFile.join(files.stream().map(StagedBatch::lines).toList());
+    fence.of(input.name(), files, ifStale).ifPresent(upload::require);
+    if (Part.noiseIn(lines.parts()) > 0) {
+      var keys = new InputKeys(store, input.name(), schema.key());
+      upload.require(new RedactionGuard(keys, lines.parts(), submission.noise(), ifStale));
+    }
     upload.require(orderKinds.guard(input, lines, isSnapshot()));
     // A repeat deletes nothing, and must not be told that it was refused.
     if (isSnapshot() && store.acceptedAs(submission.id()).isEmpty()) {
@@ -279,7 +301,8 @@ record BatchIngestion(
     return new Batch(
         submission.id(),
         input.name(),
-        Repeat.contentOf(lines, input, submission.kind(), version),
+        RedactionGuard.noted(
+            Repeat.contentOf(lines, input, submission.kind(), version), submission.noise()),
         isSnapshot(),
         Instant.now().plus(lag),
         parts);

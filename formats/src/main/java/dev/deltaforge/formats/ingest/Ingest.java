@@ -2,6 +2,7 @@ package dev.deltaforge.formats.ingest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.job.InputFunction;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.BatchRefusedException;
@@ -28,6 +29,7 @@ import dev.deltaforge.formats.stream.UploadWait;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.protocol.Submission.Noise;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.PendingReader;
 import dev.deltaforge.store.StorageClock;
@@ -47,6 +49,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BiFunction;
@@ -188,7 +191,11 @@ public final class Ingest implements AutoCloseable {
           List<List<StagedBatch>> staged = List.of(only.staged(parsed, files));
           LateChecks checks = ingestions.checks();
           Batch batch =
-              ingestion.batch(staged, orderKinds, file -> checks.run(file, ErrorCode.UNAVAILABLE));
+              ingestion.batch(
+                  staged,
+                  orderKinds,
+                  file -> checks.run(file, ErrorCode.UNAVAILABLE),
+                  ErrorCode.UNAVAILABLE);
           if (condition != Precondition.NONE) {
             ingestion.upload().require(condition);
           }
@@ -411,7 +418,14 @@ public final class Ingest implements AutoCloseable {
         () -> ingestion.upload().outlook().map(Outlook::version).orElseGet(store::peekHead);
     return ingestion.isRepeat()
         ? Marking.NONE
-        : markings.begin(ingestion.submission().id(), ingestion.input(), head, isWholeBatch);
+        : markings.begin(
+            ingestion.submission().id(),
+            ingestion.input(),
+            ingestion.submission().noise() == Noise.IGNORED
+                ? ingestion.function()
+                : InputFunction.NONE,
+            head,
+            isWholeBatch);
   }
 
   private Parser parser(
@@ -435,6 +449,7 @@ public final class Ingest implements AutoCloseable {
    * @param partialExport the name of an uploaded file if an export left records out of it, or null
    * @param fileKey the key by which a refusal knows an uploaded file, or null
    * @param readFor the batch id under which it was read, and may have taken a lease
+   * @param function its input's function when it was read
    */
   public record StagedBatch(
       String input,
@@ -447,5 +462,10 @@ public final class Ingest implements AutoCloseable {
       List<String> checkedBy,
       @JsonInclude(JsonInclude.Include.NON_NULL) String partialExport,
       FileKey fileKey,
-      String readFor) {}
+      String readFor,
+      InputFunction function) {
+    public StagedBatch {
+      function = Objects.requireNonNullElse(function, InputFunction.NONE);
+    }
+  }
 }

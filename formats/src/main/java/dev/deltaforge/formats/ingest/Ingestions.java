@@ -25,6 +25,7 @@ final class Ingestions {
   private final Supplier<JobCode> knownJob;
   private final Supplier<Optional<JobCode>> outgoingJob;
   private final Function<String, Optional<FormerInput>> formerInputs;
+  private final FunctionFence fence;
   private volatile boolean hasBatches;
   private volatile KeptKeys.Owners owners = KeptKeys.Owners.NONE;
 
@@ -43,6 +44,7 @@ final class Ingestions {
     this.knownJob = knownJob;
     this.outgoingJob = outgoingJob;
     this.formerInputs = formerInputs;
+    fence = new FunctionFence(store, input -> jobsOf(Optional.of(input)).function());
   }
 
   void lookUpOn(KeptKeys.Owners others) {
@@ -146,7 +148,8 @@ final class Ingestions {
                     submission,
                     earlier,
                     attempt,
-                    owners));
+                    owners,
+                    fence));
   }
 
   /** Returns the jobs that have a say in an input's lines now. */

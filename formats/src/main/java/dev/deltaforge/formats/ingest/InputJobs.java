@@ -1,6 +1,7 @@
 package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.job.InputFunction;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.schema.BatchSchema;
@@ -10,6 +11,7 @@ import dev.deltaforge.formats.json.UnknownCheck;
 import dev.deltaforge.formats.parse.Parser.OtherJob;
 import dev.deltaforge.store.Store;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The jobs that have a say in an input's new lines.
@@ -48,5 +50,14 @@ public record InputJobs(String name, JobCode reader, Optional<JobCode> other, Jo
 
   private Input<?> inputOf(JobCode job) {
     return job.input(Optional.of(name));
+  }
+
+  /** Returns the function of all these jobs. It does not exist while a deployment changes it. */
+  InputFunction function() {
+    InputFunction last = InputFunction.of(newest, name);
+    return Stream.concat(Stream.of(reader), other.stream())
+            .allMatch(job -> InputFunction.of(job, name).equals(last))
+        ? last
+        : new InputFunction(0, last.since());
   }
 }

@@ -14,6 +14,7 @@ import dev.deltaforge.store.Upload.Accepted;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Part;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -61,10 +62,14 @@ final class JointIngestion implements AutoCloseable {
    *
    * @param check a further check of each file that is in a usable schema
    */
-  Batch batch(List<List<StagedBatch>> files, OrderKinds orderKinds, Consumer<StagedBatch> check) {
+  Batch batch(
+      List<List<StagedBatch>> files,
+      OrderKinds orderKinds,
+      Consumer<StagedBatch> check,
+      ErrorCode ifStale) {
     List<Supplier<Batch>> guarded =
         IntStream.range(0, shares.size())
-            .mapToObj(i -> shares.get(i).guard(files.get(i), orderKinds, check))
+            .mapToObj(i -> shares.get(i).guard(files.get(i), orderKinds, check, ifStale))
             .toList();
     return Batch.joining(guarded.stream().map(Supplier::get).toList());
   }
@@ -114,7 +119,8 @@ final class JointIngestion implements AutoCloseable {
         shares.stream().mapToLong(it -> it.revisits().stale()).sum(),
         refetch,
         shares.stream().anyMatch(BatchIngestion::lacksNewFields),
-        all.warnings());
+        all.warnings(),
+        accepted.duplicate() ? 0 : Part.noiseIn(all.parts()));
   }
 
   private Refetch refetchOnceAccepted(Accepted accepted) {

@@ -107,7 +107,8 @@ record StagedAcceptance(Store store, Ingestions ingestions, OrderKinds orderKind
       LateChecks checks,
       ErrorCode ifRefused) {
     noteLines(keys, files);
-    Batch batch = ingestion.batch(files, orderKinds, file -> checks.run(file, ifRefused));
+    Batch batch =
+        ingestion.batch(files, orderKinds, file -> checks.run(file, ifRefused), ifRefused);
     Accepted accepted = ingestion.accept(batch, ingestion.upload()::accept, ifRefused);
     ingestions.noteBatch();
     return ingestion.submitted(accepted, files);

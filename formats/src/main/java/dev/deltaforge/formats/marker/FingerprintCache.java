@@ -1,11 +1,14 @@
 package dev.deltaforge.formats.marker;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.formats.marker.FingerprintTable.Source;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.zset.Segment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -132,7 +135,36 @@ public final class FingerprintCache implements FingerprintLookup {
 
   @Override
   public BitSet find(long version, String input, List<Probe> probes) {
-    return find(new FingerprintRange(version, input, 0, store.partitions() - 1), probes);
+    return find(new FingerprintRange(version, input, 0, store.partitions() - 1, false), probes);
+  }
+
+  @Override
+  public Kept[] findByKey(long version, String input, List<Probe> probes) {
+    return findByKey(new FingerprintRange(version, input, 0, store.partitions() - 1, true), probes);
+  }
+
+  /** As the other {@code findByKey}, but it reads and finds nothing outside the range. */
+  public Kept[] findByKey(FingerprintRange range, List<Probe> probes) {
+    Kept[] found = new Kept[probes.size()];
+    View view = viewOf(range);
+    for (int i = 0; view != null && i < found.length; i++) {
+      Probe probe = probes.get(i);
+      Slot[] slots = view.slotsOf(probe.partition());
+      if (areLoaded(slots, range.input(), probe)) {
+        Map<Kept, Integer> weights = new HashMap<>();
+        for (Slot slot : slots) {
+          slot.table.addWeights(probe.firstHalf(), weights);
+        }
+        weights.values().removeIf(weight -> weight <= 0);
+        found[i] = weights.isEmpty() ? null : weights.keySet().iterator().next();
+      }
+    }
+    return found;
+  }
+
+  /** Returns what makes the probes of {@link #findByKey}. */
+  static Hasher64 keyHashOf(Store store) {
+    return Hashing.polymurHash2_0(2, ByteBuffer.wrap(store.secret()).getLong());
   }
 
   /** As the other {@code find}, but it reads and finds nothing outside the range. */
@@ -140,23 +172,33 @@ public final class FingerprintCache implements FingerprintLookup {
     BitSet found = new BitSet();
     View view = viewOf(range);
     for (int i = 0; view != null && i < probes.size(); i++) {
-      if (credit.get() < MOST_CREDIT) {
-        credit.addAndGet(probes.get(i).bytes());
-      }
       found.set(i, has(view, range.input(), probes.get(i)));
     }
     return found;
   }
 
   private boolean has(View view, String input, Probe probe) {
+    Slot[] slots = view.slotsOf(probe.partition());
+    if (!areLoaded(slots, input, probe)) {
+      return false;
+    }
     int weight = 0;
-    for (Slot slot : view.slotsOf(probe.partition())) {
-      if (slot.table == null && !tryToLoad(slot, input)) {
-        return false;
-      }
+    for (Slot slot : slots) {
       weight += slot.table.weightOf(probe.firstHalf(), probe.secondHalf());
     }
     return weight > 0;
+  }
+
+  private boolean areLoaded(Slot[] slots, String input, Probe payer) {
+    if (credit.get() < MOST_CREDIT) {
+      credit.addAndGet(payer.bytes());
+    }
+    for (Slot slot : slots) {
+      if (slot.table == null && !tryToLoad(slot, input)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns null for a version that is too old. */
@@ -224,7 +266,9 @@ public final class FingerprintCache implements FingerprintLookup {
       if (slot.table == null && tryToReserve(slot)) {
         credit.addAndGet(-cost);
         try {
-          slot.table = new FingerprintTable(slot.source, keyOf.apply(input), store.storage());
+          slot.table =
+              new FingerprintTable(
+                  slot.source, keyOf.apply(input), keyHashOf(store), store.storage());
         } catch (DeltaForgeException e) {
           LOG.debug("{} gives no markers.", slot.source.segment().file(), e);
         }

@@ -12,8 +12,9 @@ import org.slf4j.LoggerFactory;
  * The fingerprints that one version has of an input, in some partitions.
  *
  * @param last inclusive
+ * @param byKey whether they are looked up by their keys, together with their results' hashes
  */
-public record FingerprintRange(long version, String input, int first, int last) {
+public record FingerprintRange(long version, String input, int first, int last, boolean byKey) {
   private static final Logger LOG = LoggerFactory.getLogger(FingerprintRange.class);
 
   /** Returns their segments, or none if the version's state, all of which this loads, is away. */
@@ -32,6 +33,7 @@ public record FingerprintRange(long version, String input, int first, int last) 
     return new FingerprintTable.Source(
         segment,
         Math.max(first, segment.firstPartition()),
-        Math.min(last, segment.lastPartition()));
+        Math.min(last, segment.lastPartition()),
+        byKey);
   }
 }

@@ -1,16 +1,18 @@
 package dev.deltaforge.formats.marker;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.marker.FingerprintLookup.Kept;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SegmentCursor;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.io.FileIO;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.stream.LongStream;
 
@@ -18,6 +20,9 @@ import java.util.stream.LongStream;
  * The fingerprints that one segment has in some partitions, with their weights, as an
  * open-addressing hash table. A slot is a fingerprint whose last byte is replaced by the weight,
  * which is never 0. Immutable.
+ *
+ * <p>In a table by key, a slot is a hash of the key, the weight with the end of the result's hash,
+ * the start of that hash, and the fingerprint.
  */
 final class FingerprintTable {
   private static final double LOAD_FACTOR = 0.75;
@@ -25,6 +30,9 @@ final class FingerprintTable {
   /** The filter takes a byte for each slot, and lets about one absent fingerprint in 60 pass. */
   private static final int SLOTS_A_FILTER_WORD = 8;
 
+  private static final int LONGS_BY_KEY = 5;
+
+  private final int width;
   private final long[] slots;
 
   /**
@@ -34,7 +42,11 @@ final class FingerprintTable {
   private final long[] filter;
 
   /** The rows of a segment from one of its partitions to another, inclusive. */
-  record Source(Segment segment, int first, int last) {
+  record Source(Segment segment, int first, int last, boolean byKey) {
+    int width() {
+      return byKey ? LONGS_BY_KEY : 2;
+    }
+
     /** Returns about how many bytes of the file those rows take. */
     long fileBytes() {
       return (long) (share() * segment.bytes());
@@ -42,7 +54,7 @@ final class FingerprintTable {
 
     /** Returns about how large their table is. */
     long tableBytes() {
-      return (PartLayout.FINGERPRINT + Long.BYTES / SLOTS_A_FILTER_WORD) * slotsFor(entries());
+      return (width() * Long.BYTES + Long.BYTES / SLOTS_A_FILTER_WORD) * slotsFor(entries());
     }
 
     private long entries() {
@@ -54,7 +66,8 @@ final class FingerprintTable {
     }
   }
 
-  FingerprintTable(Source source, Shape key, FileIO files) {
+  FingerprintTable(Source source, Shape key, Hasher64 keyHash, FileIO files) {
+    width = source.width();
     LongStream.Builder read = LongStream.builder();
     long count = 0;
     RowReader in = new RowReader();
@@ -70,17 +83,29 @@ final class FingerprintTable {
               ErrorCode.UNAVAILABLE, "A fingerprint weighs " + row.weight() + ".");
         }
         key.skip(in.reset(row.row(), Partitions.PREFIX));
-        ByteBuffer fingerprint = ByteBuffer.wrap(row.row(), in.position(), PartLayout.FINGERPRINT);
-        read.add(fingerprint.getLong())
-            .add((fingerprint.getLong() & ~0xFFL) | (row.weight() & 0xFF));
-        count++;
+        int keyEnd = in.position();
+        ByteBuffer rest = ByteBuffer.wrap(row.row(), keyEnd, row.length() - keyEnd);
+        long weight = row.weight() & 0xFF;
+        if (!source.byKey) {
+          read.add(rest.getLong()).add((rest.getLong() & ~0xFFL) | weight);
+          count++;
+        } else if (rest.remaining() >= Kept.BYTES + Long.BYTES) {
+          Kept kept = Kept.readFrom(rest);
+          read.add(
+                  keyHash.hashBytesToLong(row.row(), Partitions.PREFIX, keyEnd - Partitions.PREFIX))
+              .add(kept.secondOfResult() | weight)
+              .add(kept.firstOfResult())
+              .add(kept.firstHalf())
+              .add(kept.secondHalf());
+          count++;
+        }
       }
     }
 
-    slots = new long[Math.toIntExact(2 * slotsFor(count))];
-    filter = new long[slots.length / 2 / SLOTS_A_FILTER_WORD + 1];
+    slots = new long[Math.toIntExact(width * slotsFor(count))];
+    filter = new long[slots.length / width / SLOTS_A_FILTER_WORD + 1];
     for (PrimitiveIterator.OfLong halves = read.build().iterator(); halves.hasNext(); ) {
-      add(halves.nextLong(), halves.nextLong());
+      add(halves);
     }
   }
 
@@ -102,18 +127,34 @@ final class FingerprintTable {
     return weight;
   }
 
-  private void add(long firstHalf, long weighedHalf) {
+  /** Adds the weights of the rows that have a key with this hash. */
+  void addWeights(long keyHash, Map<Kept, Integer> weights) {
+    if ((bitsOf(keyHash) & ~filter[wordOf(keyHash)]) != 0) {
+      return;
+    }
+    for (int at = homeOf(keyHash); slots[at + 1] != 0; at = after(at)) {
+      if (slots[at] == keyHash) {
+        var kept = new Kept(slots[at + 3], slots[at + 4], slots[at + 2], slots[at + 1] & ~0xFFL);
+        weights.merge(kept, (int) (byte) slots[at + 1], Integer::sum);
+      }
+    }
+  }
+
+  private void add(PrimitiveIterator.OfLong slot) {
+    long firstHalf = slot.nextLong();
     filter[wordOf(firstHalf)] |= bitsOf(firstHalf);
     int at = homeOf(firstHalf);
     while (slots[at + 1] != 0) {
       at = after(at);
     }
     slots[at] = firstHalf;
-    slots[at + 1] = weighedHalf;
+    for (int i = 1; i < width; i++) {
+      slots[at + i] = slot.nextLong();
+    }
   }
 
   private int wordOf(long firstHalf) {
-    return homeOf(firstHalf) / 2 / SLOTS_A_FILTER_WORD;
+    return homeOf(firstHalf) / width / SLOTS_A_FILTER_WORD;
   }
 
   /** A shift uses only the lowest six bits of its distance. */
@@ -123,10 +164,10 @@ final class FingerprintTable {
   }
 
   private int homeOf(long firstHalf) {
-    return 2 * (int) (((firstHalf >>> Integer.SIZE) * (slots.length / 2)) >>> Integer.SIZE);
+    return width * (int) (((firstHalf >>> Integer.SIZE) * (slots.length / width)) >>> Integer.SIZE);
   }
 
   private int after(int at) {
-    return at + 2 == slots.length ? 0 : at + 2;
+    return at + width == slots.length ? 0 : at + width;
   }
 }

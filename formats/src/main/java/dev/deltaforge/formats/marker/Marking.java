@@ -1,6 +1,9 @@
 package dev.deltaforge.formats.marker;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
 import dev.deltaforge.engine.batch.PartLayout;
+import dev.deltaforge.engine.job.InputFunction;
+import dev.deltaforge.formats.marker.FingerprintLookup.Kept;
 import dev.deltaforge.formats.marker.FingerprintLookup.Probe;
 import dev.deltaforge.zset.Partitions;
 import java.nio.ByteBuffer;
@@ -14,7 +17,17 @@ import java.util.function.LongSupplier;
 public final class Marking {
   /** Makes no markers. */
   public static final Marking NONE =
-      new Marking(null, null, "", 1, Integer.MAX_VALUE, () -> 0, basis -> {}, () -> {});
+      new Marking(
+          null,
+          null,
+          "",
+          1,
+          Integer.MAX_VALUE,
+          () -> 0,
+          basis -> {},
+          () -> {},
+          null,
+          InputFunction.NONE);
 
   /** A long upload follows the newest version, since only that one keeps its fingerprints. */
   static final long BASIS_NANOS = 1_000_000_000;
@@ -28,6 +41,8 @@ public final class Marking {
   private final LongSupplier head;
   private final LongConsumer lease;
   private final Runnable renewal;
+  private final Hasher64 keyHash;
+  private final InputFunction function;
   private long basis = -1;
   private long chosenNanos;
 
@@ -37,6 +52,8 @@ public final class Marking {
    * @param head returns the number of a published version, best the newest, or 0 for no markers
    * @param lease is told of each basis that a part has begun to use
    * @param renewal prolongs any lease that the batch has
+   * @param keyHash null unless records are looked up by key, as for an input that has a function
+   * @param function the one under which noise may be ignored, if it exists
    */
   Marking(
       FingerprintLookup lookup,
@@ -46,7 +63,11 @@ public final class Marking {
       int leastBytes,
       LongSupplier head,
       LongConsumer lease,
-      Runnable renewal) {
+      Runnable renewal,
+      Hasher64 keyHash,
+      InputFunction function) {
+    this.keyHash = keyHash;
+    this.function = function;
     this.lookup = lookup;
     this.seen = seen;
     this.input = input;
@@ -98,6 +119,10 @@ public final class Marking {
   public Probe probeOf(byte[] row, int keyEnd, int recordBytes) {
     byte[] routed = Arrays.copyOfRange(row, PartLayout.HEADER - Partitions.PREFIX, keyEnd);
     Partitions.route(routed, routed.length, partitions);
+    if (isByKey()) {
+      long hash = keyHash.hashBytesToLong(row, PartLayout.HEADER, keyEnd - PartLayout.HEADER);
+      return new Probe(Partitions.of(routed), hash, 0, recordBytes);
+    }
     ByteBuffer fingerprint = ByteBuffer.wrap(row, keyEnd, PartLayout.FINGERPRINT);
     return new Probe(
         Partitions.of(routed), fingerprint.getLong(), fingerprint.getLong(), recordBytes);
@@ -106,6 +131,21 @@ public final class Marking {
   /** Returns the positions of the probes whose lines may be markers with this basis. */
   public BitSet find(long version, List<Probe> probes) {
     return lookup.find(version, input, probes);
+  }
+
+  /** Returns whether probes are for {@link #findByKey}, and not for {@link #find}. */
+  public boolean isByKey() {
+    return keyHash != null;
+  }
+
+  /** As {@link FingerprintLookup#findByKey}. */
+  public Kept[] findByKey(long version, List<Probe> probes) {
+    return lookup.findByKey(version, input, probes);
+  }
+
+  /** Returns the function under which lines may become noise markers, if it exists. */
+  public InputFunction function() {
+    return function;
   }
 
   /** Notes that a part has got its first marker. */

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.job.InputFunction;
 import dev.deltaforge.store.KeptBases;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.zset.Segment;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -39,6 +41,7 @@ public final class Markings {
   private volatile long learnedNanos;
   private volatile FingerprintLookup lookup;
   private volatile int leastBytes = LEAST_BYTES;
+  private volatile BooleanSupplier mayCallFunctions = () -> false;
 
   /** {@code keyOf} returns the layout of an input's keys. */
   public Markings(Store store, Function<String, Shape> keyOf) {
@@ -69,13 +72,24 @@ public final class Markings {
     leastBytes = recordBytes;
   }
 
+  /** Has uploads call an input's function even if this process cannot be ended, for tests. */
+  public void trustFunctions() {
+    mayCallFunctions = () -> true;
+  }
+
   /**
    * Starts on an upload.
    *
+   * @param function the one under which noise may be ignored, if it exists
    * @param head returns the number of the newest version as the upload began
    * @param isWholeBatch whether its batch is offered to the log as soon as the upload has been read
    */
-  public Marking begin(String batchId, Input<?> input, LongSupplier head, boolean isWholeBatch) {
+  public Marking begin(
+      String batchId,
+      Input<?> input,
+      InputFunction function,
+      LongSupplier head,
+      boolean isWholeBatch) {
     keys.put(input.name(), input.keyShape());
     long leaseFromNanos = System.nanoTime() + (isWholeBatch ? FIRST_LEASE_AFTER.toNanos() : 0);
     AtomicLong oldestBasis = new AtomicLong(Long.MAX_VALUE);
@@ -96,7 +110,16 @@ public final class Markings {
     LongSupplier newest = () -> isFirst.getAndSet(false) ? learn(head.getAsLong()) : recentHead();
     LongSupplier basis = () -> store.damagedBodies().areSuspected() ? 0 : newest.getAsLong();
     return new Marking(
-        lookup, seen, input.name(), store.partitions(), leastBytes, basis, lease, renewal);
+        lookup,
+        seen,
+        input.name(),
+        store.partitions(),
+        leastBytes,
+        basis,
+        lease,
+        renewal,
+        input.reading().isPresent() ? FingerprintCache.keyHashOf(store) : null,
+        mayCallFunctions.getAsBoolean() ? function : InputFunction.NONE);
   }
 
   /** Each upload brings a version with it, so a busy process need not look at the log. */

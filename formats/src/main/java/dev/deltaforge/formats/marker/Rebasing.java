@@ -83,12 +83,13 @@ public final class Rebasing implements AutoCloseable {
     return Stream.of(head, store.bases().oldestUsable())
         .distinct()
         .filter(version -> version == head || store.bases().isUsable(version))
-        .filter(version -> hasAllMarkers(version, input, part))
+        .filter(version -> hasAllMarkers(store, version, input, part))
         .findFirst()
         .map(part::withBasis);
   }
 
-  private boolean hasAllMarkers(long version, String input, Part part) {
+  /** Returns whether a version has the records of all markers of a part. */
+  public static boolean hasAllMarkers(Store store, long version, String input, Part part) {
     try (SegmentReader reader = new SegmentReader(store.storage());
         ExternalSort sort = new ExternalSort(store.partitions(), 4 << 20)) {
       RowWriter routed = new RowWriter();

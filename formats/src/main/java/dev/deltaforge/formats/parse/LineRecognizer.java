@@ -3,6 +3,7 @@ package dev.deltaforge.formats.parse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.batch.Fingerprints;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.formats.json.LineReader;

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.job.InputFunction;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Kind;
@@ -103,8 +105,12 @@ class SnapshotTest extends SiteTest {
             dump,
             Optional.empty(),
             Attempt.ONLY,
-            KeptKeys.Owners.NONE)) {
-      Batch checked = ingestion.guard(List.of(staged), new OrderKinds(site.store), any -> {}).get();
+            KeptKeys.Owners.NONE,
+            new FunctionFence(site.store, input -> InputFunction.NONE))) {
+      Batch checked =
+          ingestion
+              .guard(List.of(staged), new OrderKinds(site.store), any -> {}, ErrorCode.UNAVAILABLE)
+              .get();
       site.submit("others");
 
       if (arriving == 4) {

@@ -4,9 +4,12 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.api.graph.ContextLoader;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.input.ReadFunction;
 import dev.deltaforge.engine.job.Bundle;
 import dev.deltaforge.engine.job.BundleFile;
 import dev.deltaforge.engine.job.FunctionSignature;
+import dev.deltaforge.engine.job.InputFunction;
 import dev.deltaforge.engine.job.JobLoader;
 import dev.deltaforge.engine.watch.ClassInitializers;
 import dev.deltaforge.lifecycle.costly.CodeWalk.StaticField;
@@ -29,20 +32,41 @@ import org.slf4j.LoggerFactory;
  * bundle, so the bundle's hash is always enough. The two finer hashes only spare the operator a
  * question, and each gives way to the coarser hash at anything that it cannot follow.
  */
-final class FunctionHasher {
+public final class FunctionHasher {
   private static final Logger LOG = LoggerFactory.getLogger(FunctionHasher.class);
 
-  private final CostlyMap<?, ?> map;
+  private final String label;
+  private final Object function;
+  private final CostlyMap.Origin origin;
   private final String className;
   private final JobLoader loader;
   private final Bundle bundle;
 
   /** The map must be as {@code define} has left it. */
   FunctionHasher(CostlyMap<?, ?> map, String className, JobLoader ofJob) {
-    this.map = map;
+    this(map.name(), map.function(), map.origin(), className, ofJob);
+  }
+
+  private FunctionHasher(
+      String name, Object function, CostlyMap.Origin origin, String className, JobLoader ofJob) {
+    this.label = name;
+    this.function = function;
+    this.origin = origin;
     this.className = className;
-    loader = map.origin().loader() instanceof JobLoader ofModule ? ofModule : ofJob;
+    loader = origin.loader() instanceof JobLoader ofModule ? ofModule : ofJob;
     bundle = loader.bundle();
+  }
+
+  /** Returns the {@link InputFunction#hash} of an input that {@code define} has just declared. */
+  public static long of(Input<?> input, String className, JobLoader ofJob) {
+    ReadFunction<?, ?> reading = input.reading().orElseThrow();
+    var origin = new CostlyMap.Origin(reading.loader(), List.of(input.type(), reading.result()));
+    FunctionSignature signature =
+        new FunctionHasher(input.name(), reading.function(), origin, className, ofJob).signature();
+    // The hash of the definition leaves out the functions of all but costly maps.
+    return signature.function() == signature.definition()
+        ? signature.bundle()
+        : signature.function();
   }
 
   static long ofBundle(String className, Bundle bundle) {
@@ -59,7 +83,7 @@ final class FunctionHasher {
       ofDefinition = ofDefinition();
       return new FunctionSignature(ofBundle, ofDefinition, ofFunction());
     } catch (OpaqueException | NoSuchFieldException | LinkageError | RuntimeException e) {
-      LOG.debug("The function of '{}' cannot be compared by itself.", map.name(), e);
+      LOG.debug("The function of '{}' cannot be compared by itself.", label, e);
       return new FunctionSignature(ofBundle, ofDefinition, ofDefinition);
     }
   }
@@ -74,7 +98,7 @@ final class FunctionHasher {
   }
 
   private long ofFunction() throws OpaqueException, NoSuchFieldException {
-    if (map.origin().loader() != loader) {
+    if (origin.loader() != loader) {
       throw new OpaqueException("a map that another thread has made");
     }
     if (loader.guard().scratch().toFile().list().length > 0) {
@@ -89,7 +113,7 @@ final class FunctionHasher {
     HashStream64 hash = Hashing.xxh3_64().hashStream();
     CodeWalk code = CodeWalk.ofFunction(loader, initialized, hash);
     ValueWalk values = new ValueWalk(code);
-    hash.putLong(values.hashOf(List.of(map.function(), map.origin().types())));
+    hash.putLong(values.hashOf(List.of(function, origin.types())));
     for (var fields = code.walk(); !fields.isEmpty(); fields = code.walk()) {
       addFields(fields, loaded, code, values, hash);
     }

@@ -52,6 +52,7 @@ public final class CandidateJob {
   private final String className;
   private final Graph graph;
   private final CostlyFunctions functions;
+  private final InputFunctions inputFunctions;
   private final Map<String, LocalCopy> files;
   private final Optional<Region> region;
   private final JobLoader loader;
@@ -94,6 +95,7 @@ public final class CandidateJob {
     }
     graph = loader.graphOf(className, origin.parameters());
     functions = new CostlyFunctions(graph, className);
+    inputFunctions = new InputFunctions(graph, className);
     bind(JobBinding.NONE);
   }
 
@@ -118,6 +120,10 @@ public final class CandidateJob {
 
   CostlyFunctions functions() {
     return functions;
+  }
+
+  InputFunctions inputFunctions() {
+    return inputFunctions;
   }
 
   JobBinding binding() {

@@ -104,6 +104,12 @@ public final class Deployer {
     return this;
   }
 
+  /** Lets the kept records of these inputs be read by another function, or by none. */
+  public Deployer rereading(Collection<String> inputs) {
+    candidate.inputFunctions().allowRereading(inputs);
+    return this;
+  }
+
   /**
    * Returns the name of the live job, for a deployment of these jars that names none. Without jars
    * that must be a built-in job, since a store's own copies are not deployed again. Whoever leaves

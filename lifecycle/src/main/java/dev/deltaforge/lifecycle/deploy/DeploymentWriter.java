@@ -113,6 +113,7 @@ record DeploymentWriter(Store store, CandidateJob job) {
       Version head = store.head();
       var unused =
           schemaChange(last.asOf(head), head, new SchemaRetirement(store, true)).applyTo(seen);
+      var unusedToo = job.inputFunctions().after(Optional.of(last.asOf(head)), 0);
     }
   }
 
@@ -128,6 +129,8 @@ record DeploymentWriter(Store store, CandidateJob job) {
 
   private Deployment after(Optional<Deployment> last, boolean mayHaveRecords, Version head) {
     Optional<Deployment> kept = last.filter(it -> mayHaveRecords);
+    Rollout rollout = Rollout.after(last, head);
+    var functions = job.inputFunctions().after(kept, rollout.number());
     Map<String, String> inputs = new TreeMap<>(kept.map(Deployment::inputs).orElse(Map.of()));
     Map<String, String> markers =
         new TreeMap<>(kept.map(Deployment::deleteMarkers).orElse(Map.of()));
@@ -137,13 +140,14 @@ record DeploymentWriter(Store store, CandidateJob job) {
       // A stand-in would lack the mark, and refuse sound files for good.
       checks.put(
           input.name(),
-          InputChecks.existFor(input) || !CsvDeclarations.of(input).equals(CsvDeclarations.NONE));
+          InputChecks.existFor(input)
+              || functions.containsKey(input.name())
+              || !CsvDeclarations.of(input).equals(CsvDeclarations.NONE));
       orders.compute(input.name(), (name, before) -> input.orderField().orElse(null));
       inputs.put(input.name(), InputFormat.of(input));
       markers.put(input.name(), input.deleteMarker());
     }
     List<String> stored = last.map(BundleSweep::sureToStay).orElse(List.of());
-    Rollout rollout = Rollout.after(last, head);
     return new Deployment(
         job.origin(),
         System.currentTimeMillis(),
@@ -164,7 +168,7 @@ record DeploymentWriter(Store store, CandidateJob job) {
             .limit(REMEMBERED_CODES)
             .toList(),
         rollout,
-        job.binding());
+        job.binding().withInputs(functions));
   }
 
   /** Returns the inputs whose records have a mark, in this job or else in the earlier ones. */

@@ -279,7 +279,7 @@ public final class Jobs {
         LOG.info("DeltaForge was upgraded, and its {} is now deployed.", installed.className());
       }
     } catch (DeltaForgeException e) {
-      LOG.warn("Cannot look for an upgrade of the job, which stays as it is. {}", e.getMessage());
+      LOG.warn("The job is not upgraded, and stays as it is. {}", e.getMessage());
     }
   }
 

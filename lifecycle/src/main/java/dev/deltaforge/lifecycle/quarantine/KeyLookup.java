@@ -166,7 +166,8 @@ final class KeyLookup {
                 part,
                 PartLayout.isUpsert(lines, keyEnd)
                     ? KeyHistory.fingerprintAt(lines.row(), keyEnd)
-                    : null);
+                    : null,
+                PartLayout.isNoise(lines));
       }
     }
   }

@@ -212,7 +212,7 @@ final class ChangingStore implements AutoCloseable {
     store.close();
   }
 
-  private List<String> linesOf(Split split) {
+  List<String> linesOf(Split split) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try {
       Exporter.write(split, out, Format.JSONL, store.storage(), table -> split.segments());

@@ -70,7 +70,7 @@ class RepeatedBatchesTest {
 
     assertThat(site.submit(TUESDAY, coloured))
         .isEqualTo(
-            new Submitted(2, true, 0, List.of(), 0, Submitted.Refetch.NONE, true, List.of()));
+            new Submitted(2, true, 0, List.of(), 0, Submitted.Refetch.NONE, true, List.of(), 0));
     site.submit(MONDAY.withId("again"), coloured);
     assertThat(site.submit(MONDAY.withId("again"), coloured).lacksNewFields()).isFalse();
   }

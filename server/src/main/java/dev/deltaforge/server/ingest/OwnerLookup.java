@@ -12,6 +12,7 @@ import dev.deltaforge.server.peer.Datagrams;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -54,8 +56,10 @@ final class OwnerLookup implements FingerprintLookup {
   private static final int SAMPLING = 16;
 
   private static final double LEAST_FOUND_SHARE = 0.1;
-  private static final int HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES + Character.BYTES;
+  private static final int HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES + Character.BYTES + 1;
   private static final int PROBE_BYTES = Character.BYTES + 2 * Long.BYTES;
+
+  private record Question(long version, String input, boolean byKey) {}
 
   private record Call(String url, List<Integer> places, CompletableFuture<byte[]> answer) {}
 
@@ -113,19 +117,49 @@ final class OwnerLookup implements FingerprintLookup {
     if (urls.isEmpty()) {
       return withoutOwners.find(version, input, probes);
     }
+    BitSet found = new BitSet();
+    lookUp(urls, new Question(version, input, false), probes, (place, answer) -> found.set(place));
+    return found;
+  }
+
+  @Override
+  public Kept[] findByKey(long version, String input, List<Probe> probes) {
+    List<String> urls = owners.get();
+    if (urls.isEmpty()) {
+      return withoutOwners.findByKey(version, input, probes);
+    }
+    Kept[] found = new Kept[probes.size()];
+    lookUp(
+        urls,
+        new Question(version, input, true),
+        probes,
+        (place, answer) -> found[place] = Kept.readFrom(answer));
+    return found;
+  }
+
+  /** Gives {@code found} the place of each probe that an owner has, and the rest of its answer. */
+  private void lookUp(
+      List<String> urls,
+      Question question,
+      List<Probe> probes,
+      BiConsumer<Integer, ByteBuffer> found) {
     // The thread may be running a job's checks, and no thread that it starts must inherit that job.
     try (var unused = ContextLoader.set(OwnerLookup.class.getClassLoader())) {
-      return isWorthAsking() ? answersTo(ask(urls, version, input, probes), probes) : new BitSet();
+      if (isWorthAsking()) {
+        takeAnswers(ask(urls, question, probes), probes, found);
+      }
     }
   }
 
-  private List<Call> ask(List<String> urls, long version, String input, List<Probe> probes) {
+  private List<Call> ask(List<String> urls, Question question, List<Probe> probes) {
     Map<String, List<Integer>> byOwner = new HashMap<>();
     for (int i = 0; i < probes.size(); i++) {
       byOwner.computeIfAbsent(ownerOf(probes.get(i), urls), any -> new ArrayList<>()).add(i);
     }
-    byte[] name = input.getBytes(UTF_8);
-    int most = Math.max(1, (Datagrams.MOST_BYTES - HEADER_BYTES - name.length) / PROBE_BYTES);
+    byte[] name = question.input.getBytes(UTF_8);
+    // An answer by key is longer than its question.
+    int each = question.byKey ? Kept.BYTES + 1 : PROBE_BYTES;
+    int most = Math.max(1, (Datagrams.MOST_BYTES - HEADER_BYTES - name.length) / each);
     List<Call> calls = new ArrayList<>();
     byOwner.forEach(
         (url, all) -> {
@@ -133,7 +167,7 @@ final class OwnerLookup implements FingerprintLookup {
             for (int from = 0; from < all.size(); from += most) {
               List<Integer> places = all.subList(from, Math.min(all.size(), from + most));
               calls.add(
-                  new Call(url, places, call.apply(url, encode(version, name, places, probes))));
+                  new Call(url, places, call.apply(url, encode(question, name, places, probes))));
             }
           }
         });
@@ -148,32 +182,46 @@ final class OwnerLookup implements FingerprintLookup {
         .join();
   }
 
-  private BitSet answersTo(List<Call> calls, List<Probe> probes) {
+  private void takeAnswers(
+      List<Call> calls, List<Probe> probes, BiConsumer<Integer, ByteBuffer> found) {
     awaitAll(calls.stream().map(Call::answer), patience);
 
-    BitSet found = new BitSet();
+    long foundBytes = 0;
     long askedBytes = 0;
     for (Call asked : calls) {
       askedBytes += bytesOf(asked.places, probes);
       if (asked.answer.cancel(false) || asked.answer.isCompletedExceptionally()) {
         noteLate(asked.url);
-      } else {
-        BitSet.valueOf(asked.answer.join()).stream().forEach(i -> found.set(asked.places.get(i)));
+      } else if (asked.answer.join().length > 0) {
+        ByteBuffer answer = ByteBuffer.wrap(asked.answer.join());
+        byte[] bits = new byte[bitmapBytes(asked.places.size())];
+        answer.get(bits);
+        for (int i : BitSet.valueOf(bits).stream().toArray()) {
+          found.accept(asked.places.get(i), answer);
+          foundBytes += probes.get(asked.places.get(i)).bytes();
+        }
       }
     }
     if (askedBytes > 0) {
-      note(found.stream().mapToLong(i -> probes.get(i).bytes()).sum(), askedBytes);
+      note(foundBytes, askedBytes);
     }
-    return found;
   }
 
-  /** Answers as the process with this URL, about its own range alone. */
+  private static int bitmapBytes(int probes) {
+    return (probes + Byte.SIZE - 1) / Byte.SIZE;
+  }
+
+  /**
+   * Answers as the process with this URL, about its own range alone. An answer is empty, or a
+   * bitmap of the found probes and then, by key, their records.
+   */
   byte[] answer(String ownUrl, FingerprintCache cache, byte[] question) {
     ByteBuffer in = ByteBuffer.wrap(question);
     if (in.getLong() != generationBits()) {
       return new byte[0];
     }
     long version = in.getLong();
+    boolean byKey = in.get() != 0;
     // A cold owner finds nothing, and so gets only samples. Those must pay for its reads.
     int worth = Math.min(in.getInt(), 1 << 24) * SAMPLING;
     List<Probe> probes = new ArrayList<>();
@@ -185,18 +233,34 @@ final class OwnerLookup implements FingerprintLookup {
     int place = Collections.binarySearch(urls, ownUrl);
     int first = firstPartitionOf(place, urls);
     int last = firstPartitionOf(place + 1, urls) - 1;
-    var range = new FingerprintRange(version, UTF_8.decode(in).toString(), first, last);
-    return place < 0 || last < first ? new byte[0] : cache.find(range, probes).toByteArray();
+    var range = new FingerprintRange(version, UTF_8.decode(in).toString(), first, last, byKey);
+    if (place < 0 || last < first) {
+      return new byte[0];
+    }
+    Kept[] records = byKey ? cache.findByKey(range, probes) : new Kept[0];
+    BitSet found = byKey ? new BitSet() : cache.find(range, probes);
+    ByteBuffer out = ByteBuffer.allocate(bitmapBytes(probes.size()) + records.length * Kept.BYTES);
+    out.position(bitmapBytes(probes.size()));
+    for (int i = 0; i < records.length; i++) {
+      if (records[i] != null) {
+        found.set(i);
+        records[i].writeTo(out);
+      }
+    }
+    return found.isEmpty()
+        ? new byte[0]
+        : Arrays.copyOf(out.put(0, found.toByteArray()).array(), out.position());
   }
 
   /**
-   * A question has the generation, the version, the records' mean size, their count, the probes and
-   * the input.
+   * A question has the generation, the version, whether it is by key, the records' mean size, their
+   * count, the probes and the input.
    */
-  private byte[] encode(long version, byte[] input, List<Integer> places, List<Probe> probes) {
+  private byte[] encode(Question question, byte[] input, List<Integer> places, List<Probe> probes) {
     ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + PROBE_BYTES * places.size() + input.length);
     out.putLong(generationBits())
-        .putLong(version)
+        .putLong(question.version)
+        .put((byte) (question.byKey ? 1 : 0))
         .putInt((int) (bytesOf(places, probes) / places.size()));
     out.putChar((char) places.size());
     for (int place : places) {

@@ -24,6 +24,7 @@ import dev.deltaforge.protocol.Headers;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Kind;
+import dev.deltaforge.protocol.Submission.Noise;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.store.Store;
@@ -162,7 +163,8 @@ public final class BatchRoutes {
     checkStore(request);
     String id = batchId(request).orElseGet(() -> Submission.fresh().id());
     Submission batch =
-        new Submission(id, Submission.inputOf(request.pathParam("input")), Kind.CHANGES);
+        new Submission(id, Submission.inputOf(request.pathParam("input")), Kind.CHANGES)
+            .with(noise(request));
     StagedBatch staged =
         reader.stage(
             batch,
@@ -239,7 +241,8 @@ public final class BatchRoutes {
         given.pathId(),
         Submission.inputOf(request.pathParam("input")),
         given.flag("snapshot") ? snapshot : changes,
-        given.flag("ignore_table_log"));
+        given.flag("ignore_table_log"),
+        noise(request));
   }
 
   /** Returns the batch over the inputs that the query names, and over those that have locations. */
@@ -254,7 +257,21 @@ public final class BatchRoutes {
       }
     }
     plain.forEach((input, own) -> shares.add(new JointBatch.Share(input, Kind.CHANGES, own)));
-    return new JointBatch(given.pathId(), shares, given.flag("ignore_table_log"));
+    return new JointBatch(given.pathId(), shares, given.flag("ignore_table_log"), noise(request));
+  }
+
+  private static Noise noise(Context request) {
+    boolean isWhole = isSet(Headers.WHOLE_LINES, request);
+    return isSet(Headers.EXACT, request) ? Noise.EXACT : isWhole ? Noise.KEPT : Noise.IGNORED;
+  }
+
+  private static boolean isSet(String header, Context request) {
+    String value = Objects.requireNonNullElse(request.header(header), "false");
+    if (!value.matches("(?i)true|false")) {
+      throw new BadRequestResponse(
+          "The header %s must be true or false. Nothing was accepted.".formatted(header));
+    }
+    return Boolean.parseBoolean(value);
   }
 
   private static Optional<String> batchId(Context request) {

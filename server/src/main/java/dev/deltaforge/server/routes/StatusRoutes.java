@@ -7,6 +7,7 @@ import static io.javalin.http.HandlerType.GET;
 
 import dev.deltaforge.client.Status;
 import dev.deltaforge.engine.input.SampleReport;
+import dev.deltaforge.engine.run.NoiseReport;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport;
 import dev.deltaforge.protocol.RunStatus;
@@ -152,6 +153,7 @@ public final class StatusRoutes {
             Optional.ofNullable(activity.lastFailure()).map(WIRE::tree).orElse(null),
             Optional.ofNullable(position.deployment()).map(WIRE::tree).orElse(null),
             version.report().get(SampleReport.FIELD),
+            version.report().get(NoiseReport.FIELD),
             position.connectors(),
             position.consumers(),
             position.holds()));

@@ -19,6 +19,7 @@ import dev.deltaforge.engine.input.SampleReport;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.VersionReport;
+import dev.deltaforge.engine.run.NoiseReport;
 import dev.deltaforge.engine.task.Cancellations;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -256,6 +257,7 @@ public class LocalService implements Service {
         null,
         deployment,
         head.report().get(SampleReport.FIELD),
+        head.report().get(NoiseReport.FIELD),
         new ConnectorRegistry(store).statusOf(registry),
         store.consumers().statusOf(registry),
         deployments.holds(head));

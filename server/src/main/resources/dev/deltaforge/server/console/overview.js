@@ -51,7 +51,8 @@ function liveRun({ activity: { running, now }, versions }) {
     titled(meter(Math.sqrt(run.wall_s / longest), run.mode), `Version ${run.version}: ${duration(run.wall_s)}`),
   );
   const last = runs.at(-1);
-  const note = `${count(last.changed_records)} of ${compact(last.records)} records changed`;
+  const noise = last.noise?.lines ? `, and ${count(last.noise.lines)} only in noise` : "";
+  const note = `${count(last.changed_records)} of ${compact(last.records)} records changed${noise}`;
   return tile("Last run", duration(last.wall_s), h("span.sparkline", bars), note);
 }
 

@@ -78,7 +78,7 @@ function versionCells({ version, previous, run }, full) {
   return [
     h(`span.tag.${run.mode}`, run.mode),
     h("span.reason", run.reason),
-    count(run.changed_records),
+    run.noise?.lines ? h("span", count(run.changed_records), h("span.quiet", ` and ${count(run.noise.lines)} noisy`)) : count(run.changed_records),
     duration(run.wall_s),
     titled(h("span", count(run.tasks.retried)), `${run.tasks.total} tasks, ${run.tasks.speculated} speculated`),
     workSaved(run, full),

@@ -400,6 +400,18 @@ public final class Store implements AutoCloseable {
     return logs.batches().peek().accepted();
   }
 
+  /** Returns how many batches this process knows to be accepted, without I/O. */
+  public long knownAccepted() {
+    return logs.batches().knownAccepted();
+  }
+
+  /**
+   * Returns the receipts that this process has seen after an input version, unless any is archived.
+   */
+  public Optional<List<Receipt>> knownReceiptsAfter(long inputVersion) {
+    return logs.batches().knownReceiptsAfter(inputVersion);
+  }
+
   /** Calls {@code listener} when {@link #peekAccepted} may have changed, while it is live. */
   public Watch watchBatches(Runnable listener) {
     return logs.watchBatches(storage(), listener);
@@ -445,6 +457,19 @@ public final class Store implements AutoCloseable {
   /** As {@link #fenceUploads}, but files that those uploads staged can still join later batches. */
   public void fenceOffers(long fence) {
     logs.batches().fenceOffers(fence);
+  }
+
+  /**
+   * Moves {@link #knownFunctionFence}, before a cutover to another function of an input. A batch
+   * that relies on the earlier function must be checked again once that fence has moved.
+   */
+  public void fenceFunctions() {
+    fenceOffers(logs.batches().head().offerFence() + 1);
+  }
+
+  /** Returns a number that never falls, as this process last saw the batch log. */
+  public long knownFunctionFence() {
+    return logs.batches().known().offerFence();
   }
 
   /**

@@ -41,6 +41,13 @@ public final class DeployCommand extends Subcommand {
           "A costly map whose saved answers are still right, although its function may have changed.")
   List<String> keptAnswers = List.of();
 
+  @Option(
+      names = "--reread",
+      paramLabel = "INPUT",
+      description =
+          "An input whose function may change, although the store has kept only the fetches that the live function could tell apart.")
+  List<String> reread = List.of();
+
   record Deployed(String pipeline, boolean changed) {}
 
   @Override
@@ -48,7 +55,8 @@ public final class DeployCommand extends Subcommand {
     try (Store store = Store.open(job.storage())) {
       JobSpec spec = job.bundle.spec();
       String pipeline = named.orElseGet(() -> Deployer.livePipeline(store, spec));
-      Deployer deployer = Deployer.following(store, pipeline, spec).keepingAnswersOf(keptAnswers);
+      Deployer deployer =
+          Deployer.following(store, pipeline, spec).keepingAnswersOf(keptAnswers).rereading(reread);
       if (dryRun) {
         BackfillReport plan = deployer.preview(store);
         return report(plan, () -> BackfillText.of(plan));

@@ -10,6 +10,7 @@ import dev.deltaforge.formats.ingest.OpenFiles;
 import dev.deltaforge.protocol.JointBatch;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Kind;
+import dev.deltaforge.protocol.Submission.Noise;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.protocol.Submitted.LostPages;
 import java.util.List;
@@ -86,6 +87,12 @@ public final class SubmitCommand extends WorkCommand {
           "Take these files of a Delta Lake, Hudi or Iceberg table or a streaming sink, since you know that they all count.")
   boolean ignoresTableLog;
 
+  @Option(
+      names = "--exact",
+      description =
+          "Store each line, even if the input's function makes the same of it as of the kept record. Use this to redact.")
+  boolean isExact;
+
   @Override
   protected int call(Service service) {
     JointBatch batch = batch();
@@ -112,7 +119,18 @@ public final class SubmitCommand extends WorkCommand {
     accepted.warnings().forEach(warning -> err().println("Warning: " + warning.text()));
     return report(
         accepted,
-        () -> text.formatted(accepted.inputVersion()) + skipped(accepted) + refetch(accepted));
+        () ->
+            text.formatted(accepted.inputVersion())
+                + noise(accepted)
+                + skipped(accepted)
+                + refetch(accepted));
+  }
+
+  private static String noise(Submitted accepted) {
+    return accepted.noise() == 0
+        ? ""
+        : " %s differed from the store's only in noise."
+            .formatted(Words.count(accepted.noise(), "record"));
   }
 
   private static String refetch(Submitted accepted) {
@@ -169,7 +187,8 @@ public final class SubmitCommand extends WorkCommand {
         locations.entrySet().stream()
             .map(it -> new JointBatch.Share(it.getKey(), kindOf(it.getKey()), it.getValue()))
             .toList(),
-        ignoresTableLog);
+        ignoresTableLog,
+        isExact ? Noise.EXACT : Noise.IGNORED);
   }
 
   private Kind kindOf(String name) {

@@ -61,6 +61,14 @@ public final class ExportCommand extends WorkCommand {
           `quarantined` shows them. Release them first, or add --confirm."""
               .formatted(input));
     }
+    for (String input : inputs) {
+      if (service.version(number).path("run").path("noise").path("inputs").has(input)) {
+        err()
+            .printf(
+                "Note: these are the kept records of '%s'. A later line that differed only in noise did not replace its record.%n",
+                input);
+      }
+    }
     Export export;
     try (ProgressLine progress = new ProgressLine(err())) {
       progress.show("Exporting version " + number);

@@ -35,6 +35,7 @@ public final class StatusCommand extends TargetCommand {
                 + "\n"
                 + deployment(service, status)
                 + sample(status.sample())
+                + noise(status.noise())
                 + ConnectorText.of(status.connectors(), status.consumers())
                 + text(work));
   }
@@ -52,6 +53,30 @@ public final class StatusCommand extends TargetCommand {
    * The status itself names only a deployment that is not live. A server is not asked for the
    * others, since it must give its status at once even while it cannot reach the store.
    */
+  private static String noise(JsonNode noise) {
+    if (noise == null) {
+      return "";
+    }
+    long lines = noise.path("lines").asLong();
+    StringBuilder text = new StringBuilder();
+    if (lines > 0) {
+      text.append(
+          "%s of this version differed only in noise.\n".formatted(Words.count(lines, "line")));
+    }
+    for (var input : noise.path("inputs").properties()) {
+      long unfetched = input.getValue().path("unfetched").asLong();
+      if (unfetched > 0) {
+        text.append(
+            "'%s' has about %s not sent since deployment %d changed its function. Those may be of earlier fetches.\n"
+                .formatted(
+                    input.getKey(),
+                    Words.count(unfetched, "record"),
+                    input.getValue().path("since").asLong()));
+      }
+    }
+    return text.toString();
+  }
+
   private static String deployment(Service service, Status status) {
     String notLive = DeploymentText.of(status);
     return notLive.isEmpty() && service instanceof CommandService

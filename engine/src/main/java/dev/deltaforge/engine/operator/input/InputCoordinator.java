@@ -13,6 +13,7 @@ import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.PendingInput.PendingOperations;
 import dev.deltaforge.engine.input.SampleRotation;
 import dev.deltaforge.engine.input.SourceCoordinator;
+import dev.deltaforge.engine.job.InputFunction;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.ShardInput;
@@ -53,6 +54,7 @@ public final class InputCoordinator
   private final PendingInput pending;
   private final InputStores stores;
   private final long salt;
+  private final Map<String, byte[]> resultKeys = new HashMap<>();
   private final List<String> inputNames;
 
   /** Null until the maps of an incremental run start, as its size follows the change. */
@@ -98,6 +100,12 @@ public final class InputCoordinator
     inputNames = inputs.stream().map(InputLayout::name).toList();
     stores = new InputStores(run, inputs, pending);
     salt = ByteBuffer.wrap(run.store().secret()).getLong();
+    for (String input : inputNames) {
+      InputFunction function = InputFunction.of(run.job(), input);
+      if (function.exists()) {
+        resultKeys.put(input, ResultReader.keyOf(run.store().secret(), function));
+      }
+    }
   }
 
   @Override
@@ -167,6 +175,7 @@ public final class InputCoordinator
         operator instanceof ChangeDetector ? stores.orderFor(input, shard) : null,
         found.needsBases && operator.role().writes() ? stores.basesFor(input, shard) : Bases.NONE,
         salt,
+        operator instanceof Mapper ? resultKeys.get(input) : null,
         0,
         pending.share().orElse(null),
         operator instanceof Mapper && !full ? slicesOf(operator, shard) : List.of());
@@ -338,10 +347,12 @@ public final class InputCoordinator
    * @param bases where the markers whose keys have changed find their bodies
    * @param salt a secret of the store's, for hashes in which crafted input must not be able to
    *     cause collisions
+   * @param resultKey for the mapper of an input that has a function, its {@link ResultReader#keyOf}
    * @param sampleEvery in a sample, of how many changed records one is mapped; otherwise 0
    * @param share what a slice of a full run is to map; otherwise null
    * @param toCheck the kept records that a mapper is to map again
    */
+  @SuppressWarnings("ArrayRecordComponent") // Configs are never compared.
   record InputConfig(
       Map<Integer, Part> parts,
       PendingOperations operations,
@@ -353,6 +364,7 @@ public final class InputCoordinator
       DeclaredOrder.Config order,
       Bases bases,
       long salt,
+      byte[] resultKey,
       int sampleEvery,
       MapShare share,
       List<SampleRotation.Slice> toCheck)
@@ -373,6 +385,7 @@ public final class InputCoordinator
           order,
           bases,
           salt,
+          resultKey,
           stride,
           share,
           List.of());

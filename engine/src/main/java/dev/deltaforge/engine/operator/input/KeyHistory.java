@@ -18,7 +18,8 @@ import java.util.Objects;
  * <ul>
  *   <li>A quarantine or a release applies only if the key has the fingerprint that it names.
  *   <li>An upsert with the fingerprint that the key has changes nothing, so a record that is sent
- *       again stays quarantined. Any other upsert is live, and replaces whatever was there.
+ *       again stays quarantined. Any other upsert is live, and replaces whatever was there. So is a
+ *       noise marker, which has that fingerprint but stands for another record.
  *   <li>A delete, or a snapshot that does not mention the key, removes the record in either state.
  * </ul>
  */
@@ -57,10 +58,11 @@ public final class KeyHistory {
   }
 
   /** Takes the key's next line: an upsert with this fingerprint, or a delete if that is null. */
-  public void line(int part, String upserted) {
+  public void line(int part, String upserted, boolean isNoise) {
     advanceTo(part);
     lastPart = part;
     become(upserted);
+    note = isNoise ? null : note;
   }
 
   /** Applies what follows the key's last line. */

@@ -326,10 +326,15 @@ final class MapOutput implements RowOutput {
    * All that is saved of a record's mapping, at the end of its row of the fingerprints: a hash of
    * its output (8 bytes), then its size and its number of rows. The {@link ChangeDetector} reads
    * these rows for every line, so each size takes one byte, as a logarithm that is right within 6%.
-   * Before those, a row may have the hash for the {@link EarlyCutoff} (8 bytes).
+   * Before those, a row may have the hash for the {@link EarlyCutoff} (8 bytes), or that of a
+   * {@link ResultReader} (16).
    */
   static final class OutputHash {
     private static final int SIZES = 2;
+
+    /** How many bytes it takes. */
+    static final int BYTES = Long.BYTES + SIZES;
+
     private static final double STEPS_A_DOUBLING = 6;
     private static final int[] SHRUNK =
         IntStream.range(0, 512).map(OutputHash::logarithm).toArray();

@@ -6,6 +6,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.InputLayout;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.cost.MapWork.InputVolume;
@@ -53,9 +54,14 @@ import org.slf4j.LoggerFactory;
  *
  * @param codec none for an input that only another job declares, whose records are stored and never
  *     decoded
+ * @param read present if the input has a function. The codec is then that of its results
  */
 public record Mapper<T>(
-    InputLayout source, Shape key, Optional<Codec<T>> codec, Sink.Factory<T> output)
+    InputLayout source,
+    Shape key,
+    Optional<Codec<T>> codec,
+    Optional<Input<?>> read,
+    Sink.Factory<T> output)
     implements Operator {
   private static final Logger LOG = LoggerFactory.getLogger(Mapper.class);
 
@@ -169,7 +175,14 @@ public record Mapper<T>(
   }
 
   private void mapOnly(RowWriter fields, OperatorContext context) {
-    decodeInto(output.open(context).lanes(), new RowReader(), fields, 1, context);
+    ResultReader<?, ?> reader = readerFor(context);
+    RowWriter seen = reader == null ? fields : reader.resultOf(fields);
+    decodeInto(output.open(context).lanes(), new RowReader(), seen, 1, context);
+  }
+
+  /** Returns null unless the input has a function. */
+  private ResultReader<?, ?> readerFor(OperatorContext context) {
+    return read.isEmpty() ? null : ResultReader.of(read.get(), InputConfig.of(context).resultKey());
   }
 
   private void decodeInto(
@@ -185,6 +198,13 @@ public record Mapper<T>(
     private final InputChange result;
     private final MapOutput made;
     private final EarlyCutoff cutoff;
+
+    /** Null unless the input has a function, which then takes the place of the cutoff. */
+    private final ResultReader<?, ?> reader;
+
+    /** What the row of the fingerprints has of the last new record's result. It may be empty. */
+    private final RowWriter resultHash = new RowWriter();
+
     private final FailedRecords failed = new FailedRecords(input(), name(), key);
     private final InputStore kept;
     private final Bases.Reader bases;
@@ -198,6 +218,7 @@ public record Mapper<T>(
     private final RowReader in = new RowReader();
     private final TaskMonitor monitor = TaskMonitor.current();
     private boolean followsException;
+    private boolean hasSameResult;
     private long trials;
     private RowWriter currentFields;
     private List<Sink<T>> lanes;
@@ -212,6 +233,7 @@ public record Mapper<T>(
       made = new MapOutput(dry ? RowOutput.NOWHERE : context.output(), context);
       context.divertTo(made);
       cutoff = new EarlyCutoff(context);
+      reader = readerFor(context);
       lanes = output.openWithGate(context, cutoff::passes).lanes();
       kept = new InputStore(context, source, InputConfig.of(context).store());
       bases = InputConfig.of(context).bases().open(context.reader());
@@ -279,7 +301,7 @@ public record Mapper<T>(
               RowWriter fields = kept.fieldsOf(oldRecord, fingerprint.key().length());
               made.beginTrial();
               cutoff.passAll();
-              decodeInto(lanes, in, fields, 1, context);
+              decodeInto(lanes, in, seenOf(fields), 1, context);
               if (made.hash() != OutputHash.outputHash(savedFingerprint)) {
                 throw OperatorFailures.mapsDifferently();
               }
@@ -344,9 +366,12 @@ public record Mapper<T>(
       InputVolume volume = new InputVolume(record.length(), made.rows());
       fingerprintRow.writeBytes(record.bytes(), 0, rest);
       // A result may hold things that no row depends on, so the old one need not come out the same.
-      Optional<Long> resultHash =
-          weight < 0 ? OutputHash.resultHash(savedFingerprint, rest) : cutoff.hash();
-      resultHash.ifPresent(hash -> fingerprintRow.writeFixed(hash, Long.BYTES));
+      if (weight < 0) {
+        fingerprintRow.writeBytes(
+            savedFingerprint.bytes(), rest, savedFingerprint.length() - OutputHash.BYTES);
+      } else {
+        fingerprintRow.writeBytes(resultHash.bytes(), 0, resultHash.length());
+      }
       OutputHash.write(fingerprintRow, made.hash(), volume);
       return volume;
     }
@@ -360,7 +385,8 @@ public record Mapper<T>(
       boolean isSuspect = followsException;
       boolean isMapped = runMaps(record, keyEnd, weight);
       // A record that was cut off has not tried the later maps.
-      followsException = monitor.takeCollected() || (isSuspect && cutoff.hasDropped());
+      followsException =
+          monitor.takeCollected() || (isSuspect && (hasSameResult || cutoff.hasDropped()));
       if (!isSuspect || followsException || !failed.isEmpty() || trials++ >= MOST_TRIALS) {
         return isMapped;
       }
@@ -382,9 +408,13 @@ public record Mapper<T>(
       try {
         if (weight < 0) {
           cutoff.passAll();
-          decodeInto(lanes, in, fields, weight, context);
+          decodeInto(lanes, in, seenOf(fields), weight, context);
+        } else if (reader != null) {
+          mapResult(record, keyEnd, fields);
         } else {
           mapNew(fields, OutputHash.resultHash(savedFingerprint, keyEnd + PartLayout.FINGERPRINT));
+          resultHash.truncate(0);
+          cutoff.hash().ifPresent(hash -> resultHash.writeFixed(hash, Long.BYTES));
         }
         failed.leave();
         return true;
@@ -397,6 +427,27 @@ public record Mapper<T>(
         }
         lanes = output.openWithGate(context, cutoff::passes).lanes();
         return false;
+      }
+    }
+
+    private RowWriter seenOf(RowWriter fields) {
+      return reader == null ? fields : reader.resultOf(fields);
+    }
+
+    /** A record whose result is that of the one it replaces goes no further. */
+    private void mapResult(RowWriter record, int keyEnd, RowWriter fields) {
+      RowWriter seen = reader.resultOf(fields);
+      byte[] hash = reader.hashOf(record.bytes(), Partitions.PREFIX, keyEnd, seen);
+      resultHash.truncate(0).writeBytes(hash, 0, hash.length);
+      int start = keyEnd + PartLayout.FINGERPRINT;
+      int end = savedFingerprint.length() - OutputHash.BYTES;
+      hasSameResult =
+          end > start && Arrays.equals(hash, 0, hash.length, savedFingerprint.bytes(), start, end);
+      if (hasSameResult) {
+        made.assume(savedFingerprint);
+      } else {
+        cutoff.passAll();
+        decodeInto(lanes, in, seen, 1, context);
       }
     }
 

@@ -105,7 +105,8 @@ final class QuarantineChangeDetector {
             PendingScan.partOf(lastLine),
             PendingScan.isUpsert(lastLine)
                 ? KeyHistory.fingerprintAt(lastLine.bytes(), PendingScan.PLACE)
-                : null);
+                : null,
+            PendingScan.isNoise(lastLine));
       }
     }
     winners.finish(lines.key());

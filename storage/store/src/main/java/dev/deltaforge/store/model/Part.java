@@ -36,8 +36,20 @@ public record Part(
    * So many upserts have no body, since the version {@code basis} has the very same records.
    *
    * @param bytes about the size of those records before compression
+   * @param noise how many of them have instead a record that gives the same result
+   * @param function the hash of the function that gave those results, or 0
    */
-  public record Markers(long basis, int count, long bytes) implements Serializable {}
+  public record Markers(
+      long basis,
+      int count,
+      long bytes,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int noise,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long function)
+      implements Serializable {
+    public Markers(long basis, int count, long bytes) {
+      this(basis, count, bytes, 0, 0);
+    }
+  }
 
   /**
    * Bytes as their producer wrote them: so many, from {@code start} on, of a file somewhere under
@@ -76,7 +88,7 @@ public record Part(
         rawBytes,
         original,
         input,
-        new Markers(version, markers.count, markers.bytes),
+        new Markers(version, markers.count, markers.bytes, markers.noise, markers.function),
         echo);
   }
 
@@ -90,6 +102,11 @@ public record Part(
   /** Returns the most that a run may have to read for it, since a marker's key may have changed. */
   public long recordBytes() {
     return rawBytes + (markers == null ? 0 : markers.bytes);
+  }
+
+  /** Returns how many lines of these parts differed from their kept records only in noise. */
+  public static long noiseIn(Collection<Part> parts) {
+    return parts.stream().mapToLong(it -> it.markers == null ? 0 : it.markers.noise).sum();
   }
 
   /** Returns how many of its lines are no markers. */

@@ -1,4 +1,4 @@
-package dev.deltaforge.formats.parse;
+package dev.deltaforge.engine.batch;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -16,7 +16,7 @@ import java.security.NoSuchAlgorithmException;
  * from the secret. Whatever two blocks an author picks, NH confuses them with a chance of at most 1
  * in 2<sup>62</sup>, and SHA-256 hides all else about its keys.
  */
-final class Fingerprints {
+public final class Fingerprints {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int PAIR = 2 * Long.BYTES;
@@ -27,7 +27,7 @@ final class Fingerprints {
   private final byte[] hash = new byte[32];
   private final byte[] keys = new byte[BLOCK];
 
-  Fingerprints(byte[] secret) {
+  public Fingerprints(byte[] secret) {
     this.secret = secret;
     try {
       sha = MessageDigest.getInstance("SHA-256");
@@ -42,13 +42,13 @@ final class Fingerprints {
     sha.update(secret);
   }
 
-  Fingerprints add(byte[] bytes, int from, int to) {
+  public Fingerprints add(byte[] bytes, int from, int to) {
     sha.update(bytes, from, to - from);
     return this;
   }
 
   /** Adds one whole value, several times as fast as {@link #add} if it is long. */
-  Fingerprints addCondensed(byte[] bytes, int from, int to) {
+  public Fingerprints addCondensed(byte[] bytes, int from, int to) {
     LONGS.set(hash, 0, (long) to - from);
     sha.update(hash, 0, Integer.BYTES);
     int end = to - (to - from) % PAIR;
@@ -59,7 +59,7 @@ final class Fingerprints {
   }
 
   /** Returns an array that starts with the fingerprint of what was added, until the next call. */
-  byte[] finish() {
+  public byte[] finish() {
     try {
       sha.digest(hash, 0, hash.length);
     } catch (DigestException e) {

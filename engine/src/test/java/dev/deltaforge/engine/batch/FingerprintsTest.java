@@ -1,8 +1,7 @@
-package dev.deltaforge.formats.parse;
+package dev.deltaforge.engine.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.deltaforge.engine.batch.PartLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;

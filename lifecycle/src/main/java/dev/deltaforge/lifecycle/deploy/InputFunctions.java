@@ -1,0 +1,93 @@
+package dev.deltaforge.lifecycle.deploy;
+
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.job.InputFunction;
+import dev.deltaforge.engine.job.JobLoader;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Names;
+import dev.deltaforge.lifecycle.costly.FunctionHasher;
+import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The functions by which a candidate job reads its inputs. A store keeps the earlier of two fetches
+ * that one function cannot tell apart, so another function needs the operator's consent.
+ */
+final class InputFunctions {
+  /** By input, the hash of its function, or 0 without one. */
+  private final Map<String, Long> hashes = new TreeMap<>();
+
+  private final Set<String> reread = new HashSet<>();
+
+  /** Takes the hashes of a job that has just been defined from its jars. */
+  InputFunctions(Graph graph, String className) {
+    for (Input<?> input : graph.inputs()) {
+      hashes.put(
+          input.name(),
+          input.reading().isEmpty()
+              ? 0
+              : FunctionHasher.of(input, className, (JobLoader) graph.loader()));
+    }
+  }
+
+  /** Notes the operator's consent that the kept records of these inputs get another function. */
+  void allowRereading(Collection<String> inputs) {
+    for (String input : inputs) {
+      if (!hashes.containsKey(input)) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            "The job has no input '%s'. Nothing was deployed. %s"
+                .formatted(input, Names.hint(input, hashes.keySet())));
+      }
+    }
+    reread.addAll(inputs);
+  }
+
+  /**
+   * Returns what the deployment with this number records, or throws if it lacks consent.
+   *
+   * @param last the deployment before it, if the store may have records
+   */
+  Map<String, InputFunction> after(Optional<Deployment> last, long number) {
+    Map<String, InputFunction> all =
+        new TreeMap<>(
+            last.map(it -> Deployments.liveOrNewest(it).bound().inputs()).orElse(Map.of()));
+    Map<String, InputFunction> waiting =
+        last.filter(it -> it.rollout().phase() == Phase.BUILDING)
+            .map(it -> it.bound().inputs())
+            .orElse(Map.of());
+    hashes.forEach(
+        (input, hash) -> {
+          InputFunction live = all.getOrDefault(input, InputFunction.NONE);
+          InputFunction next = new InputFunction(hash, live.since());
+          if (live.exists() && live.hash() != hash) {
+            InputFunction allowed = waiting.getOrDefault(input, live);
+            if (allowed.hash() != hash && !reread.contains(input)) {
+              throw refusal(input, hash);
+            }
+            next = allowed.hash() == hash ? allowed : new InputFunction(hash, number);
+          }
+          all.put(input, next);
+        });
+    all.values().removeIf(InputFunction.NONE::equals);
+    return all;
+  }
+
+  private static DeltaForgeException refusal(String input, long hash) {
+    return new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        """
+        The job %2$s the input '%1$s'. The store has not kept fetches that the live function \
+        took for noise, so until a key is sent again, the job would read an earlier fetch of it. \
+        Nothing was deployed. To accept that, deploy with --reread %1$s. Revisit records then \
+        confirm no page until it is fetched in full, and `status` counts those that are left."""
+            .formatted(input, hash == 0 ? "has no function for" : "may have another function for"));
+  }
+}

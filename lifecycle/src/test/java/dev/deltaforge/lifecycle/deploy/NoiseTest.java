@@ -1,0 +1,251 @@
+package dev.deltaforge.lifecycle.deploy;
+
+import static dev.deltaforge.lifecycle.deploy.NoisyStore.changes;
+import static dev.deltaforge.lifecycle.deploy.NoisyStore.fetch;
+import static dev.deltaforge.lifecycle.deploy.NoisyStore.html;
+import static dev.deltaforge.lifecycle.deploy.NoisyStore.line;
+import static dev.deltaforge.lifecycle.deploy.NoisyStore.row;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.engine.run.Explainer;
+import dev.deltaforge.engine.run.NoiseReport;
+import dev.deltaforge.engine.run.Phases;
+import dev.deltaforge.errors.PoisonRecordException;
+import dev.deltaforge.errors.SendAgainException;
+import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.formats.stream.StreamCompression;
+import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.protocol.Submission.Noise;
+import dev.deltaforge.protocol.Submitted;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Lines that an input's function cannot tell from their kept records. */
+class NoiseTest {
+  private static final String FIRST = html("a", "first");
+  private static final String SECOND = html("a", "second");
+
+  @TempDir Path folder;
+  private NoisyStore site;
+
+  @BeforeEach
+  void publishTwoPages() throws IOException {
+    site = new NoisyStore(folder);
+    site.deploy(1);
+    site.send(fetch("response", "one", FIRST, 1) + fetch("response", "two", FIRST, 1));
+    site.published();
+  }
+
+  @AfterEach
+  void close() {
+    site.close();
+  }
+
+  @Test
+  void onlyARealChangeIsStored() {
+    Submitted answer =
+        site.send(line("one", SECOND) + line("two", html("b", "third")) + line("new", FIRST));
+
+    assertThat(answer.noise()).isOne();
+    assertThat(site.site.run().changedRecords()).isEqualTo(2);
+    assertThat(NoiseReport.of(site.store.head()).lines()).isOne();
+    assertThat(site.site.table())
+        .containsExactly(row("new", "a"), row("one", "a"), row("two", "b"));
+    assertThat(site.kept()).contains("third").doesNotContain("second");
+    assertThat(site.site.verify(Jobs.current(site.store))).isTrue();
+  }
+
+  @Test
+  void equalBytesAreAMarkerButNoNoise() {
+    assertThat(site.send(line("one", FIRST)).noise()).isZero();
+    assertThat(site.store.batches(1, 2).get(0).parts().get(0).markers().count()).isOne();
+  }
+
+  @Test
+  void aProcessThatCannotBeEndedDoesNotCallTheFunction() {
+    try (Ingest other = Jobs.ingest(site.store, 1)) {
+      var bytes = new ByteArrayInputStream(line("one", SECOND).getBytes(UTF_8));
+      assertThat(other.submit(changes(), "a.jsonl", StreamCompression.UNSTATED, bytes).noise())
+          .isZero();
+    }
+    assertThat(site.published()).contains(row("one", "a"));
+    assertThat(site.kept()).contains("second");
+  }
+
+  @Test
+  void aRepeatIsJudgedByTheLinesAsSent() {
+    Submission batch = changes();
+    site.send(batch, line("one", SECOND));
+
+    assertThat(site.send(batch.with(Noise.KEPT), line("one", SECOND)).duplicate()).isTrue();
+    assertThatThrownBy(() -> site.send(batch, line("one", FIRST)))
+        .hasMessageContaining("other content");
+  }
+
+  @Test
+  void aMarkerHasItsOwnTimeAndValidators() {
+    assertThat(site.send(fetch("response", "one", SECOND, 5)).noise()).isOne();
+    site.send(fetch("response", "one", html("late", "x"), 3));
+
+    assertThat(site.published()).contains(row("one", "a"));
+    assertThat(site.send(fetch("revisit", "one", SECOND, 6)).refetch().count()).isZero();
+  }
+
+  @Test
+  void aMarkerUndoesARivalsEditAndEndsAQuarantine() {
+    Submission slow = changes();
+    var file = site.stage(slow, line("one", SECOND) + line("two", SECOND));
+    site.send(line("one", html("b", "x")));
+    site.quarantine("two");
+    assertThat(site.published()).containsExactly(row("one", "b"));
+
+    assertThat(site.ingest.accept(slow, List.of(file)).noise()).isEqualTo(2);
+    assertThat(site.published()).containsExactly(row("one", "a"), row("two", "a"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"poison", "bottomless"})
+  void theRunJudgesAPageOnWhichTheFunctionFails(String token) {
+    assertThat(site.send(line("one", html("a", token))).noise()).isZero();
+
+    assertThatThrownBy(site::published)
+        .isInstanceOf(PoisonRecordException.class)
+        .hasMessageContaining("http://one/");
+  }
+
+  @Test
+  void aLargePageIsKeptWhole() {
+    assertThat(site.send(line("one", html("a", "x".repeat(3 << 20)))).noise()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noSlowMarkerUndoesARedaction(boolean isPublished) {
+    Submission slow = changes();
+    var redacted = site.stage(slow, line("one", html("a", "third")));
+    Submission other = changes();
+    var unrelated = site.stage(other, line("two", html("a", "third")));
+    assertThat(site.send(changes().with(Noise.EXACT), line("one", SECOND)).noise()).isZero();
+    if (isPublished) {
+      site.published();
+    }
+
+    assertThatThrownBy(() -> site.ingest.accept(slow, List.of(redacted)))
+        .hasMessageContaining("exact batch");
+    assertThat(site.ingest.accept(other, List.of(unrelated)).noise()).isOne();
+    site.published();
+    assertThat(site.kept()).contains("'http://one/','html':'a|second");
+  }
+
+  @Test
+  void anExactBatchTakesNoFileWithNoiseMarkers() {
+    Submission batch = changes();
+    var file = site.stage(batch, line("one", SECOND));
+
+    assertThatThrownBy(() -> site.ingest.accept(batch.with(Noise.EXACT), List.of(file)))
+        .hasMessageContaining("staged without");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void anotherFunctionNeedsConsent(int fields) {
+    assertThatThrownBy(() -> site.deployer(fields, "copy").preview(site.store))
+        .hasMessageContaining("--reread pages");
+    assertThatThrownBy(() -> site.deployer(fields, "copy").deployTo(site.store))
+        .hasMessageContaining("--reread pages");
+  }
+
+  @Test
+  void anEditOfOtherStepsNeedsNoneAndKeepsMarkersAndValidators() {
+    site.deployer(1, "renamed").deployTo(site.store);
+    assertThat(site.send(fetch("response", "one", SECOND, 2)).noise()).isOne();
+    site.site.build(() -> {});
+
+    assertThat(site.send(fetch("revisit", "one", SECOND, 3)).refetch().count()).isZero();
+    assertThat(site.send(line("two", SECOND)).noise()).isOne();
+  }
+
+  @Test
+  void linesStayWholeWhileAnotherFunctionIsBuilt() {
+    site.deploy(2);
+
+    assertThat(site.send(line("one", SECOND)).noise()).isZero();
+    site.site.build(() -> {});
+    assertThat(site.published()).contains(row("one", "a|second"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"response", "revisit"})
+  void theCutoverKeepsOutASlowUpload(String type) {
+    String fetch = fetch(type, "one", type.equals("revisit") ? FIRST : SECOND, 3);
+    site.send(line("two", SECOND));
+    Submission slow = changes();
+    var file = site.stage(slow, fetch);
+    site.cutOverTo(2);
+
+    assertThatThrownBy(() -> site.ingest.accept(slow, List.of(file)))
+        .isInstanceOf(SendAgainException.class)
+        .hasMessageContaining("changed the function");
+  }
+
+  @Test
+  void aCancelledChangeLeavesTheLiveFunctionAtWork() {
+    site.deploy(2);
+    new Deployments(site.store).cancel();
+
+    assertThat(site.send(line("one", SECOND)).noise()).isOne();
+  }
+
+  @Test
+  void aChangeOrARollbackAcrossItDropsTheValidators() {
+    site.send(fetch("response", "one", SECOND, 2));
+    site.published();
+    long before = site.store.head().number();
+    site.cutOverTo(2);
+
+    assertThat(site.published()).contains(row("one", "a|first"));
+    assertThat(site.send(fetch("revisit", "one", SECOND, 3)).refetch().count()).isOne();
+    site.send(fetch("response", "one", SECOND, 4));
+    assertThat(site.send(fetch("revisit", "one", SECOND, 5)).refetch().count()).isZero();
+    assertThat(site.published()).contains(row("one", "a|second"));
+    assertThat(unfetched()).isOne();
+    site.send(line("two", FIRST));
+    site.published();
+    assertThat(unfetched()).isZero();
+
+    site.store.rollBack("back", before, true);
+    assertThat(site.send(fetch("revisit", "one", SECOND, 6)).refetch().count()).isOne();
+    site.published();
+    assertThat(unfetched()).isEqualTo(2);
+  }
+
+  @Test
+  void explainSuggestsAFunctionIfChangedRecordsChangeNoRow() {
+    site.cutOverTo(0);
+    assertThat(rules()).doesNotContain("ignore noise");
+
+    site.send(line("one", SECOND));
+    site.published();
+
+    assertThat(rules()).contains("ignore noise");
+  }
+
+  private List<String> rules() {
+    var explainer = new Explainer(site.store, Jobs.current(site.store), site.store.head());
+    return explainer.explain(List.of(), Phases.NONE).rules().stream().map(it -> it.name()).toList();
+  }
+
+  private long unfetched() {
+    return NoiseReport.of(site.store.head()).inputs().get("pages").unfetched();
+  }
+}
