@@ -99,17 +99,20 @@ class Client:
         confirm: bool = False,
         reset_order: bool = False,
         skip_revisits: bool = False,
+        exact: bool = False,
         ignore_table_log: bool = False,
     ) -> Row:
         """Sends records, or the file at a path, as one batch. Returns its `input_version`, among other things.
 
         A file of a Delta Lake, Hudi or Iceberg table may be dead, and is refused without `ignore_table_log`.
+        With `exact`, a record is stored even if it differs from the kept one only in noise, as to redact that.
         """
         with self._opened(content, input, ignore_table_log) as (body, name):
             target = _target(
                 "inputs", input, "batches", uuid.uuid4().hex if id is None else id,
                 name=name, snapshot=snapshot, confirm=confirm, reset_order=reset_order, skip_revisits=skip_revisits)
-            return self._upload(Request("PUT", target, "input_version", body))
+            headers = {"DeltaForge-Exact": "true"} if exact else {}
+            return self._upload(Request("PUT", target, "input_version", body, headers))
 
     def submit_files(
         self,
@@ -330,8 +333,8 @@ class Client:
             with contextlib.closing(Server(url, self._token, self._tls)) as worker:
                 headers = {**request.headers, "DeltaForge-Store": listed["store"]}
                 return worker.send(dataclasses.replace(request, headers=headers), io.BytesIO()).json
-        except NoVerdict:
-            pass
+        except NoVerdict as failure:
+            request = request.after(failure)
         except DeltaForgeError as refusal:
             if refusal.code in ("BAD_USAGE", "BAD_INPUT", "ID_REUSED"):
                 raise

@@ -43,10 +43,11 @@ class DeltaForgeError(Exception):
 class NoVerdict(Exception):
     """The server is busy or away, or something else answered in its place."""
 
-    def __init__(self, reason: str, pause: float = 0, may_have_arrived: bool = True) -> None:
+    def __init__(self, reason: str, pause: float = 0, may_have_arrived: bool = True, is_busy: bool = False) -> None:
         super().__init__(reason)
         self.pause = pause
         self.may_have_arrived = may_have_arrived
+        self.is_busy = is_busy
 
 
 @dataclasses.dataclass(frozen=True)
@@ -57,6 +58,12 @@ class Request:
     field: str | None
     body: IO[bytes] | None = None
     headers: Mapping[str, str] = dataclasses.field(default_factory=dict)
+
+    def after(self, failure: NoVerdict) -> "Request":
+        """Returns its next try, during which no input's function runs if that may have ended this one."""
+        if self.body is None or failure.is_busy or not failure.may_have_arrived:
+            return self
+        return dataclasses.replace(self, headers={**self.headers, "DeltaForge-Whole-Lines": "true"})
 
 
 class Answer(NamedTuple):
@@ -209,7 +216,7 @@ def _verdict(request: Request, answer: http.client.HTTPResponse, body: IO[bytes]
     pause = answer.headers.get("Retry-After", "")
     raise NoVerdict(
         json.get("detail", f"an answer of {answer.status} that is cut short, or is not DeltaForge's"),
-        min(int(pause), MOST_SECONDS_OF_SILENCE) if pause.isdecimal() else 0)
+        min(int(pause), MOST_SECONDS_OF_SILENCE) if pause.isdecimal() else 0, is_busy=answer.status == 429)
 
 
 class Failover:
@@ -237,6 +244,7 @@ class Failover:
                     problems.append(f"\n  {server.url}: {failure}")
                     pause = max(pause, failure.pause)
                     was_sent |= failure.may_have_arrived
+                    request = request.after(failure)
                     # Only a server that showed signs of life can have held the request for so long.
                     was_worked_on |= time.monotonic() - sent > 6 * patience
                 except DeltaForgeError as refusal:

@@ -1,4 +1,5 @@
 package dev.deltaforge.faults.campaign;
+import dev.deltaforge.faults.product.StoreAccess;
 
 import dev.deltaforge.faults.check.Promise;
 import dev.deltaforge.faults.check.Report;
@@ -127,6 +128,12 @@ public record LongRun(
       deployment.quarantineAbove(Poison.BUDGET);
     }
     deployment.start(Map.of());
+    if (!pages.options().isEmpty()) {
+      StoreAccess store = deployment.access();
+      List<Object> words = new ArrayList<>(List.of("deploy", store.location(), "--pipeline=webindex"));
+      words.addAll(pages.options());
+      store.cli().json(words.toArray());
+    }
     Campaign campaign = new Campaign(deployment, seed, pages, folder.resolve("history.jsonl"));
     if (repairs) {
       campaign.load().addRepairs();

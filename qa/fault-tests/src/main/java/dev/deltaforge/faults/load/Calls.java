@@ -37,7 +37,8 @@ final class Calls {
   private final LateCopies lateCopies = new LateCopies();
   private final AtomicLong newestVersion = new AtomicLong();
   private final AtomicLong newestPublished = new AtomicLong();
-  private final AtomicLong newestAcknowledged = new AtomicLong();
+  private final AtomicLong noiseLines = new AtomicLong();
+private final AtomicLong newestAcknowledged = new AtomicLong();
   private volatile List<String> ingestProcesses = List.of();
 
   /** A request failed, which has been recorded. */
@@ -98,7 +99,9 @@ final class Calls {
     return newestPublished.get();
   }
 
-  long newestAcknowledged() {
+  long noiseLines() { return noiseLines.get(); }
+
+long newestAcknowledged() {
     return newestAcknowledged.get();
   }
 
@@ -168,7 +171,7 @@ final class Calls {
     long place = body.required("input_version").asLong();
     boolean duplicate = body.required("duplicate").asBoolean();
     Acknowledged ack = record(new Acknowledged(answer.call(), batch.id(), place, duplicate));
-    newestAcknowledged.accumulateAndGet(place, Math::max);
+    newestAcknowledged.accumulateAndGet(place, Math::max); noiseLines.addAndGet(answer.json().path("noise").asLong());
     return ack;
   }
 

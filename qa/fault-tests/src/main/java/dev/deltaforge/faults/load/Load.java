@@ -48,7 +48,7 @@ public final class Load implements AutoCloseable {
   private final Recorder recorder;
   private final Calls calls;
   private final Began began;
-  private final Web web;
+  private final Web web; private final Pages pages;
   private final Auditor auditor;
   private final Sent firstCrawl;
   private final Random seeds;
@@ -72,7 +72,7 @@ public final class Load implements AutoCloseable {
     Status base = firstStatus();
     String tag = "load" + seed + "at" + base.accepted() + "x";
     began = calls.record(new Began(Clock.nowUs(), tag, base.accepted() > 0));
-    web = new Web(tag, pages);
+    web = new Web(tag, pages); this.pages = pages;
     auditor = new Auditor(calls, base.head().version());
     firstCrawl = calls.record(new Sent(Clock.nowUs(), tag + "-first", web.firstCrawl()));
     Clock.await(
@@ -135,8 +135,7 @@ public final class Load implements AutoCloseable {
    */
   public void addRepairs() {
     repairers = new Repairers(new Reads(calls, began, calls::anyServer), web, seeds);
-    Random pages = new Random(seeds.nextLong());
-    Supplier<String> lines = () -> web.snapshot(pages) + repairers.quarantinedPages();
+    Random contents = new Random(seeds.nextLong()); Supplier<String> lines = () -> web.snapshot(contents) + repairers.quarantinedPages();
     repairers.joinIn(adminTasks, stager(id -> new Sent(Clock.nowUs(), id, lines.get(), true)));
   }
 
@@ -148,7 +147,7 @@ public final class Load implements AutoCloseable {
   /** Adds backups and deployments, on a store that has no other load. */
   public void addOperator(StoreAccess store, Path scratch) {
     Executor turn = repairers == null ? Runnable::run : repairers.apartFromPoison();
-    Operator operator = new Operator(calls, store, scratch, firstCrawl, turn);
+    Operator operator = new Operator(calls, store, scratch, firstCrawl, pages, turn);
     operators.add(operator);
     adminTasks.start(ADMIN_PAUSE_MILLIS, operator::backUp);
     adminTasks.start(2 * ADMIN_PAUSE_MILLIS, () -> turn.execute(operator::deploy));
@@ -157,7 +156,7 @@ public final class Load implements AutoCloseable {
   /** Deploys a job with other rows, does something at once, and waits until that job is live. */
   public void deploy(StoreAccess store, Path scratch, Runnable meanwhile) {
     if (deployer == null) {
-      deployer = new Operator(calls, store, scratch, firstCrawl, Runnable::run);
+      deployer = new Operator(calls, store, scratch, firstCrawl, pages, Runnable::run);
     }
     deployer.beginDeployment();
     meanwhile.run();
@@ -255,6 +254,9 @@ public final class Load implements AutoCloseable {
     reading.stop();
     if (repairers != null) {
       repairers.listBatches(timeout);
+    }
+    if (pages == Pages.NOISY && calls.noiseLines() == 0) {
+      calls.record(new Stuck("No line was taken for noise."));
     }
     calls.record(new Ended(stoppedUs));
   }

@@ -1,4 +1,5 @@
 package dev.deltaforge.faults.load;
+import java.util.List;
 
 /** The sizes of the pages that a load writes. */
 public enum Pages {
@@ -10,5 +11,16 @@ public enum Pages {
    * enough of them to train a dictionary. The rest have 12 KB that most changes leave alone, so
    * those changes are kept as differences.
    */
-  MIXED
+  MIXED,
+
+  /**
+   * Small ones with a new token at each fetch, which the job is told to ignore. The checker accepts
+   * any such token in the kept input.
+   */
+  NOISY;
+
+  /** Returns the options with which the job is deployed. */
+  public List<String> options() {
+    return this == NOISY ? List.of("--param=noise=ignore") : List.of();
+  }
 }

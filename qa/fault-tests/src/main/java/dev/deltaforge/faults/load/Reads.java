@@ -1,4 +1,5 @@
 package dev.deltaforge.faults.load;
+import dev.deltaforge.faults.oracle.Crawl;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -90,7 +91,7 @@ record Reads(Calls calls, Began began, Supplier<String> server) {
         calls.get(server.get(), "/v1/inputs/crawl/splits/0?confirm=true&version=" + head.version());
     calls.record(
         new KeptInput(
-            head, Tally.of(answer.body().lines().map(Json::parse).map(Json::canonical).toList())));
+            head, Tally.of(answer.body().lines().map(Json::parse).map(Json::canonical).map(Crawl::withoutNoise).toList())));
   }
 
   /** Reads the whole log of batches. */

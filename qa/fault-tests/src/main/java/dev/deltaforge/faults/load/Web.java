@@ -1,4 +1,6 @@
 package dev.deltaforge.faults.load;
+import java.util.concurrent.ThreadLocalRandom;
+import dev.deltaforge.faults.oracle.Crawl;
 
 import dev.deltaforge.faults.oracle.Json;
 import java.util.HexFormat;
@@ -95,6 +97,10 @@ final class Web {
       html.append(comment(new Random(2L * page + content / (CONTENTS - 1)), SHARED_BYTES));
     } else if (pages == Pages.MIXED && (page + content) % 2 == 0) {
       html.append(comment(random, TOKEN_BYTES));
+    } else if (pages == Pages.NOISY) {
+      // No two contents read alike. A reserved page is named by its line, and so has no token.
+      html.append(" content").append(content).append(comment(random, TOKEN_BYTES));
+      html.append(page <= PAGES ? Crawl.noise(ThreadLocalRandom.current().nextLong()) : "");
     }
     return Json.write(Map.of("url", url(page), "html", html.toString())) + "\n";
   }

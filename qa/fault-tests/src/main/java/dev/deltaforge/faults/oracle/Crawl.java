@@ -76,7 +76,18 @@ public final class Crawl {
     return pages.keySet().stream()
         .filter(url -> !pages.get(url).quarantined())
         .map(url -> Json.write(Map.of("url", url, "html", pages.get(url).html())))
+        .map(Crawl::withoutNoise)
         .toList();
+  }
+
+  /** Returns markup that only {@link #withoutNoise} removes. */
+  public static String noise(long token) {
+    return "<!--noise " + Long.toHexString(token) + "-->";
+  }
+
+  /** A store that ignores noise may keep any fetch of a page's content. */
+  public static String withoutNoise(String record) {
+    return record.replaceAll("<!--noise [0-9a-f]+-->", "<!--noise-->");
   }
 
   public boolean hasLivePoison() {
