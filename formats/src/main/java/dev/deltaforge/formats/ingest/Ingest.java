@@ -80,7 +80,7 @@ public final class Ingest implements AutoCloseable {
   private final UploadAdmission admission;
   private final OrderKinds orderKinds;
   private final Markings markings;
-  private volatile Supplier<List<ParseCall.Target>> ingestProcesses = List::of;
+  private volatile Supplier<List<ParseCall.Target>> ingestProcesses = List::of; private volatile Supplier<List<NoiseCall.Target>> functionCallers = List::of; private volatile boolean trustsFunctions;
 
   /** For a store that has this one job, and no deployments. */
   public Ingest(Store store, JobCode job, int threads) {
@@ -132,6 +132,20 @@ public final class Ingest implements AutoCloseable {
   /** Has these processes, while there are any, parse the files that a runner would. */
   public void parseOn(Supplier<List<ParseCall.Target>> processes) {
     ingestProcesses = processes;
+  }
+
+  /** Has these processes call an input's function for the lines that this one parses. */
+  public void callFunctionsOn(Supplier<List<NoiseCall.Target>> workers) {
+    functionCallers = workers;
+  }
+
+  /** Has uploads call an input's function even if this process cannot be ended, for tests. */
+  public void trustFunctions() {
+    trustsFunctions = true;
+  }
+
+  boolean mayCallFunctions() {
+    return trustsFunctions;
   }
 
   /** Has other processes look up the kept pages of revisits. */
@@ -431,9 +445,16 @@ public final class Ingest implements AutoCloseable {
   private Parser parser(
       BatchIngestion ingestion, ParseConfig config, FileIO files, Marking marking) {
     ClassLoader loader = ingestion.job().graph().loader();
-    return new Parser(ingestion.input(), loader, config, files, buffers, helperThreads)
-        .marking(marking)
-        .within(new TimeLimit(() -> StorageClock.read(store.storage())));
+    Parser parser = new Parser(ingestion.input(), loader, config, files, buffers, helperThreads) .marking(marking) .within(new TimeLimit(() -> StorageClock.read(store.storage())));
+    if (!marking.function().exists()) {
+      return parser;
+    } else if (mayCallFunctions()) {
+      return parser.ignoringNoise();
+    }
+    List<NoiseCall.Target> workers = functionCallers.get();
+    return workers.isEmpty()
+        ? parser
+        : parser.ignoringNoise(NoiseCall.judgeOn(workers, marking.input(), marking.function()));
   }
 
   /**

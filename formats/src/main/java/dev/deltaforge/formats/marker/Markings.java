@@ -41,7 +41,7 @@ public final class Markings {
   private volatile long learnedNanos;
   private volatile FingerprintLookup lookup;
   private volatile int leastBytes = LEAST_BYTES;
-  private volatile BooleanSupplier mayCallFunctions = () -> false;
+  
 
   /** {@code keyOf} returns the layout of an input's keys. */
   public Markings(Store store, Function<String, Shape> keyOf) {
@@ -72,9 +72,9 @@ public final class Markings {
     leastBytes = recordBytes;
   }
 
-  /** Has uploads call an input's function even if this process cannot be ended, for tests. */
-  public void trustFunctions() {
-    mayCallFunctions = () -> true;
+  /** Returns whether other processes own the fingerprints, as on a cluster. */
+  public boolean areRemote() {
+    return lookup.isRemote();
   }
 
   /**
@@ -119,7 +119,7 @@ public final class Markings {
         lease,
         renewal,
         input.reading().isPresent() ? FingerprintCache.keyHashOf(store) : null,
-        mayCallFunctions.getAsBoolean() ? function : InputFunction.NONE);
+        function);
   }
 
   /** Each upload brings a version with it, so a busy process need not look at the log. */

@@ -1,4 +1,5 @@
 package dev.deltaforge.formats.parse;
+import dev.deltaforge.engine.operator.input.EarlyResults;
 
 import static dev.deltaforge.engine.batch.PartLayout.HEADER;
 
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * records only in noise. It gives no verdict on a record: after any failure the line stays whole,
  * and the run decides under its own budgets. Thread-safe.
  */
-final class NoiseFilter {
+public final class NoiseFilter {
   /** An ingest process has a small heap, and a result's objects may be many times their page. */
   static final int MOST_RECORD_BYTES = 2 << 20;
 
@@ -36,31 +37,51 @@ final class NoiseFilter {
   private final byte[] key;
   private final ClassLoader loader;
   private final ClassLoader other;
+  private final boolean runsAreHere;
 
   /** A call that was cut short may have left the job's classes in any state. */
   private volatile boolean isOff;
 
-  /** A line's row of the bodies, and its key's record in the basis. */
-  record Candidate(RowWriter row, int keyEnd, Kept kept) {}
+  /** A function that has thrown may have left a buffer half full. */
+  private volatile boolean hasThrown;
 
-  /** {@code other}, which may be null, is the loader of a second job whose checks run too. */
-  NoiseFilter(
-      Input<?> input, InputSchema schema, byte[] key, ClassLoader loader, ClassLoader other) {
+  /** A line's row of the bodies, and its key's record in the basis. */
+  public record Candidate(RowWriter row, int keyEnd, Kept kept) {}
+
+  /** Compares lines with their kept records, here or in another process. */
+  public interface Judge {
+    /** Returns the positions of those that surely give the result of their kept record. */
+    BitSet noiseAmong(List<Candidate> lines);
+  }
+
+  /**
+   * Makes one for a process that can be ended.
+   *
+   * @param key the function's {@link ResultReader#keyOf}
+   * @param other the loader of a second job whose checks run too, or null
+   * @param runsAreHere whether this process will map the changed records
+   */
+  public NoiseFilter(Input<?> input, InputSchema schema, byte[] key, ClassLoader loader, ClassLoader other, boolean runsAreHere) {
     this.input = input;
     this.schema = schema;
     this.key = key;
     this.loader = loader;
     this.other = other;
+    this.runsAreHere = runsAreHere;
   }
 
-  /** Has the buffers of one part. For one thread. */
-  final class Caller {
+  /** Returns a judge for one thread. */
+  public Judge newJudge() {
+    return new Caller();
+  }
+
+  private final class Caller implements Judge {
     private final ResultReader<?, ?> reader = ResultReader.of(input, key);
     private final RecordDecoder decoder =
         new RecordDecoder(schema, input.shape(), input.keyShape());
 
-    /** Returns the positions of those that surely give the result of their kept record. */
-    BitSet noiseAmong(List<Candidate> lines) {
+    @Override
+    public BitSet noiseAmong(List<Candidate> lines) {
       return lines.isEmpty() || isOff
           ? new BitSet()
           : CheckThreads.call(loader, other, giveUp -> compare(lines, giveUp));
@@ -89,7 +110,7 @@ final class NoiseFilter {
       try {
         result = reader.resultOf(fields);
       } catch (RuntimeException e) {
-        LOG.debug("The function of '{}' fails on a line, which is kept whole.", input.name(), e);
+        LOG.debug("The function of '{}' fails on a line, which is kept whole.", input.name(), e); hasThrown = true;
       } catch (Error e) {
         LOG.debug("The function of '{}' was cut short.", input.name(), e);
         turnOff();
@@ -101,9 +122,14 @@ final class NoiseFilter {
         var unused = Guard.takeRefusalOnThisThread();
         turnOff();
       }
-      return result != null
-          && !isOff
-          && line.kept.hasResult(reader.hashOf(line.row.bytes(), HEADER, line.keyEnd, result));
+      if (result == null || isOff) {
+        return false;
+      } else if (line.kept.hasResult(reader.hashOf(line.row.bytes(), HEADER, line.keyEnd, result))) {
+        return true;
+      } else if (runsAreHere && !hasThrown) {
+        EarlyResults.put(key, line.row.bytes(), line.keyEnd, result);
+      }
+      return false;
     }
   }
 

@@ -1,4 +1,9 @@
 package dev.deltaforge.lifecycle.deploy;
+import java.lang.reflect.Field;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.formats.ingest.NoiseCall;
+import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import static dev.deltaforge.lifecycle.deploy.NoisyStore.changes;
 import static dev.deltaforge.lifecycle.deploy.NoisyStore.fetch;
@@ -80,6 +85,42 @@ class NoiseTest {
     }
     assertThat(site.published()).contains(row("one", "a"));
     assertThat(site.kept()).contains("second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWorkerCallsItInstead(boolean fails) {
+    try (Ingest server = Jobs.ingest(site.store, 1)) {
+      NoiseCall.Target worker =
+          call -> {
+            if (fails) {
+              throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "It has died.");
+            }
+            return WIRE.read(WIRE.write(call), NoiseCall.class).runIn(site.ingest);
+          };
+      server.callFunctionsOn(() -> List.of(worker));
+      String lines = line("one", html("b", "x")) + line("two", SECOND);
+      var bytes = new ByteArrayInputStream(lines.getBytes(UTF_8));
+
+      assertThat(server.submit(changes(), "a.jsonl", StreamCompression.UNSTATED, bytes).noise()).isEqualTo(fails ? 0 : 1);
+    }
+    assertThat(site.published()).containsExactly(row("one", "b"), row("two", "a"));
+  }
+
+  @Test
+  void theFunctionReadsOnlyChangedBytesOfKnownKeysAndThoseOnce() throws Exception {
+    Field calls = Jobs.current(site.store).graph().loader().loadClass("Mine").getField("calls");
+    int before = calls.getInt(null);
+
+    site.send(line("new", html("a", "counted")));
+    assertThat(calls.getInt(null)).isEqualTo(before);
+    site.send(line("two", html("b", "counted")));
+    assertThat(calls.getInt(null)).isEqualTo(before + 1);
+    site.quarantine("new");
+    site.published();
+    assertThat(calls.getInt(null)).isEqualTo(before + 1);
+    site.send(line("two", html("b", "counted")));
+    assertThat(calls.getInt(null)).isEqualTo(before + 1);
   }
 
   @Test

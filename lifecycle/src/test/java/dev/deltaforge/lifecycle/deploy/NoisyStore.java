@@ -33,6 +33,7 @@ final class NoisyStore implements AutoCloseable {
       public class Mine implements Job {
         record Page(String url, String html) {}
         record Seen(String url, String text) {}
+        public static int calls;
         public void define(Pipeline job) {
           int fields = job.parameters().integer("fields");
           var pages = Input.of("pages", Page.class, "url");
@@ -44,6 +45,7 @@ final class NoisyStore implements AutoCloseable {
               "url");
         }
         static Seen read(Page page, int fields) {
+          if (page.html().contains("counted")) calls++;
           if (page.html().contains("poison")) throw new IllegalStateException("poison");
           if (page.html().contains("bottomless")) return read(page, fields);
           var parts = List.of(page.html().split("[|]")).subList(0, fields);
@@ -63,7 +65,7 @@ final class NoisyStore implements AutoCloseable {
     site = new ChangingStore(folder, Store.open(new LocalStorage(folder.resolve("store")), clock));
     store = site.store;
     ingest = site.ingest;
-    ingest.markings().trustFunctions();
+    ingest.trustFunctions();
     jar = JobJars.build(folder, folder.resolve("mine.jar"), SOURCE);
   }
 

@@ -1,4 +1,5 @@
 package dev.deltaforge.server.ingest;
+import dev.deltaforge.formats.ingest.NoiseCall;
 
 import static dev.deltaforge.protocol.json.Json.WIRE;
 import static dev.deltaforge.server.http.AccessRole.ANYONE;
@@ -80,7 +81,7 @@ public final class IngestServer implements AutoCloseable {
             peers, calls, leader::servers, Optional.empty(), roster::generation, roster);
     files = new SharedFiles(store.storage(), MOST_OPEN_FILES);
     peers.serve(KeyOwners.TOPIC, KeptKeys.class, KeyOwners.answeringFrom(files));
-    peers.serve(ServerUploads.PARSE, ParseCall.class, call -> call.runIn(ingest));
+    peers.serve(ServerUploads.PARSE, ParseCall.class, call -> call.runIn(ingest)); peers.serve(ServerUploads.NOISE, NoiseCall.class, call -> call.runIn(ingest));
     RequestLimiters limiters = RequestLimiters.forCores(1);
     List<Route> routes =
         new ArrayList<>(

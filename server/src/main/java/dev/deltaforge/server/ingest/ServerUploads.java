@@ -1,4 +1,5 @@
 package dev.deltaforge.server.ingest;
+import dev.deltaforge.formats.ingest.NoiseCall;
 
 import static dev.deltaforge.server.http.AccessRole.READ;
 import static io.javalin.http.HandlerType.GET;
@@ -46,7 +47,7 @@ import org.slf4j.LoggerFactory;
 /** A server's part in uploads: it commits for others while it leads, and lists ingest processes. */
 public final class ServerUploads implements AutoCloseable {
   static final String DEPLOYMENT = "deployment-entry";
-  static final String PARSE = "parse-files";
+  static final String PARSE = "parse-files"; static final String NOISE = "find-noise";
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerUploads.class);
 
@@ -95,7 +96,7 @@ public final class ServerUploads implements AutoCloseable {
             (url, question) -> peers.call(url, KeyOwners.TOPIC, question),
             KeyOwners.PATIENCE));
 
-    Acceptor own = new LocalAcceptor(ingest, election::countUploads);
+    ingest.callFunctionsOn(this::functionCallers); Acceptor own = new LocalAcceptor(ingest, election::countUploads);
     var acceptor =
         new RemoteAcceptor(
             peers,
@@ -180,6 +181,13 @@ public final class ServerUploads implements AutoCloseable {
         .filter(url -> !calls.isSilent(url))
         .<ParseCall.Target>map(
             url -> call -> calls.ask(url, PARSE, call, ParseCall.Result.class, () -> true))
+        .toList();
+  }
+
+  private List<NoiseCall.Target> functionCallers() {
+    return roster.urls().stream()
+        .filter(url -> !calls.isSilent(url))
+        .<NoiseCall.Target>map(url -> call -> calls.ask(url, NOISE, call, long[].class, () -> true))
         .toList();
   }
 
