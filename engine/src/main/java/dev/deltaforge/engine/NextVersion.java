@@ -136,6 +136,7 @@ public final class NextVersion implements AutoCloseable {
    * that no retry of a task could replace makes it start again.
    */
   public RunResult compute(Start asked, RunPhase phases) {
+    NoiseReport.of(base).checkPlatformOf(asked.job());
     Start start = asked.with(asked.choice().orFullForZoneRules(asked.job(), asked.state()));
     for (int attempt = 1; ; attempt++) {
       try {

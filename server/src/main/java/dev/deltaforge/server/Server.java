@@ -145,7 +145,7 @@ public final class Server implements AutoCloseable {
           var end = new CompletableFuture<Void>();
           Supplier<Runner> runners = () -> runner(backend, watchdog.during(end));
           var leader = new LocalService(store, backend.job(), runners, settings.poison());
-          leader.parseOn(uploads::parsers);
+          leader.parseOn(uploads::parsers, uploads.childParser());
           leader.shareIngest(backend.ingest());
           Runnable wakeReaders =
               () -> {

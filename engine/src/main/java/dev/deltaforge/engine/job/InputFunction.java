@@ -14,6 +14,12 @@ import java.util.Optional;
 public record InputFunction(long hash, long since) implements Serializable {
   public static final InputFunction NONE = new InputFunction(0, 0);
 
+  /**
+   * What a function's results depend on besides its own code. Raise the last number whenever a
+   * release changes what the API's classes give a function, or which results it encodes alike.
+   */
+  public static final String PLATFORM = "Java " + Runtime.version().feature() + " (API 1)";
+
   /** Returns that of a job's input. A job that was never deployed is known by its identity. */
   public static InputFunction of(JobCode job, String input) {
     InputFunction bound = JobBinding.of(job).inputs().get(input);

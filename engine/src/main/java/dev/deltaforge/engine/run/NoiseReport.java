@@ -1,5 +1,8 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
@@ -47,8 +50,31 @@ public record NoiseReport(long lines, double idleShare, Map<String, Kept> inputs
    * @param since the deployment that last changed its function, or 0
    * @param unfetched how many of its records have not been sent since. For over 10,000 records it
    *     is an estimate
+   * @param platform the {@link InputFunction#PLATFORM} on which its function ran, or "" without one
    */
-  public record Kept(long since, long unfetched) {}
+  public record Kept(long since, long unfetched, String platform) {}
+
+  /** Returns whether an input's function ran on another platform than that of this process. */
+  public boolean wasReadElsewhere(String input) {
+    Kept kept = inputs.get(input);
+    return kept != null && !kept.platform.isEmpty() && !kept.platform.equals(InputFunction.PLATFORM);
+  }
+
+  /** Throws if a job would read the kept records on another platform, without consent. */
+  public void checkPlatformOf(JobCode job) {
+    inputs.forEach(
+        (input, kept) -> {
+          if (wasReadElsewhere(input) && job.hasInput(input) && InputFunction.of(job, input).since() == kept.since) {
+            throw new DeltaForgeException(
+                ErrorCode.BAD_USAGE,
+                """
+                The function of the input '%1$s' ran on %2$s, and may give other results on %3$s. \
+                The store has not kept fetches that it took for noise, so nothing was published. \
+                Go back to %2$s, or deploy the job on %3$s with --reread %1$s."""
+                    .formatted(input, kept.platform, InputFunction.PLATFORM));
+          }
+        });
+  }
 
   /** Returns that of a version. */
   public static NoiseReport of(Version version) {
@@ -71,9 +97,9 @@ public record NoiseReport(long lines, double idleShare, Map<String, Kept> inputs
         long records = result.state().digest(SetNames.records(input.name())).rows();
         boolean stands =
             before != null && before.since == function.since() && !isDue && records > MOST_SAMPLED;
-        inputs.put(
-            input.name(),
-            stands ? before : count(run, result.state(), input, function.since(), records));
+        long unfetched = stands ? before.unfetched : count(run, result.state(), input, function.since(), records);
+        String platform = function.exists() ? InputFunction.PLATFORM : "";
+        inputs.put(input.name(), new Kept(function.since(), unfetched, platform));
       }
     }
     double idleShare = Math.round(100 * result.totals().mapped().idleShare()) / 100.0;
@@ -84,9 +110,9 @@ public record NoiseReport(long lines, double idleShare, Map<String, Kept> inputs
   }
 
   /** Keys go to partitions by a hash, so the first partitions are a fair sample. */
-  private static Kept count(Run run, State state, Input<?> input, long since, long records) {
+  private static long count(Run run, State state, Input<?> input, long since, long records) {
     if (since == 0 || records == 0) {
-      return new Kept(since, 0);
+      return 0;
     }
     FunctionChange change = new FunctionChange(since);
     KeyOrder order = new KeyOrder();
@@ -110,8 +136,8 @@ public record NoiseReport(long lines, double idleShare, Map<String, Kept> inputs
       }
     } catch (DamagedFileException e) {
       // A count must not hold up a version. The run that needs this file will report it.
-      return new Kept(since, records);
+      return records;
     }
-    return new Kept(since, Math.round((double) unfetched * records / Math.max(1, sampled)));
+    return Math.round((double) unfetched * records / Math.max(1, sampled));
   }
 }

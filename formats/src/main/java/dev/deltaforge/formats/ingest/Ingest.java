@@ -5,6 +5,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.InputFunction;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.watch.Retirement;
 import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -80,7 +81,7 @@ public final class Ingest implements AutoCloseable {
   private final UploadAdmission admission;
   private final OrderKinds orderKinds;
   private final Markings markings;
-  private volatile Supplier<List<ParseCall.Target>> ingestProcesses = List::of; private volatile Supplier<List<NoiseCall.Target>> functionCallers = List::of; private volatile boolean trustsFunctions;
+  private volatile Supplier<List<ParseCall.Target>> ingestProcesses = List::of; private volatile Supplier<List<NoiseCall.Target>> functionCallers = List::of; private volatile Optional<ParseCall.Target> child = Optional.empty(); private volatile boolean trustsFunctions;
 
   /** For a store that has this one job, and no deployments. */
   public Ingest(Store store, JobCode job, int threads) {
@@ -134,6 +135,11 @@ public final class Ingest implements AutoCloseable {
     ingestProcesses = processes;
   }
 
+  /** Has a lone server's worker parse the stored files in which noise is to be ignored. */
+  public void parseNoiseOn(Optional<ParseCall.Target> worker) {
+    child = worker;
+  }
+
   /** Has these processes call an input's function for the lines that this one parses. */
   public void callFunctionsOn(Supplier<List<NoiseCall.Target>> workers) {
     functionCallers = workers;
@@ -145,7 +151,7 @@ public final class Ingest implements AutoCloseable {
   }
 
   boolean mayCallFunctions() {
-    return trustsFunctions;
+    return trustsFunctions || Retirement.isPossible();
   }
 
   /** Has other processes look up the kept pages of revisits. */
@@ -360,17 +366,27 @@ public final class Ingest implements AutoCloseable {
     if (runner.isEmpty() || files.isEmpty() || !ingestion.hasDeclaredInput()) {
       return parse(ingestion, config, files);
     }
+    Function<List<? extends FileSource>, List<ParsedFile>> here = some -> parse(ingestion, config, some);
+    Function<List<? extends FileSource>, List<ParsedFile>> inTasks =
+        some -> ParseTask.runAll(runner.get(), ingestion.job(), ingestion.input().name(), config, List.copyOf(some), here::apply);
+    if (!files.stream().allMatch(StoredFile.class::isInstance)) {
+      return inTasks.apply(files);
+    }
+
+    List<StoredFile> stored = files.stream().map(StoredFile.class::cast).toList();
     List<ParseCall.Target> processes = ingestProcesses.get();
-    return processes.isEmpty() || !files.stream().allMatch(StoredFile.class::isInstance)
-        ? ParseTask.runAll(
-            runner.get(),
-            ingestion.job(),
-            ingestion.input().name(),
-            config,
-            files,
-            some -> parse(ingestion, config, some))
-        : ParseCall.runAll(
-            processes, this, ingestion, files.stream().map(StoredFile.class::cast).toList());
+    if (!processes.isEmpty()) {
+      return ParseCall.runAll(processes, this, ingestion, stored, here);
+    }
+    // A task has no fingerprints to compare with.
+    return child.isPresent() && functionOf(ingestion).exists()
+        ? ParseCall.runAll(List.of(child.get()), this, ingestion, stored, inTasks)
+        : inTasks.apply(files);
+  }
+
+  /** Returns the function under which a batch's noise is ignored, if it exists. */
+  private static InputFunction functionOf(BatchIngestion ingestion) {
+    return ingestion.submission().noise() == Noise.IGNORED ? ingestion.function() : InputFunction.NONE;
   }
 
   /** Parses files in this process. */
@@ -435,9 +451,7 @@ public final class Ingest implements AutoCloseable {
         : markings.begin(
             ingestion.submission().id(),
             ingestion.input(),
-            ingestion.submission().noise() == Noise.IGNORED
-                ? ingestion.function()
-                : InputFunction.NONE,
+            functionOf(ingestion),
             head,
             isWholeBatch);
   }

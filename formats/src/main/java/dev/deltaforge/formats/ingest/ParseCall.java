@@ -1,5 +1,7 @@
 package dev.deltaforge.formats.ingest;
 
+import java.util.function.Function;
+import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
@@ -90,11 +92,11 @@ public record ParseCall(
 
   /**
    * Parses the files in groups, of which each process takes the next once it is free. A process
-   * that fails takes no more, and leaves its group to the others. What none could parse is parsed
-   * here, so it is this process that refuses a batch, and for its first bad line.
+   * that fails takes no more, and leaves its group to the others. What none could parse goes to
+   * {@code otherwise}, so it is this process that refuses a batch, and for its first bad line.
    */
   static List<ParsedFile> runAll(
-      List<Target> processes, Ingest ingest, BatchIngestion ingestion, List<StoredFile> files) {
+      List<Target> processes, Ingest ingest, BatchIngestion ingestion, List<StoredFile> files, Function<List<? extends FileSource>, List<ParsedFile>> otherwise) {
     Store store = ingest.store();
     ingest.markings().share(ingestion.submission().id());
     ParseConfig config = ingestion.config(List.copyOf(files));
@@ -155,7 +157,7 @@ public record ParseCall(
           }
           parsed.addAll(
               theirs.isEmpty()
-                  ? ingest.parse(ingestion, config, own)
+                  ? otherwise.apply(own)
                   : theirs.stream().map(StagedBatch::lines).toList());
         });
     return parsed;

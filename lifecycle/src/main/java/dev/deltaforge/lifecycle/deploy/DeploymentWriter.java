@@ -113,7 +113,7 @@ record DeploymentWriter(Store store, CandidateJob job) {
       Version head = store.head();
       var unused =
           schemaChange(last.asOf(head), head, new SchemaRetirement(store, true)).applyTo(seen);
-      var unusedToo = job.inputFunctions().after(Optional.of(last.asOf(head)), 0);
+      var unusedToo = job.inputFunctions().after(Optional.of(last.asOf(head)), 0, head);
     }
   }
 
@@ -130,7 +130,7 @@ record DeploymentWriter(Store store, CandidateJob job) {
   private Deployment after(Optional<Deployment> last, boolean mayHaveRecords, Version head) {
     Optional<Deployment> kept = last.filter(it -> mayHaveRecords);
     Rollout rollout = Rollout.after(last, head);
-    var functions = job.inputFunctions().after(kept, rollout.number());
+    var functions = job.inputFunctions().after(kept, rollout.number(), head);
     Map<String, String> inputs = new TreeMap<>(kept.map(Deployment::inputs).orElse(Map.of()));
     Map<String, String> markers =
         new TreeMap<>(kept.map(Deployment::deleteMarkers).orElse(Map.of()));

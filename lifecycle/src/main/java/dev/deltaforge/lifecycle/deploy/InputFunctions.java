@@ -1,5 +1,7 @@
 package dev.deltaforge.lifecycle.deploy;
 
+import dev.deltaforge.engine.run.NoiseReport;
+import dev.deltaforge.store.model.Version;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.InputFunction;
@@ -55,7 +57,7 @@ final class InputFunctions {
    *
    * @param last the deployment before it, if the store may have records
    */
-  Map<String, InputFunction> after(Optional<Deployment> last, long number) {
+  Map<String, InputFunction> after(Optional<Deployment> last, long number, Version head) {
     Map<String, InputFunction> all =
         new TreeMap<>(
             last.map(it -> Deployments.liveOrNewest(it).bound().inputs()).orElse(Map.of()));
@@ -73,6 +75,9 @@ final class InputFunctions {
               throw refusal(input, hash);
             }
             next = allowed.hash() == hash ? allowed : new InputFunction(hash, number);
+          } else if (reread.contains(input) && NoiseReport.of(head).wasReadElsewhere(input)) {
+            // It is the run that demands this consent, since servers may have another Java.
+            next = new InputFunction(hash, number);
           }
           all.put(input, next);
         });

@@ -142,6 +142,20 @@ class NoiseTest {
     assertThat(site.send(fetch("revisit", "one", SECOND, 6)).refetch().count()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMarkerWithTheNewestBasisEndsAQuarantine(boolean isPublished) {
+    site.send(line("plain", FIRST));
+    site.published();
+    site.quarantine("plain");
+    if (isPublished) {
+      assertThat(site.published()).doesNotContain(row("plain", "a"));
+    }
+
+    assertThat(site.send(line("plain", SECOND) + line("one", SECOND)).noise()).isEqualTo(isPublished ? 1 : 2);
+    assertThat(site.published()).contains(row("plain", "a"));
+  }
+
   @Test
   void aMarkerUndoesARivalsEditAndEndsAQuarantine() {
     Submission slow = changes();

@@ -53,6 +53,7 @@ public final class ServerUploads implements AutoCloseable {
 
   private final Election election;
   private final Calls calls;
+  private final Optional<ChildCalls> childCalls;
   private final OwnerSocket socket;
   private final BatchRoutes batches;
   private final String storeName;
@@ -75,6 +76,7 @@ public final class ServerUploads implements AutoCloseable {
     this.election = election;
     storeName = BatchRoutes.nameOf(store);
     calls = new Calls(peers);
+    childCalls = child.map(ChildCalls::new);
     socket = new OwnerSocket(peers, host);
     Function<FingerprintRange, List<Segment>> segments = range -> range.segmentsIn(store);
     peers.serve(OwnerLookup.SEGMENTS, FingerprintRange.class, segments);
@@ -184,7 +186,15 @@ public final class ServerUploads implements AutoCloseable {
         .toList();
   }
 
+  /** Returns a lone server's worker, as a parser of files. */
+  public Optional<ParseCall.Target> childParser() {
+    return childCalls.map(ParseCall.Target.class::cast);
+  }
+
   private List<NoiseCall.Target> functionCallers() {
+    if (childCalls.isPresent()) {
+      return List.of(childCalls.get());
+    }
     return roster.urls().stream()
         .filter(url -> !calls.isSilent(url))
         .<NoiseCall.Target>map(url -> call -> calls.ask(url, NOISE, call, long[].class, () -> true))

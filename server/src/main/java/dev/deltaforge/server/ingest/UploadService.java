@@ -32,7 +32,7 @@ import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
-/** A worker's end of {@link ForwardedUploads}. Thread-safe. */
+/** A worker's end of {@link ForwardedUploads} and {@link ChildCalls}. Thread-safe. */
 public final class UploadService implements BiConsumer<Link, Link.Question> {
   private static final int MOST_PIECES_AHEAD = 8;
 
@@ -47,8 +47,13 @@ public final class UploadService implements BiConsumer<Link, Link.Question> {
 
   @Override
   public void accept(Link server, Link.Question question) {
-    var start = (ForwardedUploads.Start) question.asked();
-    threads.execute(() -> question.answer(() -> WIRE.write(read(start, server))));
+    threads.execute(() -> question.answer(() -> WIRE.write(answerTo(question.asked(), server))));
+  }
+
+  private Object answerTo(Object asked, Link server) {
+    return asked instanceof ChildCalls.Question call
+        ? call.answerIn(ingest())
+        : read((ForwardedUploads.Start) asked, server);
   }
 
   private Object read(ForwardedUploads.Start start, Link link) {

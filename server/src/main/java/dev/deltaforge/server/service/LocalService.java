@@ -96,6 +96,7 @@ public class LocalService implements Service {
 
   private final Store store;
   private volatile Supplier<List<ParseCall.Target>> ingestProcesses = List::of;
+  private volatile Optional<ParseCall.Target> childParser = Optional.empty();
   private final Supplier<JobCode> job;
   private final Supplier<Runner> runners;
   private final PoisonPolicy poison;
@@ -151,9 +152,10 @@ public class LocalService implements Service {
     }
   }
 
-  /** Has these processes, while there are any, parse what is taken over. */
-  public void parseOn(Supplier<List<ParseCall.Target>> processes) {
+  /** Has these processes, while there are any, parse what is taken over. For the child, see {@link Ingest#parseNoiseOn}. */
+  public void parseOn(Supplier<List<ParseCall.Target>> processes, Optional<ParseCall.Target> child) {
     ingestProcesses = processes;
+    childParser = child;
   }
 
   /**
@@ -162,6 +164,7 @@ public class LocalService implements Service {
    */
   public void shareIngest(Ingest ingest) {
     ingest.parseOn(ingestProcesses);
+    ingest.parseNoiseOn(childParser);
     sharedIngest = ingest;
   }
 
@@ -591,6 +594,7 @@ public class LocalService implements Service {
   private Ingest ingest(int threads) {
     Ingest ingest = Jobs.ingest(store, job, threads);
     ingest.parseOn(ingestProcesses);
+    ingest.parseNoiseOn(childParser);
     return ingest;
   }
 

@@ -49,10 +49,6 @@ public final class StatusCommand extends TargetCommand {
                 Words.seconds(sample.path("round_s").asDouble()));
   }
 
-  /**
-   * The status itself names only a deployment that is not live. A server is not asked for the
-   * others, since it must give its status at once even while it cannot reach the store.
-   */
   private static String noise(JsonNode noise) {
     if (noise == null) {
       return "";
@@ -77,6 +73,10 @@ public final class StatusCommand extends TargetCommand {
     return text.toString();
   }
 
+  /**
+   * The status itself names only a deployment that is not live. A server is not asked for the
+   * others, since it must give its status at once even while it cannot reach the store.
+   */
   private static String deployment(Service service, Status status) {
     String notLive = DeploymentText.of(status);
     return notLive.isEmpty() && service instanceof CommandService

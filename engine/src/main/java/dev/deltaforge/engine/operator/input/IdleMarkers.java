@@ -38,7 +38,11 @@ final class IdleMarkers extends Cursor {
    */
   static long currentBasis(String input, PendingInput pending, Coordinator.Context run) {
     NavigableSet<Long> bases = Part.basesOf(pending.parts().get(input));
+    boolean mayEndQuarantine =
+        Part.noiseIn(pending.parts().get(input)) > 0
+            && run.base().digest(SetNames.quarantined(input)).rows() > 0;
     if (bases.isEmpty()
+        || mayEndQuarantine
         || pending.share().isPresent()
         || !pending.operations().get(input).hasOnlyPlainLines()) {
       return NO_BASIS;

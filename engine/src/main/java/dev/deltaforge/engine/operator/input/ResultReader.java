@@ -45,7 +45,7 @@ public final class ResultReader<T extends Record, R> {
    * collide, and no hash of another function or another Java matches.
    */
   public static byte[] keyOf(byte[] secret, InputFunction function) {
-    byte[] name = ("result " + function.hash() + " " + Runtime.version().feature()).getBytes(UTF_8);
+    byte[] name = ("result " + function.hash() + " " + InputFunction.PLATFORM).getBytes(UTF_8);
     return new Fingerprints(secret).add(name, 0, name.length).finish();
   }
 

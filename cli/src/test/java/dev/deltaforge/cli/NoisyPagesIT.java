@@ -1,0 +1,136 @@
+package dev.deltaforge.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The web index with its noise ignored, against a rerun that keeps every byte. */
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class NoisyPagesIT {
+  private static final int PAGES = 40;
+
+  @TempDir Path folder;
+  private Path store;
+  private Path rerun;
+  private Process server;
+  private int fetches;
+
+  @BeforeEach
+  void publishFirstCrawl() throws IOException {
+    store = folder.resolve("store");
+    rerun = folder.resolve("rerun");
+    Cli.json("init", store, "--pipeline=webindex", "--partitions=2", "--param=noise=ignore");
+    Cli.json("init", rerun, "--pipeline=webindex", "--partitions=2");
+    Cli.json("submit", store, fetch(folder, 0, PAGES, "first"));
+    Cli.json("run", store);
+  }
+
+  @AfterEach
+  void stopServer() throws InterruptedException {
+    if (server != null) {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void aLoneServerStoresNoNoiseHoweverItComes() throws IOException {
+    server = Cli.start("serve", store, "--port=0", "--json", "--every=off");
+    String url = Cli.parse(server.inputReader(UTF_8).readLine()).get("url").asText();
+
+    assertThat(noiseOf(url, fetch(folder, 0, PAGES, "first"))).isEqualTo(PAGES);
+    assertThat(noiseOf(url, fetch(folder, 0, 10, "edited"), fetch(folder, 10, PAGES, "first"))).isEqualTo(PAGES - 10);
+    assertThat(noiseOf(url, fetch(folder, 0, 10, "edited"), "--exact")).isZero();
+    assertThat(noiseOf(url, fetch(store.resolve("inbox/day"), 0, PAGES, "edited"))).isEqualTo(10);
+
+    Path source = folder.resolve("source");
+    fetch(source, 0, 30, "edited");
+    fetch(source, 30, PAGES, "last");
+    Cli.json("source", "add", store, "in", "--from", source);
+    Cli.json("source", "sync", url, "in");
+    Cli.json("run", url);
+    assertThat(Cli.json("status", url).at("/noise/lines").asLong()).isEqualTo(30);
+
+    assertThat(Cli.json("verify", url).get("ok").asBoolean()).isTrue();
+    assertTablesEqualTheRerun();
+  }
+
+  @Test
+  void anotherJavaPublishesOnlyWithConsent() throws Exception {
+    Optional<Path> java = newerJava();
+    assumeTrue(java.isPresent() && Runtime.version().feature() == 17);
+    Cli.json("submit", store, fetch(folder, 0, 10, "edited"));
+
+    runOn(java.get(), "run", store).failed(2, "ran on Java 17", "--reread crawl");
+    runOn(java.get(), "deploy", store, "--param=noise=ignore", "--reread=crawl").succeeded();
+    runOn(java.get(), "run", store).succeeded();
+
+    assertThat(Cli.json("status", store).at("/noise/inputs/crawl/unfetched").asLong()).isEqualTo(PAGES);
+    assertTablesEqualTheRerun();
+  }
+
+  private static long noiseOf(String url, Object... arguments) {
+    JsonNode answer = Cli.json(Stream.concat(Stream.of("submit", url), Stream.of(arguments)).toArray());
+    Cli.json("run", url);
+    return answer.path("noise").asLong();
+  }
+
+  /** Writes pages whose tokens are new, and gives them to the rerun too. */
+  private Path fetch(Path into, int from, int to, String word) throws IOException {
+    int token = ++fetches;
+    List<String> lines = new ArrayList<>();
+    for (int page = from; page < to; page++) {
+      String html =
+          "<script>nonce=%d;%s</script><p>%s page%d <a href='http://site%d.com/#visit=%d'>next</a>"
+              .formatted(token, "f();".repeat(2000), word, page, (page + 1) % PAGES, token);
+      lines.add("{\"url\":\"http://site%d.com/\",\"html\":\"%s\"}".formatted(page, html));
+    }
+    Cli.json("submit", rerun, Files.write(folder.resolve("copy" + token + ".jsonl"), lines));
+    return Files.write(Files.createDirectories(into).resolve(token + ".jsonl"), lines);
+  }
+
+  private void assertTablesEqualTheRerun() throws IOException {
+    Cli.json("run", rerun, "--mode=full");
+    assertThat(rowsOf(store)).isNotEmpty().containsExactlyInAnyOrderElementsOf(rowsOf(rerun));
+  }
+
+  private List<JsonNode> rowsOf(Path of) throws IOException {
+    Path out = folder.resolve(of.getFileName() + "-tables");
+    Cli.json("export", of, "--out", out);
+    List<JsonNode> rows = new ArrayList<>();
+    try (Stream<Path> tables = Files.list(out)) {
+      for (Path table : tables.filter(Files::isDirectory).toList()) {
+        rows.addAll(Folders.rows(table));
+      }
+    }
+    return rows;
+  }
+
+  private static Optional<Path> newerJava() throws IOException {
+    Path installed = Path.of("/usr/lib/jvm");
+    try (Stream<Path> homes = Files.isDirectory(installed) ? Files.list(installed) : Stream.of()) {
+      return homes
+          .filter(home -> home.toString().matches(".*[^.\\d](2[1-9]|[3-9]\\d)-.*"))
+          .map(home -> home.resolve("bin/java"))
+          .filter(Files::isExecutable)
+          .findAny();
+    }
+  }
+
+  private static Cli.Result runOn(Path java, Object... arguments) throws Exception {
+    return Cli.finish(Cli.startAfter("shift; set -- '%s' \"$@\"".formatted(java), arguments));
+  }
+}
