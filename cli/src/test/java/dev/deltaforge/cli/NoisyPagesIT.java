@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.net.InternetDomainName;
+import dev.deltaforge.examples.webindex.WebIndex;
+import org.jsoup.Jsoup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,8 +36,9 @@ class NoisyPagesIT {
   void publishFirstCrawl() throws IOException {
     store = folder.resolve("store");
     rerun = folder.resolve("rerun");
-    Cli.json("init", store, "--pipeline=webindex", "--partitions=2", "--param=noise=ignore");
-    Cli.json("init", rerun, "--pipeline=webindex", "--partitions=2");
+    Jars.copy(folder.resolve("jars"), WebIndex.class, Jsoup.class, InternetDomainName.class);
+    Cli.json(withJob("init", store, "--partitions=2", "--param=noise=ignore"));
+    Cli.json(withJob("init", rerun, "--partitions=2"));
     Cli.json("submit", store, fetch(folder, 0, PAGES, "first"));
     Cli.json("run", store);
   }
@@ -48,12 +52,11 @@ class NoisyPagesIT {
 
   @Test
   void aLoneServerStoresNoNoiseHoweverItComes() throws IOException {
-    server = Cli.start("serve", store, "--port=0", "--json", "--every=off");
-    String url = Cli.parse(server.inputReader(UTF_8).readLine()).get("url").asText();
+    String url = serve();
 
     assertThat(noiseOf(url, fetch(folder, 0, PAGES, "first"))).isEqualTo(PAGES);
     assertThat(noiseOf(url, fetch(folder, 0, 10, "edited"), fetch(folder, 10, PAGES, "first"))).isEqualTo(PAGES - 10);
-    assertThat(noiseOf(url, fetch(folder, 0, 10, "edited"), "--exact")).isZero();
+    assertThat(noiseOf(url, fetch(folder, 0, 5, "edited"), fetch(folder, 5, 10, "edited"), "--exact")).isZero();
     assertThat(noiseOf(url, fetch(store.resolve("inbox/day"), 0, PAGES, "edited"))).isEqualTo(10);
 
     Path source = folder.resolve("source");
@@ -69,17 +72,71 @@ class NoisyPagesIT {
   }
 
   @Test
+  void filesThatAreSentAgainAfterTheWorkerIsLostStayWhole() throws Exception {
+    String url = serve();
+    assertThat(noiseOf(url, fetch(folder, 0, 10, "first"), fetch(folder, 10, 20, "first"))).isEqualTo(20);
+    long worker = server.children().findAny().orElseThrow().pid();
+    new ProcessBuilder("sh", "-c", "kill -STOP " + worker).start().waitFor();
+
+    assertThat(noiseOf(url, fetch(folder, 0, 10, "first"), fetch(folder, 10, 20, "last"))).isZero();
+    assertThat(noiseOf(url, fetch(folder, 0, 10, "first"), fetch(folder, 10, 20, "last"))).isEqualTo(20);
+    assertTablesEqualTheRerun();
+  }
+
+  @Test
+  void aSnapshotOfNoiseDeletesOnlyWhatItLacks() throws IOException {
+    String url = serve();
+    Path snapshot = fetch(folder, 1, PAGES, "first");
+    Cli.json("submit", rerun, snapshot, "--snapshot");
+
+    assertThat(noiseOf(url, snapshot, "--snapshot")).isEqualTo(PAGES - 1);
+    assertTablesEqualTheRerun();
+  }
+
+  @Test
+  void aServerOnAnotherJavaPublishesOnlyWithConsent() throws Exception {
+    Optional<Path> java = newerJava();
+    assumeTrue(java.isPresent() && Runtime.version().feature() == 17);
+    server = startOn(java.get(), "serve", store, "--port=0", "--json", "--every=off");
+    String url = urlOf(server);
+    assertThat(Cli.json("submit", url, fetch(folder, 0, 10, "first")).path("noise").asLong()).isZero();
+    assertThat(Cli.run("run", url).err()).contains("ran on Java 17", "--reread crawl");
+
+    runOn(java.get(), withJob("deploy", store, "--param=noise=ignore", "--reread=crawl")).succeeded();
+    Cli.json("run", url);
+
+    assertThat(noiseOf(url, fetch(folder, 0, 20, "first"))).isEqualTo(20);
+    assertTablesEqualTheRerun();
+  }
+
+  @Test
   void anotherJavaPublishesOnlyWithConsent() throws Exception {
     Optional<Path> java = newerJava();
     assumeTrue(java.isPresent() && Runtime.version().feature() == 17);
     Cli.json("submit", store, fetch(folder, 0, 10, "edited"));
 
     runOn(java.get(), "run", store).failed(2, "ran on Java 17", "--reread crawl");
-    runOn(java.get(), "deploy", store, "--param=noise=ignore", "--reread=crawl").succeeded();
+    runOn(java.get(), withJob("deploy", store, "--param=noise=ignore", "--reread=crawl")).succeeded();
     runOn(java.get(), "run", store).succeeded();
 
     assertThat(Cli.json("status", store).at("/noise/inputs/crawl/unfetched").asLong()).isEqualTo(PAGES);
     assertTablesEqualTheRerun();
+  }
+
+  private String serve() throws IOException {
+    server = Cli.start("serve", store, "--port=0", "--json", "--every=off");
+    return urlOf(server);
+  }
+
+  private static String urlOf(Process process) throws IOException {
+    return Cli.parse(process.inputReader(UTF_8).readLine()).get("url").asText();
+  }
+
+  private Object[] withJob(Object... command) throws IOException {
+    List<Object> all = new ArrayList<>(List.of(command));
+    all.add("--pipeline=webindex");
+    Folders.files(folder.resolve("jars")).stream().sorted().forEach(jar -> all.add("--jar=" + jar));
+    return all.toArray();
   }
 
   private static long noiseOf(String url, Object... arguments) {
@@ -131,6 +188,10 @@ class NoisyPagesIT {
   }
 
   private static Cli.Result runOn(Path java, Object... arguments) throws Exception {
-    return Cli.finish(Cli.startAfter("shift; set -- '%s' \"$@\"".formatted(java), arguments));
+    return Cli.finish(startOn(java, arguments));
+  }
+
+  private static Process startOn(Path java, Object... arguments) throws IOException {
+    return Cli.startAfter("shift; set -- '%s' \"$@\"".formatted(java), arguments);
   }
 }
