@@ -6,15 +6,19 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.net.InternetDomainName;
+import dev.deltaforge.client.Client;
+import dev.deltaforge.client.NewBatch;
 import dev.deltaforge.examples.webindex.WebIndex;
-import org.jsoup.Jsoup;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jsoup.Jsoup;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,8 +59,11 @@ class NoisyPagesIT {
     String url = serve();
 
     assertThat(noiseOf(url, fetch(folder, 0, PAGES, "first"))).isEqualTo(PAGES);
-    assertThat(noiseOf(url, fetch(folder, 0, 10, "edited"), fetch(folder, 10, PAGES, "first"))).isEqualTo(PAGES - 10);
-    assertThat(noiseOf(url, fetch(folder, 0, 5, "edited"), fetch(folder, 5, 10, "edited"), "--exact")).isZero();
+    assertThat(noiseOf(url, fetch(folder, 0, 10, "edited"), fetch(folder, 10, PAGES, "first")))
+        .isEqualTo(PAGES - 10);
+    assertThat(
+            noiseOf(url, fetch(folder, 0, 5, "edited"), fetch(folder, 5, 10, "edited"), "--exact"))
+        .isZero();
     assertThat(noiseOf(url, fetch(store.resolve("inbox/day"), 0, PAGES, "edited"))).isEqualTo(10);
 
     Path source = folder.resolve("source");
@@ -74,12 +81,34 @@ class NoisyPagesIT {
   @Test
   void filesThatAreSentAgainAfterTheWorkerIsLostStayWhole() throws Exception {
     String url = serve();
-    assertThat(noiseOf(url, fetch(folder, 0, 10, "first"), fetch(folder, 10, 20, "first"))).isEqualTo(20);
+    assertThat(noiseOf(url, fetch(folder, 0, 10, "first"), fetch(folder, 10, 20, "first")))
+        .isEqualTo(20);
     long worker = server.children().findAny().orElseThrow().pid();
     new ProcessBuilder("sh", "-c", "kill -STOP " + worker).start().waitFor();
 
     assertThat(noiseOf(url, fetch(folder, 0, 10, "first"), fetch(folder, 10, 20, "last"))).isZero();
-    assertThat(noiseOf(url, fetch(folder, 0, 10, "first"), fetch(folder, 10, 20, "last"))).isEqualTo(20);
+    assertThat(noiseOf(url, fetch(folder, 0, 10, "first"), fetch(folder, 10, 20, "last")))
+        .isEqualTo(20);
+    assertTablesEqualTheRerun();
+  }
+
+  @Test
+  void anIngestProcessIgnoresNoiseToo() throws Exception {
+    String url = serve();
+    Process ingest = Cli.start("ingest", store, "--servers", url, "--port=0", "--json");
+    try {
+      var direct = new Client(List.of(URI.create(urlOf(ingest))), null, Duration.ofMinutes(2));
+      // Lines stay whole until the process is listed, and has loaded its fingerprints.
+      for (long noise = 0; noise < PAGES; ) {
+        noise =
+            direct.submit(NewBatch.of("crawl"), List.of(fetch(folder, 0, PAGES, "first"))).noise();
+        Cli.json("run", url);
+      }
+      direct.submit(NewBatch.of("crawl"), List.of(fetch(folder, 0, 10, "edited")));
+      Cli.json("run", url);
+    } finally {
+      ingest.destroyForcibly().waitFor();
+    }
     assertTablesEqualTheRerun();
   }
 
@@ -99,10 +128,12 @@ class NoisyPagesIT {
     assumeTrue(java.isPresent() && Runtime.version().feature() == 17);
     server = startOn(java.get(), "serve", store, "--port=0", "--json", "--every=off");
     String url = urlOf(server);
-    assertThat(Cli.json("submit", url, fetch(folder, 0, 10, "first")).path("noise").asLong()).isZero();
+    assertThat(Cli.json("submit", url, fetch(folder, 0, 10, "first")).path("noise").asLong())
+        .isZero();
     assertThat(Cli.run("run", url).err()).contains("ran on Java 17", "--reread crawl");
 
-    runOn(java.get(), withJob("deploy", store, "--param=noise=ignore", "--reread=crawl")).succeeded();
+    runOn(java.get(), withJob("deploy", store, "--param=noise=ignore", "--reread=crawl"))
+        .succeeded();
     Cli.json("run", url);
 
     assertThat(noiseOf(url, fetch(folder, 0, 20, "first"))).isEqualTo(20);
@@ -116,10 +147,12 @@ class NoisyPagesIT {
     Cli.json("submit", store, fetch(folder, 0, 10, "edited"));
 
     runOn(java.get(), "run", store).failed(2, "ran on Java 17", "--reread crawl");
-    runOn(java.get(), withJob("deploy", store, "--param=noise=ignore", "--reread=crawl")).succeeded();
+    runOn(java.get(), withJob("deploy", store, "--param=noise=ignore", "--reread=crawl"))
+        .succeeded();
     runOn(java.get(), "run", store).succeeded();
 
-    assertThat(Cli.json("status", store).at("/noise/inputs/crawl/unfetched").asLong()).isEqualTo(PAGES);
+    assertThat(Cli.json("status", store).at("/noise/inputs/crawl/unfetched").asLong())
+        .isEqualTo(PAGES);
     assertTablesEqualTheRerun();
   }
 
@@ -140,7 +173,8 @@ class NoisyPagesIT {
   }
 
   private static long noiseOf(String url, Object... arguments) {
-    JsonNode answer = Cli.json(Stream.concat(Stream.of("submit", url), Stream.of(arguments)).toArray());
+    JsonNode answer =
+        Cli.json(Stream.concat(Stream.of("submit", url), Stream.of(arguments)).toArray());
     Cli.json("run", url);
     return answer.path("noise").asLong();
   }

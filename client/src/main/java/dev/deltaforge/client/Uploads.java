@@ -94,7 +94,12 @@ final class Uploads {
     }
     return submitTogether(batch, files)
         .orElseGet(
-            () -> stageAndAccept(batch.id(), batch.noise(), Map.of(batch.input(), files), request("POST", batch)));
+            () ->
+                stageAndAccept(
+                    batch.id(),
+                    batch.noise(),
+                    Map.of(batch.input(), files),
+                    request("POST", batch)));
   }
 
   /** Returns nothing if the files must be staged instead. */
@@ -116,7 +121,8 @@ final class Uploads {
     return servers.askIfTaken(request.uploading(body), Submitted.class);
   }
 
-  private Submitted stageAndAccept(String id, Noise noise, Map<String, List<Path>> byInput, Request accept) {
+  private Submitted stageAndAccept(
+      String id, Noise noise, Map<String, List<Path>> byInput, Request accept) {
     for (int tries = 1; ; tries++) {
       // A later try has every body written, so that no clean-up can overtake it.
       List<String> receipts = stageAll(id, noise, byInput, tries == 1);

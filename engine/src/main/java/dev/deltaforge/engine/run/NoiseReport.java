@@ -1,8 +1,5 @@
 package dev.deltaforge.engine.run;
 
-import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
@@ -13,8 +10,11 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.batch.FunctionChange;
 import dev.deltaforge.engine.batch.KeyOrder;
 import dev.deltaforge.engine.job.InputFunction;
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.State;
@@ -57,14 +57,18 @@ public record NoiseReport(long lines, double idleShare, Map<String, Kept> inputs
   /** Returns whether an input's function ran on another platform than that of this process. */
   public boolean wasReadElsewhere(String input) {
     Kept kept = inputs.get(input);
-    return kept != null && !kept.platform.isEmpty() && !kept.platform.equals(InputFunction.PLATFORM);
+    return kept != null
+        && !kept.platform.isEmpty()
+        && !kept.platform.equals(InputFunction.PLATFORM);
   }
 
   /** Throws if a job would read the kept records on another platform, without consent. */
   public void checkPlatformOf(JobCode job) {
     inputs.forEach(
         (input, kept) -> {
-          if (wasReadElsewhere(input) && job.hasInput(input) && InputFunction.of(job, input).since() == kept.since) {
+          if (wasReadElsewhere(input)
+              && job.hasInput(input)
+              && InputFunction.of(job, input).since() == kept.since) {
             throw new DeltaForgeException(
                 ErrorCode.BAD_USAGE,
                 """
@@ -97,7 +101,10 @@ public record NoiseReport(long lines, double idleShare, Map<String, Kept> inputs
         long records = result.state().digest(SetNames.records(input.name())).rows();
         boolean stands =
             before != null && before.since == function.since() && !isDue && records > MOST_SAMPLED;
-        long unfetched = stands ? before.unfetched : count(run, result.state(), input, function.since(), records);
+        long unfetched =
+            stands
+                ? before.unfetched
+                : count(run, result.state(), input, function.since(), records);
         String platform = function.exists() ? InputFunction.PLATFORM : "";
         inputs.put(input.name(), new Kept(function.since(), unfetched, platform));
       }

@@ -81,7 +81,10 @@ public final class Ingest implements AutoCloseable {
   private final UploadAdmission admission;
   private final OrderKinds orderKinds;
   private final Markings markings;
-  private volatile Supplier<List<ParseCall.Target>> ingestProcesses = List::of; private volatile Supplier<List<NoiseCall.Target>> functionCallers = List::of; private volatile Optional<ParseCall.Target> child = Optional.empty(); private volatile boolean trustsFunctions;
+  private volatile Supplier<List<ParseCall.Target>> ingestProcesses = List::of;
+  private volatile Supplier<List<NoiseCall.Target>> functionCallers = List::of;
+  private volatile Optional<ParseCall.Target> child = Optional.empty();
+  private volatile boolean trustsFunctions;
 
   /** For a store that has this one job, and no deployments. */
   public Ingest(Store store, JobCode job, int threads) {
@@ -366,9 +369,17 @@ public final class Ingest implements AutoCloseable {
     if (runner.isEmpty() || files.isEmpty() || !ingestion.hasDeclaredInput()) {
       return parse(ingestion, config, files);
     }
-    Function<List<? extends FileSource>, List<ParsedFile>> here = some -> parse(ingestion, config, some);
+    Function<List<? extends FileSource>, List<ParsedFile>> here =
+        some -> parse(ingestion, config, some);
     Function<List<? extends FileSource>, List<ParsedFile>> inTasks =
-        some -> ParseTask.runAll(runner.get(), ingestion.job(), ingestion.input().name(), config, List.copyOf(some), here::apply);
+        some ->
+            ParseTask.runAll(
+                runner.get(),
+                ingestion.job(),
+                ingestion.input().name(),
+                config,
+                List.copyOf(some),
+                here::apply);
     if (!files.stream().allMatch(StoredFile.class::isInstance)) {
       return inTasks.apply(files);
     }
@@ -386,7 +397,9 @@ public final class Ingest implements AutoCloseable {
 
   /** Returns the function under which a batch's noise is ignored, if it exists. */
   private static InputFunction functionOf(BatchIngestion ingestion) {
-    return ingestion.submission().noise() == Noise.IGNORED ? ingestion.function() : InputFunction.NONE;
+    return ingestion.submission().noise() == Noise.IGNORED
+        ? ingestion.function()
+        : InputFunction.NONE;
   }
 
   /** Parses files in this process. */
@@ -459,7 +472,10 @@ public final class Ingest implements AutoCloseable {
   private Parser parser(
       BatchIngestion ingestion, ParseConfig config, FileIO files, Marking marking) {
     ClassLoader loader = ingestion.job().graph().loader();
-    Parser parser = new Parser(ingestion.input(), loader, config, files, buffers, helperThreads) .marking(marking) .within(new TimeLimit(() -> StorageClock.read(store.storage())));
+    Parser parser =
+        new Parser(ingestion.input(), loader, config, files, buffers, helperThreads)
+            .marking(marking)
+            .within(new TimeLimit(() -> StorageClock.read(store.storage())));
     if (!marking.function().exists()) {
       return parser;
     } else if (mayCallFunctions()) {

@@ -9,14 +9,14 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.formats.marker.FingerprintLookup.Kept;
 import dev.deltaforge.formats.parse.NoiseFilter;
 import dev.deltaforge.formats.parse.NoiseFilter.Candidate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Asks a worker which of some lines differ from their kept records only in noise. A server that
@@ -58,7 +58,9 @@ public record NoiseCall(String input, InputFunction function, List<Line> lines) 
     return filter.newJudge().noiseAmong(candidates).toLongArray();
   }
 
-  /** Returns a judge for one upload. After a failure it asks no more: a line may have caused that. */
+  /**
+   * Returns a judge for one upload. After a failure it asks no more: a line may have caused that.
+   */
   static NoiseFilter.Judge judgeOn(List<Target> workers, String input, InputFunction function) {
     AtomicBoolean hasFailed = new AtomicBoolean();
     return candidates -> {
@@ -72,9 +74,11 @@ public record NoiseCall(String input, InputFunction function, List<Line> lines) 
           bytes += line.row().length();
         }
         Target worker = workers.get(ThreadLocalRandom.current().nextInt(workers.size()));
-        // This thread may be running a job's checks, and no thread that it starts must inherit that job.
+        // This thread may be running a job's checks, and no thread that it starts must inherit that
+        // job.
         try (var unused = ContextLoader.set(NoiseCall.class.getClassLoader())) {
-          BitSet.valueOf(worker.ask(new NoiseCall(input, function, lines))).stream().forEach(i -> noise.set(first + i));
+          BitSet.valueOf(worker.ask(new NoiseCall(input, function, lines))).stream()
+              .forEach(i -> noise.set(first + i));
         } catch (DeltaForgeException e) {
           LOG.debug("The lines of '{}' are kept whole.", input, e);
           hasFailed.set(true);

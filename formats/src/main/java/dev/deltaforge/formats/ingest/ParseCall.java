@@ -1,13 +1,12 @@
 package dev.deltaforge.formats.ingest;
 
-import java.util.function.Function;
-import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.parse.HelperThreads;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.parse.Parser.ParseConfig;
+import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.StoredFile;
 import dev.deltaforge.formats.stream.HeapLimits;
 import dev.deltaforge.protocol.JointBatch;
@@ -28,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -96,7 +96,11 @@ public record ParseCall(
    * {@code otherwise}, so it is this process that refuses a batch, and for its first bad line.
    */
   static List<ParsedFile> runAll(
-      List<Target> processes, Ingest ingest, BatchIngestion ingestion, List<StoredFile> files, Function<List<? extends FileSource>, List<ParsedFile>> otherwise) {
+      List<Target> processes,
+      Ingest ingest,
+      BatchIngestion ingestion,
+      List<StoredFile> files,
+      Function<List<? extends FileSource>, List<ParsedFile>> otherwise) {
     Store store = ingest.store();
     ingest.markings().share(ingestion.submission().id());
     ParseConfig config = ingestion.config(List.copyOf(files));

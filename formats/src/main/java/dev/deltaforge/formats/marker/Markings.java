@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -41,7 +40,6 @@ public final class Markings {
   private volatile long learnedNanos;
   private volatile FingerprintLookup lookup;
   private volatile int leastBytes = LEAST_BYTES;
-  
 
   /** {@code keyOf} returns the layout of an input's keys. */
   public Markings(Store store, Function<String, Shape> keyOf) {

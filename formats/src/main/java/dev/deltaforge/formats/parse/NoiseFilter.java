@@ -1,5 +1,4 @@
 package dev.deltaforge.formats.parse;
-import dev.deltaforge.engine.operator.input.EarlyResults;
 
 import static dev.deltaforge.engine.batch.PartLayout.HEADER;
 
@@ -7,6 +6,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.input.RecordDecoder;
+import dev.deltaforge.engine.operator.input.EarlyResults;
 import dev.deltaforge.engine.operator.input.ResultReader;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.watch.CallTimer;
@@ -61,7 +61,13 @@ public final class NoiseFilter {
    * @param other the loader of a second job whose checks run too, or null
    * @param runsAreHere whether this process will map the changed records
    */
-  public NoiseFilter(Input<?> input, InputSchema schema, byte[] key, ClassLoader loader, ClassLoader other, boolean runsAreHere) {
+  public NoiseFilter(
+      Input<?> input,
+      InputSchema schema,
+      byte[] key,
+      ClassLoader loader,
+      ClassLoader other,
+      boolean runsAreHere) {
     this.input = input;
     this.schema = schema;
     this.key = key;
@@ -110,7 +116,8 @@ public final class NoiseFilter {
       try {
         result = reader.resultOf(fields);
       } catch (RuntimeException e) {
-        LOG.debug("The function of '{}' fails on a line, which is kept whole.", input.name(), e); hasThrown = true;
+        LOG.debug("The function of '{}' fails on a line, which is kept whole.", input.name(), e);
+        hasThrown = true;
       } catch (Error e) {
         LOG.debug("The function of '{}' was cut short.", input.name(), e);
         turnOff();
@@ -124,7 +131,8 @@ public final class NoiseFilter {
       }
       if (result == null || isOff) {
         return false;
-      } else if (line.kept.hasResult(reader.hashOf(line.row.bytes(), HEADER, line.keyEnd, result))) {
+      } else if (line.kept.hasResult(
+          reader.hashOf(line.row.bytes(), HEADER, line.keyEnd, result))) {
         return true;
       } else if (runsAreHere && !hasThrown) {
         EarlyResults.put(key, line.row.bytes(), line.keyEnd, result);

@@ -1,16 +1,16 @@
 package dev.deltaforge.lifecycle.deploy;
 
-import dev.deltaforge.engine.run.NoiseReport;
-import dev.deltaforge.store.model.Version;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.InputFunction;
 import dev.deltaforge.engine.job.JobLoader;
+import dev.deltaforge.engine.run.NoiseReport;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Names;
 import dev.deltaforge.lifecycle.costly.FunctionHasher;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
+import dev.deltaforge.store.model.Version;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Map;

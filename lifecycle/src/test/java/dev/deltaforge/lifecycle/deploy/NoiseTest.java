@@ -1,15 +1,11 @@
 package dev.deltaforge.lifecycle.deploy;
-import java.lang.reflect.Field;
-import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.formats.ingest.NoiseCall;
-import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import static dev.deltaforge.lifecycle.deploy.NoisyStore.changes;
 import static dev.deltaforge.lifecycle.deploy.NoisyStore.fetch;
 import static dev.deltaforge.lifecycle.deploy.NoisyStore.html;
 import static dev.deltaforge.lifecycle.deploy.NoisyStore.line;
 import static dev.deltaforge.lifecycle.deploy.NoisyStore.row;
+import static dev.deltaforge.protocol.json.Json.WIRE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,15 +13,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.deltaforge.engine.run.Explainer;
 import dev.deltaforge.engine.run.NoiseReport;
 import dev.deltaforge.engine.run.Phases;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.errors.SendAgainException;
 import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.formats.ingest.NoiseCall;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Noise;
 import dev.deltaforge.protocol.Submitted;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -102,7 +102,8 @@ class NoiseTest {
       String lines = line("one", html("b", "x")) + line("two", SECOND);
       var bytes = new ByteArrayInputStream(lines.getBytes(UTF_8));
 
-      assertThat(server.submit(changes(), "a.jsonl", StreamCompression.UNSTATED, bytes).noise()).isEqualTo(fails ? 0 : 1);
+      assertThat(server.submit(changes(), "a.jsonl", StreamCompression.UNSTATED, bytes).noise())
+          .isEqualTo(fails ? 0 : 1);
     }
     assertThat(site.published()).containsExactly(row("one", "b"), row("two", "a"));
   }
@@ -152,7 +153,8 @@ class NoiseTest {
       assertThat(site.published()).doesNotContain(row("plain", "a"));
     }
 
-    assertThat(site.send(line("plain", SECOND) + line("one", SECOND)).noise()).isEqualTo(isPublished ? 1 : 2);
+    assertThat(site.send(line("plain", SECOND) + line("one", SECOND)).noise())
+        .isEqualTo(isPublished ? 1 : 2);
     assertThat(site.published()).contains(row("plain", "a"));
   }
 

@@ -65,7 +65,8 @@ public final class Main {
               description = "Also roll back, quarantine, cancel and send a poison page.")
           boolean repairs,
       @Option(names = "--only", paramLabel = "REGEX", defaultValue = "") Pattern only,
-      @Option(names = "--pages", paramLabel = "small|mixed|noisy", defaultValue = "small") Pages pages,
+      @Option(names = "--pages", paramLabel = "small|mixed|noisy", defaultValue = "small")
+          Pages pages,
       @Option(
               names = "--admin-tasks",
               description = "Also send snapshots, pin, back up and deploy.")

@@ -40,7 +40,8 @@ record ChildCalls(Supplier<Lease> workers) implements ParseCall.Target, NoiseCal
     } catch (ExecutionException e) {
       throw e.getCause() instanceof DeltaForgeException own
           ? own
-          : new DeltaForgeException(ErrorCode.UNAVAILABLE, "The worker process has failed.", e.getCause());
+          : new DeltaForgeException(
+              ErrorCode.UNAVAILABLE, "The worker process has failed.", e.getCause());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "The server is stopping.", e);

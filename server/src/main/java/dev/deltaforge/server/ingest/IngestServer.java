@@ -1,5 +1,4 @@
 package dev.deltaforge.server.ingest;
-import dev.deltaforge.formats.ingest.NoiseCall;
 
 import static dev.deltaforge.protocol.json.Json.WIRE;
 import static dev.deltaforge.server.http.AccessRole.ANYONE;
@@ -9,6 +8,7 @@ import static io.javalin.http.HandlerType.GET;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.ingest.KeptKeys;
+import dev.deltaforge.formats.ingest.NoiseCall;
 import dev.deltaforge.formats.ingest.ParseCall;
 import dev.deltaforge.formats.ingest.UploadReader;
 import dev.deltaforge.formats.marker.FingerprintCache;
@@ -81,7 +81,8 @@ public final class IngestServer implements AutoCloseable {
             peers, calls, leader::servers, Optional.empty(), roster::generation, roster);
     files = new SharedFiles(store.storage(), MOST_OPEN_FILES);
     peers.serve(KeyOwners.TOPIC, KeptKeys.class, KeyOwners.answeringFrom(files));
-    peers.serve(ServerUploads.PARSE, ParseCall.class, call -> call.runIn(ingest)); peers.serve(ServerUploads.NOISE, NoiseCall.class, call -> call.runIn(ingest));
+    peers.serve(ServerUploads.PARSE, ParseCall.class, call -> call.runIn(ingest));
+    peers.serve(ServerUploads.NOISE, NoiseCall.class, call -> call.runIn(ingest));
     RequestLimiters limiters = RequestLimiters.forCores(1);
     List<Route> routes =
         new ArrayList<>(

@@ -1,5 +1,4 @@
 package dev.deltaforge.server.ingest;
-import dev.deltaforge.formats.ingest.NoiseCall;
 
 import static dev.deltaforge.server.http.AccessRole.READ;
 import static io.javalin.http.HandlerType.GET;
@@ -10,6 +9,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Acceptor;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.ingest.LocalAcceptor;
+import dev.deltaforge.formats.ingest.NoiseCall;
 import dev.deltaforge.formats.ingest.ParseCall;
 import dev.deltaforge.formats.ingest.UploadReader;
 import dev.deltaforge.formats.ingest.Uploads;
@@ -47,7 +47,8 @@ import org.slf4j.LoggerFactory;
 /** A server's part in uploads: it commits for others while it leads, and lists ingest processes. */
 public final class ServerUploads implements AutoCloseable {
   static final String DEPLOYMENT = "deployment-entry";
-  static final String PARSE = "parse-files"; static final String NOISE = "find-noise";
+  static final String PARSE = "parse-files";
+  static final String NOISE = "find-noise";
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerUploads.class);
 
@@ -98,7 +99,8 @@ public final class ServerUploads implements AutoCloseable {
             (url, question) -> peers.call(url, KeyOwners.TOPIC, question),
             KeyOwners.PATIENCE));
 
-    ingest.callFunctionsOn(this::functionCallers); Acceptor own = new LocalAcceptor(ingest, election::countUploads);
+    ingest.callFunctionsOn(this::functionCallers);
+    Acceptor own = new LocalAcceptor(ingest, election::countUploads);
     var acceptor =
         new RemoteAcceptor(
             peers,

@@ -152,8 +152,12 @@ public class LocalService implements Service {
     }
   }
 
-  /** Has these processes, while there are any, parse what is taken over. For the child, see {@link Ingest#parseNoiseOn}. */
-  public void parseOn(Supplier<List<ParseCall.Target>> processes, Optional<ParseCall.Target> child) {
+  /**
+   * Has these processes, while there are any, parse what is taken over. For the child, see {@link
+   * Ingest#parseNoiseOn}.
+   */
+  public void parseOn(
+      Supplier<List<ParseCall.Target>> processes, Optional<ParseCall.Target> child) {
     ingestProcesses = processes;
     childParser = child;
   }

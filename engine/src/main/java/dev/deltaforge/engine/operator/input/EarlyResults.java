@@ -9,7 +9,8 @@ import java.time.Duration;
 
 /**
  * Results that an upload has computed for changed records, so that a run in the same process need
- * not call the function again. A result is taken once, and a miss only costs that call. Thread-safe.
+ * not call the function again. A result is taken once, and a miss only costs that call.
+ * Thread-safe.
  */
 public final class EarlyResults {
   private static final int BYTES_OF_AN_ENTRY = 200;

@@ -1,5 +1,4 @@
 package dev.deltaforge.faults.campaign;
-import dev.deltaforge.faults.product.StoreAccess;
 
 import dev.deltaforge.faults.check.Promise;
 import dev.deltaforge.faults.check.Report;
@@ -11,6 +10,7 @@ import dev.deltaforge.faults.product.Cluster;
 import dev.deltaforge.faults.product.Daemon;
 import dev.deltaforge.faults.product.Deployment;
 import dev.deltaforge.faults.product.SharedFolder;
+import dev.deltaforge.faults.product.StoreAccess;
 import dev.deltaforge.faults.strike.Disks;
 import dev.deltaforge.faults.strike.Network;
 import java.io.IOException;
@@ -130,7 +130,8 @@ public record LongRun(
     deployment.start(Map.of());
     if (!pages.options().isEmpty()) {
       StoreAccess store = deployment.access();
-      List<Object> words = new ArrayList<>(List.of("deploy", store.location(), "--pipeline=webindex"));
+      List<Object> words =
+          new ArrayList<>(List.of("deploy", store.location(), "--pipeline=webindex"));
       words.addAll(pages.options());
       store.cli().json(words.toArray());
     }

@@ -38,7 +38,7 @@ final class Calls {
   private final AtomicLong newestVersion = new AtomicLong();
   private final AtomicLong newestPublished = new AtomicLong();
   private final AtomicLong noiseLines = new AtomicLong();
-private final AtomicLong newestAcknowledged = new AtomicLong();
+  private final AtomicLong newestAcknowledged = new AtomicLong();
   private volatile List<String> ingestProcesses = List.of();
 
   /** A request failed, which has been recorded. */
@@ -99,9 +99,11 @@ private final AtomicLong newestAcknowledged = new AtomicLong();
     return newestPublished.get();
   }
 
-  long noiseLines() { return noiseLines.get(); }
+  long noiseLines() {
+    return noiseLines.get();
+  }
 
-long newestAcknowledged() {
+  long newestAcknowledged() {
     return newestAcknowledged.get();
   }
 
@@ -171,7 +173,8 @@ long newestAcknowledged() {
     long place = body.required("input_version").asLong();
     boolean duplicate = body.required("duplicate").asBoolean();
     Acknowledged ack = record(new Acknowledged(answer.call(), batch.id(), place, duplicate));
-    newestAcknowledged.accumulateAndGet(place, Math::max); noiseLines.addAndGet(answer.json().path("noise").asLong());
+    newestAcknowledged.accumulateAndGet(place, Math::max);
+    noiseLines.addAndGet(answer.json().path("noise").asLong());
     return ack;
   }
 

@@ -48,7 +48,8 @@ public final class Load implements AutoCloseable {
   private final Recorder recorder;
   private final Calls calls;
   private final Began began;
-  private final Web web; private final Pages pages;
+  private final Web web;
+  private final Pages pages;
   private final Auditor auditor;
   private final Sent firstCrawl;
   private final Random seeds;
@@ -72,7 +73,8 @@ public final class Load implements AutoCloseable {
     Status base = firstStatus();
     String tag = "load" + seed + "at" + base.accepted() + "x";
     began = calls.record(new Began(Clock.nowUs(), tag, base.accepted() > 0));
-    web = new Web(tag, pages); this.pages = pages;
+    web = new Web(tag, pages);
+    this.pages = pages;
     auditor = new Auditor(calls, base.head().version());
     firstCrawl = calls.record(new Sent(Clock.nowUs(), tag + "-first", web.firstCrawl()));
     Clock.await(
@@ -135,7 +137,8 @@ public final class Load implements AutoCloseable {
    */
   public void addRepairs() {
     repairers = new Repairers(new Reads(calls, began, calls::anyServer), web, seeds);
-    Random contents = new Random(seeds.nextLong()); Supplier<String> lines = () -> web.snapshot(contents) + repairers.quarantinedPages();
+    Random contents = new Random(seeds.nextLong());
+    Supplier<String> lines = () -> web.snapshot(contents) + repairers.quarantinedPages();
     repairers.joinIn(adminTasks, stager(id -> new Sent(Clock.nowUs(), id, lines.get(), true)));
   }
 

@@ -38,14 +38,17 @@ final class Operator {
   private final String store;
   private final Path scratch;
   private final Sent firstCrawl;
-  private final Pages pages; private final Executor turn;
+  private final Pages pages;
+  private final Executor turn;
   private int deployments;
 
   /** The last deployment, until it has been checked. */
   private volatile Variant awaited;
 
   /** {@code turn} makes each copy, on the caller's thread, when the store is fit to be copied. */
-  Operator(Calls calls, StoreAccess access, Path scratch, Sent firstCrawl, Pages pages, Executor turn) { this.pages = pages;
+  Operator(
+      Calls calls, StoreAccess access, Path scratch, Sent firstCrawl, Pages pages, Executor turn) {
+    this.pages = pages;
     this.turn = turn;
     this.calls = calls;
     this.cli = access.cli();
@@ -80,7 +83,8 @@ final class Operator {
 
   void beginDeployment() {
     Variant next = new Variant(++deployments);
-    List<Object> words = new ArrayList<>(List.of("deploy", store, "--pipeline=webindex")); words.addAll(pages.options());
+    List<Object> words = new ArrayList<>(List.of("deploy", store, "--pipeline=webindex"));
+    words.addAll(pages.options());
     next.jars(cli.home(), scratch).forEach(jar -> words.add("--jar=" + jar));
     // A command that fails may have taken effect all the same.
     awaited = null;

@@ -1,4 +1,5 @@
 package dev.deltaforge.faults.load;
+
 import java.util.List;
 
 /** The sizes of the pages that a load writes. */

@@ -1,5 +1,4 @@
 package dev.deltaforge.faults.load;
-import dev.deltaforge.faults.oracle.Crawl;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,6 +17,7 @@ import dev.deltaforge.faults.history.Event.Run;
 import dev.deltaforge.faults.history.Event.SetAside;
 import dev.deltaforge.faults.history.Event.Table;
 import dev.deltaforge.faults.history.Tally;
+import dev.deltaforge.faults.oracle.Crawl;
 import dev.deltaforge.faults.oracle.Json;
 import dev.deltaforge.faults.oracle.Tables;
 import dev.deltaforge.faults.product.Http.Answer;
@@ -91,7 +91,15 @@ record Reads(Calls calls, Began began, Supplier<String> server) {
         calls.get(server.get(), "/v1/inputs/crawl/splits/0?confirm=true&version=" + head.version());
     calls.record(
         new KeptInput(
-            head, Tally.of(answer.body().lines().map(Json::parse).map(Json::canonical).map(Crawl::withoutNoise).toList())));
+            head,
+            Tally.of(
+                answer
+                    .body()
+                    .lines()
+                    .map(Json::parse)
+                    .map(Json::canonical)
+                    .map(Crawl::withoutNoise)
+                    .toList())));
   }
 
   /** Reads the whole log of batches. */

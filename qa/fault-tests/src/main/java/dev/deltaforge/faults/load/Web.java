@@ -1,12 +1,12 @@
 package dev.deltaforge.faults.load;
-import java.util.concurrent.ThreadLocalRandom;
-import dev.deltaforge.faults.oracle.Crawl;
 
+import dev.deltaforge.faults.oracle.Crawl;
 import dev.deltaforge.faults.oracle.Json;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * A small web to crawl. Half of all changes go to a few pages, each of which has few contents, so
