@@ -26,7 +26,7 @@ We have not measured the first and the third side by side.
 
 ## Another Java
 
-At first a new Java counted as no change. But a function may depend on Java's Unicode tables or its URL parser, [as ours did](extraction.md), and would then read an earlier fetch just as a new parser does.
+At first a new Java counted as no change. But a function may depend on Java's Unicode tables or its URL parser, [as ours did](other-javas.md), and would then read an earlier fetch just as a new parser does.
 
 To put Java's version in the function's hash would record the Java of whoever deploys, and servers change theirs without a deployment. So each version records the platform on which its function ran, and a run on another is refused until a deployment consents.
 The platform also has a number for the API's own classes, which no function's hash covers. It is raised by hand. The state format would be too coarse: most releases raise it, and each consent costs a crawl without revisits.
