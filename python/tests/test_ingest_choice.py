@@ -17,6 +17,7 @@ LARGE = [{"id": "a", "text": os.urandom(100_000).hex()}]
 class IngestChoiceTest(unittest.TestCase):
     def setUp(self) -> None:
         self.receivers: list[str] = []
+        self.whole_lines: list[bool] = []
         self.listed: list[str] = []
         self.now = 0.0
         self.patch("_own_names", lambda: {"localhost"})
@@ -40,6 +41,7 @@ class IngestChoiceTest(unittest.TestCase):
             def do_PUT(self) -> None:
                 self.rfile.read(int(self.headers["Content-Length"]))
                 test.receivers.append(name)
+                test.whole_lines.append("DeltaForge-Whole-Lines" in self.headers)
                 if accepts():
                     self.answer({"input_version": 1})
 
@@ -84,3 +86,4 @@ class IngestChoiceTest(unittest.TestCase):
             self.client.submit(LARGE)
 
         self.assertEqual(self.receivers, ["broken", "server", "server"])
+        self.assertEqual(self.whole_lines, [False, True, False])
