@@ -134,6 +134,10 @@ class NoisyPagesIT {
 
     runOn(java.get(), withJob("deploy", store, "--param=noise=ignore", "--reread=crawl"))
         .succeeded();
+    // Until the cutover, a run is the earlier deployment's, which has no consent.
+    while (Cli.json("status", store).at("/deployment/state").asText().equals("building")) {
+      Thread.sleep(100);
+    }
     Cli.json("run", url);
 
     assertThat(noiseOf(url, fetch(folder, 0, 20, "first"))).isEqualTo(20);

@@ -74,7 +74,8 @@ public record NoiseReport(long lines, double idleShare, Map<String, Kept> inputs
                 """
                 The function of the input '%1$s' ran on %2$s, and may give other results on %3$s. \
                 The store has not kept fetches that it took for noise, so nothing was published. \
-                Go back to %2$s, or deploy the job on %3$s with --reread %1$s."""
+                Go back to %2$s, or deploy the job on %3$s with --reread %1$s. \
+                Runs go on once that deployment is live."""
                     .formatted(input, kept.platform, InputFunction.PLATFORM));
           }
         });
