@@ -151,6 +151,8 @@ class NoisyPagesIT {
     Cli.json("submit", store, fetch(folder, 0, 10, "edited"));
 
     runOn(java.get(), "run", store).failed(2, "ran on Java 17", "--reread crawl");
+    runOn(java.get(), "backup", store, folder.resolve("copy"), "--partitions=3")
+        .failed(2, "cannot run here");
     runOn(java.get(), withJob("deploy", store, "--param=noise=ignore", "--reread=crawl"))
         .succeeded();
     runOn(java.get(), "run", store).succeeded();
