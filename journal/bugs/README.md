@@ -5,6 +5,7 @@ and [the page on fault campaigns](../fault-campaigns.md#bugs-found) the earlier 
 
 - [A 304 of a page that the store lacked was accepted in silence](a-304-of-a-page-that-the-store-lacks-is-accepted.md)
 - [A CSV header of 0.3.0 stopped a replay](a-csv-header-of-0.3.0-stops-a-replay.md)
+- [Damaged order values stopped all runs](damaged-order-values-stop-all-runs.md)
 - [A Hive-style folder was missed from inside, or with a long line](hive-folder-is-missed-from-inside-or-with-a-long-line.md)
 - [A Hudi partition brought back deleted rows](a-hudi-partition-brings-back-deleted-rows.md)
 - [A Parquet MAP for a record became nulls](parquet-map-into-a-record-becomes-nulls.md)

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.compaction.Compactor;
 import dev.deltaforge.engine.input.Erasure;
+import dev.deltaforge.engine.input.LostInput;
 import dev.deltaforge.engine.input.PendingInput;
 import dev.deltaforge.engine.input.SampleReport;
 import dev.deltaforge.engine.job.JobBinding;
@@ -132,8 +133,9 @@ public final class NextVersion implements AutoCloseable {
 
   /**
    * Makes the run inside its phases. Damaged state turns it into a full run, and so does a damaged
-   * body, since a full run reads none that it replaces. Other damaged input stops it. A lost block
-   * that no retry of a task could replace makes it start again.
+   * body, since a full run reads none that it replaces. Other damaged input stops it, unless it is
+   * a {@link LostInput} that a snapshot replaces. A lost block that no retry of a task could
+   * replace makes it start again.
    */
   public RunResult compute(Start asked, RunPhase phases) {
     NoiseReport.of(base).checkPlatformOf(asked.job());
@@ -167,11 +169,15 @@ public final class NextVersion implements AutoCloseable {
     } catch (DamagedFileException e) {
       draft.checkNotOvertaken();
       start.store().damagedBodies().note(e);
-      if (choice.isFull()
-          || !(Folders.isDerived(e.path()) || DamagedBodies.areIn(e.path(), start.state()))) {
-        throw e;
-      }
       Start full = start.with(ModeChoice.full("saved state is damaged: " + e.getMessage()));
+      Optional<State> rest =
+          LostInput.withoutReplaced(e.path(), start.store(), start.state(), start.batches());
+      if (rest.isPresent()) {
+        return attempt((choice.isFull() ? start : full).with(rest.get()), phases);
+      } else if (choice.isFull()
+          || !(Folders.isDerived(e.path()) || DamagedBodies.areIn(e.path(), start.state()))) {
+        throw LostInput.withWayOut(e, start.state());
+      }
       // A file that only this process can reach must not be waited for again and again.
       return e.mayReturn() && outages.merge(e.path(), 1, Integer::sum) <= ATTEMPTS
           ? afterOutage(e.path(), start, full, phases)

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The lines that a run takes in.
@@ -245,16 +246,22 @@ public record PendingInput(
       return !stampedParts.isEmpty();
     }
 
+    /** Returns whether a snapshot forgets all earlier order values. */
+    public boolean resetsOrder() {
+      return resets().findAny().isPresent();
+    }
+
+    private Stream<OrderEvent> resets() {
+      return orderEvents.stream()
+          .filter(
+              it -> it instanceof OrderEvent.SnapshotStart start && start.keptKinds().isEmpty());
+    }
+
     /** Returns how many parts have a say in neither a key's record nor its order value. */
     public int forgottenParts() {
       return !mayHaveStamps()
           ? supersededParts()
-          : orderEvents.stream()
-              .filter(
-                  it -> it instanceof OrderEvent.SnapshotStart start && start.keptKinds().isEmpty())
-              .mapToInt(OrderEvent::partsBefore)
-              .max()
-              .orElse(0);
+          : resets().mapToInt(OrderEvent::partsBefore).max().orElse(0);
     }
 
     /** Returns the events that concern a key, in log order. */

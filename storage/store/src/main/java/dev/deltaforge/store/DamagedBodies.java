@@ -79,9 +79,10 @@ public final class DamagedBodies {
     }
   }
 
+  /** Small bodies lie in the rows of their records. */
   private boolean holdsNewestBodies(String path) {
     return path.startsWith(Folders.INPUT + "/")
-        && areIn(path, store.atHead(head -> store.state(head.number())));
+        && store.atHead(head -> store.state(head.number())).files().contains(path);
   }
 
   /** Returns whether damage to this file is damage to bodies that the state keeps. */

@@ -7,6 +7,7 @@ import dev.deltaforge.engine.input.DeclaredOrder;
 import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.input.InputStore;
 import dev.deltaforge.engine.input.InputStores;
+import dev.deltaforge.engine.input.LastingQuarantine;
 import dev.deltaforge.engine.input.MapShare;
 import dev.deltaforge.engine.input.OrderSweep;
 import dev.deltaforge.engine.input.PendingInput;
@@ -17,27 +18,21 @@ import dev.deltaforge.engine.job.InputFunction;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.ShardInput;
-import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.state.StateEdit.Addition;
 import dev.deltaforge.errors.Damage;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.Cursor;
-import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentReader;
-import dev.deltaforge.zset.ZSetCursor;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -201,7 +196,8 @@ public final class InputCoordinator
 
   /** Superseded parts are left out, unless they may decide whether a record stays in quarantine. */
   private void assignParts(String input, PendingOperations operations) {
-    boolean needsAll = operations.supersededParts() > 0 && quarantineOutlasts(input, operations);
+    boolean needsAll =
+        LastingQuarantine.needsSupersededParts(run.store(), run.base(), input, operations);
     List<Part> all = pending.allParts(input);
     // A snapshot keeps the stamps of earlier lines. One that resets them cures their damage.
     int[] numbers =
@@ -234,48 +230,6 @@ public final class InputCoordinator
               })
           .isEmpty();
     }
-  }
-
-  /** Returns whether a quarantine from before the last snapshot has no release after it. */
-  private boolean quarantineOutlasts(String input, PendingOperations operations) {
-    int snapshot = operations.snapshots().get(operations.snapshots().size() - 1).batch();
-    NavigableSet<String> released = new TreeSet<>();
-    Set<String> quarantined = new HashSet<>();
-    operations
-        .marks()
-        .forEach(
-            (key, marks) -> {
-              for (PendingOperations.Mark mark : marks) {
-                if (mark.note() == null && mark.batch() > snapshot) {
-                  released.add(key + mark.fingerprint());
-                } else if (mark.note() != null && mark.batch() < snapshot) {
-                  quarantined.add(key + mark.fingerprint());
-                }
-              }
-            });
-    String set = SetNames.quarantined(input);
-    long kept = run.base().digest(set).rows();
-    if (!released.containsAll(quarantined) || kept > released.size()) {
-      return true;
-    }
-    try (SegmentReader reader = new SegmentReader(run.store().storage())) {
-      ZSetCursor rows = reader.set(run.base().segments(set));
-      for (int partition = 0; kept > 0 && partition < run.shards().partitions(); partition++) {
-        for (Cursor row = rows.selectPartition(partition); row.next(); ) {
-          if (!startsWithAny(row, released)) {
-            return true;
-          }
-        }
-      }
-    }
-    return false;
-  }
-
-  /** No key is the start of another, so a row that starts with a key and a fingerprint has them. */
-  private static boolean startsWithAny(Cursor row, NavigableSet<String> revisions) {
-    String bytes = HexFormat.of().formatHex(row.row(), Partitions.PREFIX, row.length());
-    String nearest = revisions.floor(bytes);
-    return nearest != null && bytes.startsWith(nearest);
   }
 
   /** Any task may open all files that are read in place, so there is a limit to those. */
