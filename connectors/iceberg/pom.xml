@@ -9,7 +9,7 @@
   </parent>
 
   <artifactId>deltaforge-connect-iceberg</artifactId>
-  <description>The sink for Apache Iceberg.</description>
+  <description>The sink and the source for Apache Iceberg.</description>
 
   <dependencies>
     <dependency>

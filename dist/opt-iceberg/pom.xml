@@ -9,7 +9,7 @@
 
   <artifactId>deltaforge-dist-opt-iceberg</artifactId>
   <packaging>pom</packaging>
-  <description>lib/opt-iceberg: what joins lib/core to write Iceberg tables.</description>
+  <description>lib/opt-iceberg: what joins lib/core to read and write Iceberg tables.</description>
 
   <properties>
     <layout.target>optional</layout.target>

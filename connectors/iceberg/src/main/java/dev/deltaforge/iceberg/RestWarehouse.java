@@ -58,8 +58,8 @@ final class RestWarehouse implements Warehouse {
       if (e instanceof NotAuthorizedException) {
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE,
-            "The catalog refused the sink. Set %s to its token or client secret, where the servers start. %s"
-                .formatted(config.spec().passwordVariable(), e.getMessage()));
+            "The catalog refused the %s. Set %s to its token or client secret, where the servers start. %s"
+                .formatted(config.spec().kind(), config.spec().passwordVariable(), e.getMessage()));
       }
       throw e;
     }

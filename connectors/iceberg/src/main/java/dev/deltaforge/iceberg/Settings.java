@@ -5,11 +5,13 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import java.time.Duration;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A sink's URL and options, checked.
+ * A sink's or source's URL and options, checked.
  *
  * @param versions how many snapshots each table keeps
  * @param grace how long files outlast their snapshots, for queries that are still running
@@ -24,22 +26,30 @@ record Settings(String location, String namespace, String prefix, int versions, 
       Stream.concat(REST_OPTIONS.stream(), Stream.of("namespace", "prefix", "versions", "grace"))
           .collect(Collectors.toUnmodifiableSet());
 
+  private static final String LOCATION =
+      "(?:/|file:/|hdfs://|s3://)[^\\x00?#]*|https?://(?:[\\w.~%-]+@)?[\\w.:\\[\\]-]+(?:/[\\w.~%/-]*)?";
+  private static final Pattern SOURCE =
+      Pattern.compile(SCHEME + "(" + LOCATION + ")#([\\w-]+(?:\\.[\\w-]+)*)\\.[\\w-]+");
+
+  /** Returns where a source's table is. A source keeps nothing there. */
+  static Settings ofSource(ConnectorSpec spec) {
+    Matcher url = SOURCE.matcher(spec.url());
+    require(
+        url.matches(),
+        "Write iceberg:LOCATION#NAMESPACE.TABLE, where LOCATION is a warehouse's absolute path, hdfs://…, s3://…, or a REST catalog's https://HOST/PATH.");
+    checkRestOptions(spec, url.group(1));
+    return new Settings(url.group(1).replaceFirst("/+$", ""), url.group(2), "", 0, Duration.ZERO);
+  }
+
   static Settings of(ConnectorSpec spec) {
     String location = spec.url().substring(SCHEME.length()).replaceFirst("/+$", "");
     require(
         !location.startsWith("s3:"),
         "Iceberg tables in a bucket need a catalog. Add the sink as iceberg:https://HOST/PATH, for a REST catalog whose warehouse is in that bucket.");
     require(
-        location.matches(
-            "(/|file:/|hdfs://)[^\\x00?#]*|https?://([\\w.~%-]+@)?[\\w.:\\[\\]-]+(/[\\w.~%/-]*)?"),
+        location.matches(LOCATION),
         "Write the sink's URL as iceberg: and then an absolute path, hdfs://…, or a REST catalog's https://HOST/PATH.");
-    for (String name : REST_OPTIONS) {
-      // Iceberg would send the value of that variable of the server's environment.
-      option(spec, name, "-", "(?!env:).+", "a text that does not begin with env:");
-      require(
-          location.startsWith("http") || !spec.options().containsKey(name),
-          "The option '%s' is only for a REST catalog.".formatted(name));
-    }
+    checkRestOptions(spec, location);
     return new Settings(
         location,
         option(
@@ -59,6 +69,16 @@ record Settings(String location, String namespace, String prefix, int versions, 
     return location.startsWith("http");
   }
 
+  private static void checkRestOptions(ConnectorSpec spec, String location) {
+    for (String name : REST_OPTIONS) {
+      // Iceberg would send the value of that variable of the server's environment.
+      option(spec, name, "-", "(?!env:).+", "a text that does not begin with env:");
+      require(
+          location.startsWith("http") || !spec.options().containsKey(name),
+          "The option '%s' is only for a REST catalog.".formatted(name));
+    }
+  }
+
   private static String option(
       ConnectorSpec spec, String name, String usual, String pattern, String wanted) {
     String value = spec.options().getOrDefault(name, usual);
@@ -66,7 +86,7 @@ record Settings(String location, String namespace, String prefix, int versions, 
     return value;
   }
 
-  private static void require(boolean holds, String message) {
+  static void require(boolean holds, String message) {
     if (!holds) {
       throw new DeltaForgeException(ErrorCode.BAD_USAGE, message);
     }

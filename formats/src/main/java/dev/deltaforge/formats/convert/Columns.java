@@ -40,6 +40,7 @@ public final class Columns {
   private final boolean declaresOrder;
   private CsvDeclarations csv;
   private boolean isRepeat;
+  private boolean isInTable;
 
   /** The required fields that the file lacks, though it cannot be one of deletes. */
   private List<String> lacking = List.of();
@@ -219,6 +220,18 @@ public final class Columns {
     }
   }
 
+  /** As {@link #begin}, for a lake table's file. Its table says what a missing column means. */
+  void beginInTable(List<String> present, TableColumns table, boolean deletes) {
+    isInTable = true;
+    for (Shape.Field field : wanted.fields()) {
+      if (deletes && field.name().equals(deleteMarker)) {
+        fromFolders.put(field, "true");
+      } else if (!present.contains(field.name()) && table.absent().containsKey(field.name())) {
+        fromFolders.put(field, table.absent().get(field.name()));
+      }
+    }
+  }
+
   /** Returns the fields that the file takes from its folders, as {@code /day=1/hour=2}. */
   public String folderValues() {
     StringBuilder text = new StringBuilder();
@@ -240,7 +253,8 @@ public final class Columns {
       out.writeFieldName(given.getKey().name());
       if (given.getValue() == null) {
         out.writeNull();
-      } else if (TextCells.isVerbatim(given.getValue(), given.getKey().shape())) {
+      } else if (TextCells.isVerbatim(given.getValue(), given.getKey().shape())
+          || (isInTable && ParquetValues.plain(given.getKey().shape()) == Shape.Scalar.BYTES)) {
         // Even an empty one is a value, since writers have another name for none.
         out.writeString(given.getValue());
       } else {

@@ -49,6 +49,11 @@ abstract class Conversion extends BulkStream implements LineChunker.Converted {
     }
   }
 
+  /** Is told that a row was passed over, so that its memory does not count for the next. */
+  final void forgetRow() {
+    rowBytes = 0;
+  }
+
   @Override
   public final void onLargeLine(Runnable action) {
     outgrow = action;

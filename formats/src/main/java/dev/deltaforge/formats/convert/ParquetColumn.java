@@ -105,6 +105,13 @@ final class ParquetColumn {
     reader.consume();
   }
 
+  void skip() {
+    if (reader.getCurrentDefinitionLevel() == column.getMaxDefinitionLevel()) {
+      reader.skip();
+    }
+    reader.consume();
+  }
+
   private void writeValue(ParquetValues values, JsonGenerator object) throws IOException {
     switch (scalar) {
       case BOOLEAN -> begin().writeBoolean(reader.getBoolean());

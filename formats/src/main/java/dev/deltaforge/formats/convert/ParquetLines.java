@@ -11,6 +11,7 @@ import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -61,6 +62,10 @@ public final class ParquetLines extends Conversion {
   /** What the columns fill. An order that the record does not declare is checked as a number. */
   private final Shape.Struct shapes;
 
+  /** Is null unless the file is a lake table's. */
+  private final Selection selection;
+
+  private long position;
   private MessageType columns;
   private ParquetValues values;
   private Iterator<RowGroup> groups;
@@ -73,8 +78,13 @@ public final class ParquetLines extends Conversion {
   private long rowsLeft;
   private Runnable reserved;
 
-  private ParquetLines(SeekableByteChannel file, Columns declared, HeapLimits limits) {
+  /** The rows of a lake table's file that are read, as upserts or as deletes. */
+  public record Selection(TableColumns columns, BitSet positions, boolean deletes) {}
+
+  private ParquetLines(
+      SeekableByteChannel file, Columns declared, Selection selection, HeapLimits limits) {
     super(limits, "Parquet");
+    this.selection = selection;
     this.file = file;
     this.declared = declared;
     this.limits = limits;
@@ -98,7 +108,18 @@ public final class ParquetLines extends Conversion {
   public static ParquetLines open(
       SeekableByteChannel file, Columns declared, LongFunction<Runnable> reserve, HeapLimits limits)
       throws IOException {
-    ParquetLines lines = new ParquetLines(file, declared, limits);
+    return open(file, declared, null, reserve, limits);
+  }
+
+  /** Opens a selection of the file, or all of it if that is null. */
+  public static ParquetLines open(
+      SeekableByteChannel file,
+      Columns declared,
+      Selection selection,
+      LongFunction<Runnable> reserve,
+      HeapLimits limits)
+      throws IOException {
+    ParquetLines lines = new ParquetLines(file, declared, selection, limits);
     boolean isOpen = false;
     try {
       lines.prepare(reserve);
@@ -117,12 +138,12 @@ public final class ParquetLines extends Conversion {
 
   @Override
   boolean convertNext(JsonGenerator out) throws IOException {
-    while (rowsLeft == 0) {
-      if (!groups.hasNext()) {
-        return false;
-      }
-      start(groups.next());
+    long next =
+        selection == null ? position : selection.positions().nextSetBit(Math.toIntExact(position));
+    if (next < 0 || !moveTo(next)) {
+      return false;
     }
+    position++;
     rowsLeft--;
     out.writeStartObject();
     for (ParquetColumn column : flat) {
@@ -139,6 +160,32 @@ public final class ParquetLines extends Conversion {
     return true;
   }
 
+  /** Opens no row group before that of this row. Returns false if the file has ended. */
+  private boolean moveTo(long row) throws IOException {
+    while (position + rowsLeft <= row) {
+      if (!groups.hasNext()) {
+        if (selection != null) {
+          throw new IOException("it has fewer rows than its table says");
+        }
+        return false;
+      }
+      position += rowsLeft;
+      RowGroup group = groups.next();
+      rowsLeft = group.getNum_rows();
+      if (position + rowsLeft > row) {
+        start(group);
+      }
+    }
+    for (; position < row; position++, rowsLeft--) {
+      flat.forEach(ParquetColumn::skip);
+      if (rows != null) {
+        rows.read();
+        forgetRow();
+      }
+    }
+    return true;
+  }
+
   @Override
   public void close() throws IOException {
     release();
@@ -147,10 +194,15 @@ public final class ParquetLines extends Conversion {
 
   /** Nothing is held during a wait, so the footer is read a second time. */
   private void prepare(LongFunction<Runnable> reserve) throws IOException {
-    long footerBytes = FOOTER_EXPANSION * seekFooter();
+    long footerBytes = FOOTER_EXPANSION * seekFooter(file);
     reserved = reserve.apply(footerBytes);
     readFooter();
-    declared.begin(columns.getFields().stream().map(Type::getName).toList());
+    List<String> present = columns.getFields().stream().map(Type::getName).toList();
+    if (selection == null) {
+      declared.begin(present);
+    } else {
+      declared.beginInTable(present, selection.columns(), selection.deletes());
+    }
     long readerBytes = 3L * ParquetColumn.MOST_ENCODED_BYTES;
     for (ColumnDescriptor column : columns.getColumns()) {
       long depth = column.getPath().length;
@@ -192,7 +244,7 @@ public final class ParquetLines extends Conversion {
   }
 
   /** Moves to the footer, and returns its length. */
-  private int seekFooter() throws IOException {
+  static int seekFooter(SeekableByteChannel file) throws IOException {
     long end = file.size() - TAIL_BYTES;
     ByteBuffer tail =
         ByteBuffer.wrap(
@@ -206,27 +258,21 @@ public final class ParquetLines extends Conversion {
   }
 
   private void readFooter() throws IOException {
-    int length = seekFooter();
+    int length = seekFooter(file);
     long footerStart = file.position();
     FileMetaData stored = ParquetHeaders.footer(file, length);
-    simplify(stored.getSchema());
-    // These may be of newer kinds, and matter only to statistics.
-    stored.unsetColumn_orders();
-    // The library would keep the path of each chunk for good, in a static map.
-    List<RowGroup> blocks = stored.getRow_groups();
-    stored.setRow_groups(List.of());
-    ParquetMetadata footer;
-    try {
-      footer = new ParquetMetadataConverter().fromParquetMetadata(stored);
-    } catch (IllegalStateException e) {
-      throw new IOException("a declared column has a type that is not read: " + e.getMessage(), e);
+    if (selection != null) {
+      selection.columns().rename(stored);
     }
+    simplify(stored.getSchema(), wanted);
+    List<RowGroup> blocks = stored.getRow_groups();
+    ParquetMetadata footer = withoutGroups(stored);
     MessageType all = footer.getFileMetaData().getSchema();
     columns =
         new MessageType(
             all.getName(),
             all.getFields().stream().filter(field -> isRead(field.getName(), all)).toList());
-    if (columns.getFieldCount() == 0) {
+    if (columns.getFieldCount() == 0 && selection == null) {
       throw new IOException("it has none of the columns " + wanted);
     }
     ParquetValues.checkNamedOnce(columns);
@@ -237,9 +283,22 @@ public final class ParquetLines extends Conversion {
     } else {
       Map<String, String> notes = footer.getFileMetaData().getKeyValueMetaData();
       ArrowDurations.check(notes, shapes);
-      values = new ParquetValues(notes, declared::warnOfMissing);
+      values = new ParquetValues(notes, selection == null ? declared::warnOfMissing : added -> {});
     }
     groups = blocks.iterator();
+  }
+
+  /** Converts a footer, and takes its row groups away. */
+  static ParquetMetadata withoutGroups(FileMetaData stored) throws IOException {
+    // These may be of newer kinds, and matter only to statistics.
+    stored.unsetColumn_orders();
+    // The library would keep the path of each chunk for good, in a static map.
+    stored.setRow_groups(List.of());
+    try {
+      return new ParquetMetadataConverter().fromParquetMetadata(stored);
+    } catch (IllegalStateException e) {
+      throw new IOException("a declared column has a type that is not read: " + e.getMessage(), e);
+    }
   }
 
   /**
@@ -306,7 +365,7 @@ public final class ParquetLines extends Conversion {
    * Drops the logical types that the library does not know or need, so that none of them fails it.
    * Also limits the depth, since the library keeps tables that grow with its cube.
    */
-  private void simplify(List<SchemaElement> schema) throws IOException {
+  static void simplify(List<SchemaElement> schema, List<String> wanted) throws IOException {
     int[] childrenLeft = new int[DEEPEST];
     int depth = 0;
     boolean isWanted = false;
@@ -347,12 +406,8 @@ public final class ParquetLines extends Conversion {
   }
 
   private void start(RowGroup group) {
-    rowsLeft = group.getNum_rows();
     rows = null;
     flat.clear();
-    if (rowsLeft == 0) {
-      return;
-    }
     Map<List<String>, ParquetPages> byColumn = pagesOf(group);
     PageReadStore pages =
         new PageReadStore() {

@@ -34,7 +34,7 @@ public final class SourceReader implements Closeable {
     this.source = source;
     bytes = new FileStart(source.decompress());
     SourceFormat named = SourceFormat.ofName(source.name());
-    if (bytes.isParquet()) {
+    if (source instanceof TableRows || bytes.isParquet()) {
       format = SourceFormat.PARQUET;
     } else {
       format = named.isText() && bytes.isJsonLines() ? SourceFormat.JSON_LINES : named;
@@ -106,6 +106,9 @@ public final class SourceReader implements Closeable {
                   ParquetLines.open(
                       source.openSeekable(bytes),
                       columns,
+                      source instanceof TableRows it
+                          ? new ParquetLines.Selection(it.columns(), it.positions(), it.deletes())
+                          : null,
                       size -> buffers.reserveForReader(size, isUpload),
                       limits),
               buffers,

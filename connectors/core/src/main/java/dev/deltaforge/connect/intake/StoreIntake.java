@@ -6,6 +6,8 @@ import dev.deltaforge.connect.ConnectorRegistry;
 import dev.deltaforge.connect.SyncOrder;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.SourceBatch;
+import dev.deltaforge.engine.schema.InputSchema;
+import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.BatchRefusedException;
 import dev.deltaforge.errors.Damage;
@@ -17,6 +19,7 @@ import dev.deltaforge.formats.ingest.RevisitAdvice;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.StoredFile;
+import dev.deltaforge.formats.source.TableRows;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Resume;
 import dev.deltaforge.protocol.Submission;
@@ -48,6 +51,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -169,6 +173,34 @@ final class StoreIntake implements Intake, AutoCloseable {
         .schemaIn(store)
         .preview()
         .current();
+  }
+
+  @Override
+  public int schemaVersion() {
+    return Schemas.in(store).of(input).number();
+  }
+
+  /** A batch may have been parsed in any version after the one that its read began in. */
+  @Override
+  public boolean hasGainedFieldsSince(int since) {
+    InputSchema schema = Schemas.in(store).of(input);
+    return !schema.has(since)
+        || !IntStream.range(since, schema.number())
+            .filter(schema::has)
+            .allMatch(schema::losesNothingIn);
+  }
+
+  @Override
+  public void checkMayRetake(String reason) {
+    if (hasSkipped()) {
+      throw mismatch(reason + ", and to fill that in would bring back any rows that were skipped");
+    } else if (!isOnlyWriter()) {
+      confirm(
+          Consent.OVERWRITE,
+          Character.toUpperCase(reason.charAt(0))
+              + reason.substring(1)
+              + ", and to fill that in it takes all rows again, over any changes by the input's other writers");
+    }
   }
 
   @Override
@@ -475,7 +507,7 @@ final class StoreIntake implements Intake, AutoCloseable {
   }
 
   private Optional<Runner> workersFor(List<FileSource> files) {
-    return files.stream().allMatch(StoredFile.class::isInstance)
+    return files.stream().allMatch(it -> it instanceof StoredFile || it instanceof TableRows)
         ? sources.workers().get()
         : Optional.empty();
   }

@@ -9,13 +9,10 @@ import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.connect.source.Source;
 import dev.deltaforge.connect.source.SourceBatch;
 import dev.deltaforge.connect.source.SourceProvider;
-import dev.deltaforge.engine.schema.InputSchema;
-import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.ConsumerStatus;
-import dev.deltaforge.protocol.SyncRequest.Consent;
 import dev.deltaforge.protocol.TableSchema;
 import dev.deltaforge.store.Store;
 import java.io.IOException;
@@ -33,7 +30,6 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Follows a table of another store. Each batch is the table's change by key from the position's
@@ -114,19 +110,13 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
       throw intake.mismatch(
           "it has followed the table '%s'".formatted(intake.position().get(TABLE)));
     }
-    InputSchema schema = Schemas.in(own).of(intake.input());
+    int schema = intake.schemaVersion();
     boolean lacksFields =
         from != 0
-            && hasGainedFields(
-                schema, Integer.parseInt(intake.position().getOrDefault(SCHEMA, "0")));
-    if (lacksFields && intake.hasSkipped()) {
-      throw intake.mismatch(
-          "its input has a new field, and to fill that in would bring back any rows that were skipped");
-    }
-    if (lacksFields && !intake.isOnlyWriter()) {
-      intake.confirm(
-          Consent.OVERWRITE,
-          "Its input has a new field, and to fill that in it takes all rows again, over any changes by the input's other writers");
+            && intake.hasGainedFieldsSince(
+                Integer.parseInt(intake.position().getOrDefault(SCHEMA, "0")));
+    if (lacksFields) {
+      intake.checkMayRetake("its input has a new field");
     }
     Sources.require(
         !intake.reloads() || head.version() > 0,
@@ -154,7 +144,7 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
                 VERSION_ID,
                 head.versionId(),
                 SCHEMA,
-                Integer.toString(schema.number()));
+                Integer.toString(schema));
         SourceBatch batch =
             SourceBatch.ofLines(
                 position,
@@ -183,14 +173,6 @@ record TableSource(Store own, Service upstream, String table, String consumer) i
   @Override
   public void close() {
     upstream.close();
-  }
-
-  /** A batch may have been parsed in any version after the one that its read began in. */
-  private static boolean hasGainedFields(InputSchema schema, int since) {
-    return !schema.has(since)
-        || !IntStream.range(since, schema.number())
-            .filter(schema::has)
-            .allMatch(schema::losesNothingIn);
   }
 
   private void copy(long from, String fromId, Status head, OutputStream out) throws IOException {

@@ -20,6 +20,18 @@ public interface Intake {
   /** Returns the fields that the next batch keeps: during a deployment, those of both jobs. */
   Shape.Struct fields();
 
+  /** Returns the version of the input's schema, for {@link #hasGainedFieldsSince}. */
+  int schemaVersion();
+
+  /** Returns whether records that were taken under that version may lack a field of today's. */
+  boolean hasGainedFieldsSince(int schemaVersion);
+
+  /**
+   * Throws unless a table's rows may all be taken again, for a reason such as "its input has a new
+   * field". That must bring back no skipped rows, and undo no other writer without consent.
+   */
+  void checkMayRetake(String reason);
+
   /** Returns false only if the input has no record, from this source or from anyone else. */
   boolean mayHaveRecords();
 

@@ -1,0 +1,125 @@
+package dev.deltaforge.iceberg;
+
+import dev.deltaforge.connect.lake.LakeColumn;
+import dev.deltaforge.connect.lake.LakeTable;
+import dev.deltaforge.formats.source.TableFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableScan;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
+
+/** Lists a table's snapshots for one read of a source. Iceberg matches deletes to their files. */
+final class SourceTable implements LakeTable {
+  private static final String NO_SNAPSHOT = "none";
+
+  private final TableMetadata metadata;
+  private final TableFolder folder;
+  private final SourceFiles files;
+
+  SourceTable(TableMetadata metadata, TableFolder folder) {
+    Settings.require(
+        metadata.uuid() != null,
+        "The table has no UUID, so its replacement would go unnoticed. Upgrade it to format 2.");
+    Settings.require(
+        !metadata.properties().containsKey("encryption.key-id"),
+        "The table is encrypted, and such tables are not read.");
+    this.metadata = metadata;
+    this.folder = folder;
+    files = new SourceFiles(metadata);
+  }
+
+  @Override
+  public String id() {
+    return metadata.uuid();
+  }
+
+  @Override
+  public String snapshot() {
+    return metadata.currentSnapshot() == null
+        ? NO_SNAPSHOT
+        : Long.toString(metadata.currentSnapshot().snapshotId());
+  }
+
+  @Override
+  public List<LakeColumn> columns() {
+    return metadata.schema().columns().stream().map(SourceColumns::of).toList();
+  }
+
+  @Override
+  public Map<String, Integer> idsByName() {
+    return files.idsByName();
+  }
+
+  @Override
+  public Optional<List<DataFile>> filesOf(String snapshot, List<LakeColumn> key)
+      throws IOException {
+    if (snapshot.equals(NO_SNAPSHOT)) {
+      return Optional.of(List.of());
+    } else if (metadata.snapshot(Long.parseLong(snapshot)) == null) {
+      return Optional.empty();
+    }
+    TableScan scan =
+        new BaseTable(new StaticTableOperations(metadata, folder, null), id()).newScan();
+    scan =
+        snapshot.equals(snapshot())
+            ? scan.includeColumnStats(key.stream().map(LakeColumn::name).toList())
+            : scan.useSnapshot(Long.parseLong(snapshot));
+    List<DataFile> all = new ArrayList<>();
+    try (var tasks = scan.planFiles()) {
+      for (FileScanTask task : tasks) {
+        all.add(new Planned(task));
+      }
+    }
+    return Optional.of(all);
+  }
+
+  private final class Planned implements DataFile {
+    private final FileScanTask task;
+
+    Planned(FileScanTask task) {
+      this.task = task;
+    }
+
+    @Override
+    public TableFile file() {
+      return files.locate(task.file());
+    }
+
+    /** One Puffin file may hold many deletion vectors. */
+    @Override
+    public List<String> deletes() {
+      return task.deletes().stream()
+          .map(it -> it.location() + "@" + it.contentOffset())
+          .sorted()
+          .toList();
+    }
+
+    @Override
+    public BitSet liveRows() throws IOException {
+      return files.liveRows(task);
+    }
+
+    @Override
+    public String valueIfAbsent(int column) {
+      return SourceColumns.valueIfAbsent(task, metadata.schema().findField(column));
+    }
+
+    @Override
+    public boolean mayHold(LakeColumn column, Object least, Object greatest) {
+      var range =
+          Expressions.and(
+              Expressions.greaterThanOrEqual(column.name(), least),
+              Expressions.lessThanOrEqual(column.name(), greatest));
+      return new InclusiveMetricsEvaluator(metadata.schema(), range).eval(task.file());
+    }
+  }
+}
