@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- Spark SQL as a reader of Iceberg tables. Iceberg does not run on the bundled release yet. -->
+<!-- Spark SQL as a reader and writer of Iceberg tables. Iceberg does not run on the bundled release yet. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.deltaforge</groupId>

@@ -411,57 +411,14 @@ class IcebergFolderIT {
            "uuid": "00000000-0000-0000-0000-000000000001", "bytes": "AP8=", "colour": "RED",
            "list": [{"id": "a", "text": "x\\\\\\"y"}], "map": {"": 1}}""")));
 
-      var answers = askSpark(catalog, expected.keySet()).iterator();
-
-      expected.forEach(
-          (query, rows) ->
-              assertThat(TargetServer.parse(answers.next()))
-                  .as(query)
-                  .containsExactlyInAnyOrderElementsOf(rows));
+      try (var spark = new SparkSql(folder, lake, SparkSql.restCatalogAt(catalog.port))) {
+        for (var query : expected.entrySet()) {
+          assertThat(spark.sql(query.getKey()))
+              .as(query.getKey())
+              .containsExactlyInAnyOrderElementsOf(query.getValue());
+        }
+      }
     }
-  }
-
-  private List<String> askSpark(IcebergCatalog catalog, Set<String> queries) throws Exception {
-    Path jars = folder.resolve("spark.classpath");
-    run(
-        List.of(
-            "mvn",
-            "-B",
-            "-q",
-            "-f",
-            "src/test/resources/spark-sql.xml",
-            "-Dmdep.outputFile=" + jars,
-            "org.apache.maven.plugins:maven-dependency-plugin:3.11.0:build-classpath"));
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                System.getProperty("java.home") + "/bin/java",
-                "@../../dist/spark/jvm.options",
-                "-XX:TieredStopAtLevel=1",
-                "-cp",
-                Files.readString(jars)));
-    Stream.of(
-            "ui.enabled=false",
-            "driver.host=127.0.0.1",
-            "sql.session.timeZone=UTC",
-            "sql.catalog.folder=org.apache.iceberg.spark.SparkCatalog",
-            "sql.catalog.folder.type=hadoop",
-            "sql.catalog.folder.warehouse=" + lake,
-            "sql.catalog.rest=org.apache.iceberg.spark.SparkCatalog",
-            "sql.catalog.rest.type=rest",
-            "sql.catalog.rest.uri=http://127.0.0.1:" + catalog.port)
-        .forEach(setting -> command.add("-Dspark." + setting));
-    command.add("src/test/resources/SparkQueries.java");
-    command.addAll(queries);
-    return run(command);
-  }
-
-  private List<String> run(List<String> command) throws Exception {
-    Path log = folder.resolve("log");
-    Process process = new ProcessBuilder(command).redirectError(log.toFile()).start();
-    List<String> lines = process.inputReader(UTF_8).lines().toList();
-    assertThat(process.waitFor()).as("%s%n%s", lines, Files.readString(log)).isZero();
-    return lines;
   }
 
   private Map<String, String> summaryOfBooks() throws IOException {

@@ -90,8 +90,9 @@ final class Library implements AutoCloseable {
                 tables.accept(pipeline, pipeline.input(Input.of("books", Book.class, "id"))));
   }
 
-  void deploy(Input<Book> books) {
-    job = JobCode.of("copy", pipeline -> pipeline.output("books", pipeline.input(books), "id"));
+  <T extends Record> void deploy(Input<T> books) {
+    String[] key = books.keyShape().names().toArray(String[]::new);
+    job = JobCode.of("copy", pipeline -> pipeline.output("books", pipeline.input(books), key));
   }
 
   /** Deploys a job that copies books of these fields. The one before it is live until a cutover. */
