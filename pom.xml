@@ -29,6 +29,7 @@
     <module>connectors/postgres</module>
     <module>connectors/opensearch</module>
     <module>connectors/iceberg</module>
+    <module>connectors/delta</module>
     <module>server</module>
     <module>cluster/spark</module>
     <module>cluster/spark-standalone</module>
@@ -61,6 +62,7 @@
     <hadoop.version>3.5.0</hadoop.version>
     <aws.version>2.59.7</aws.version>
     <iceberg.version>1.12.0</iceberg.version>
+    <delta.version>4.4.1</delta.version>
     <kafka.version>4.4.0</kafka.version>
     <opensearch.version>2.19.7</opensearch.version>
     <!-- How many JVMs share a module's *Test classes, and its *IT classes. -->

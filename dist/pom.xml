@@ -22,6 +22,7 @@
     <module>opt-postgres</module>
     <module>opt-opensearch</module>
     <module>opt-iceberg</module>
+    <module>opt-delta</module>
     <module>spark</module>
     <module>kubernetes</module>
     <module>shaded</module>

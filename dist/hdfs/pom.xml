@@ -130,6 +130,19 @@
     </dependency>
     <dependency>
       <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-dist-opt-delta</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
       <artifactId>deltaforge-dist-spark</artifactId>
       <version>${project.version}</version>
       <type>pom</type>

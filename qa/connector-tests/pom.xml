@@ -56,6 +56,12 @@
     </dependency>
     <dependency>
       <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-connect-delta</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
       <artifactId>deltaforge-connect-opensearch</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- Spark SQL as a reader and writer of Iceberg tables. Iceberg does not run on the bundled release yet. -->
+<!-- Spark SQL as a reader and writer of lake tables. Iceberg does not run on the bundled release yet. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.deltaforge</groupId>
@@ -16,6 +16,11 @@
       <groupId>org.apache.iceberg</groupId>
       <artifactId>iceberg-spark-runtime-4.1_2.13</artifactId>
       <version>1.12.0</version>
+    </dependency>
+    <dependency>
+      <groupId>io.delta</groupId>
+      <artifactId>delta-spark_4.1_2.13</artifactId>
+      <version>4.4.1</version>
     </dependency>
   </dependencies>
 </project>

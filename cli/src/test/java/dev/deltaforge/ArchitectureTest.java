@@ -80,6 +80,9 @@ class ArchitectureTest {
           entry(
               "connect-iceberg",
               List.of("api", "errors", "zset", "store", "protocol", "formats", "connect")),
+          entry(
+              "connect-delta",
+              List.of("api", "errors", "zset", "store", "protocol", "formats", "connect")),
           entry("client", List.of("errors", "protocol")),
           entry(
               "server",

@@ -83,7 +83,7 @@ public final class TableLogs {
         %s belongs to a table whose log says which of its files count, as %s shows. That log is not \
         read, so deleted, replaced or uncommitted rows could come back. None of the batch was accepted.
         Write the table's rows to a plain folder, or name only the files that count and add \
-        --ignore-table-log. A source can follow an Iceberg table: `source add --from iceberg:…`."""
+        --ignore-table-log. A source can follow an Iceberg or Delta table: see `source add`."""
             .formatted(file, marker));
   }
 }

@@ -3,6 +3,7 @@ package dev.deltaforge.iceberg;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.formats.convert.ParquetCells;
 import dev.deltaforge.formats.convert.TableColumns;
+import dev.deltaforge.formats.convert.TableColumns.Naming;
 import dev.deltaforge.formats.source.TableFile;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -27,13 +28,14 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
+import org.apache.iceberg.mapping.MappedFields;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types.NestedField;
 
 /** Finds a table's files, and applies its three kinds of delete. Each delete file is read once. */
 final class SourceFiles {
   private final TableMetadata metadata;
-  private final Map<String, Integer> idsByName = new HashMap<>();
+  private final Naming naming = new Naming(/* trustsIds= */ true, new HashMap<>());
   private final Map<String, Map<String, BitSet>> positionsByFile = new HashMap<>();
   private final Map<String, Set<List<String>>> valuesByFile = new HashMap<>();
 
@@ -41,16 +43,23 @@ final class SourceFiles {
     this.metadata = metadata;
     String mapping = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
     if (mapping != null) {
-      for (var field : NameMappingParser.fromJson(mapping).asMappedFields().fields()) {
-        if (field.id() != null) {
-          field.names().forEach(name -> idsByName.put(name, field.id()));
-        }
-      }
+      name(Naming.TOP, NameMappingParser.fromJson(mapping).asMappedFields());
     }
   }
 
-  Map<String, Integer> idsByName() {
-    return idsByName;
+  Naming naming() {
+    return naming;
+  }
+
+  private void name(int parent, MappedFields fields) {
+    for (var field : fields.fields()) {
+      if (field.id() != null) {
+        field.names().forEach(name -> naming.add(parent, name, field.id()));
+        if (field.nestedMapping() != null) {
+          name(field.id(), field.nestedMapping());
+        }
+      }
+    }
   }
 
   /** A table must not make the server read another file system than the table's own. */
@@ -160,7 +169,7 @@ final class SourceFiles {
       Function<NestedField, String> ifAbsent,
       ObjIntConsumer<List<String>> visitor)
       throws IOException {
-    var columns = new TableColumns(new HashMap<>(), idsByName, new HashMap<>());
+    var columns = new TableColumns(new HashMap<>(), naming, new HashMap<>());
     List<Shape.Field> wanted = new ArrayList<>();
     for (NestedField field : fields) {
       String name = Integer.toString(field.fieldId());

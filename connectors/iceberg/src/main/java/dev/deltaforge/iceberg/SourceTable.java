@@ -2,12 +2,12 @@ package dev.deltaforge.iceberg;
 
 import dev.deltaforge.connect.lake.LakeColumn;
 import dev.deltaforge.connect.lake.LakeTable;
+import dev.deltaforge.formats.convert.TableColumns.Naming;
 import dev.deltaforge.formats.source.TableFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.FileScanTask;
@@ -55,8 +55,8 @@ final class SourceTable implements LakeTable {
   }
 
   @Override
-  public Map<String, Integer> idsByName() {
-    return files.idsByName();
+  public Naming naming() {
+    return files.naming();
   }
 
   @Override

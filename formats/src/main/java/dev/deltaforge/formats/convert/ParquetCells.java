@@ -7,12 +7,19 @@ import java.nio.channels.SeekableByteChannel;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
+import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.column.page.PageReader;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.io.ColumnIOFactory;
+import org.apache.parquet.io.RecordReader;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.io.api.PrimitiveConverter;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
@@ -38,7 +45,7 @@ public final class ParquetCells {
       List<Shape.Field> wanted,
       ObjIntConsumer<List<String>> visitor)
       throws IOException {
-    FileMetaData footer = ParquetHeaders.footer(file, ParquetLines.seekFooter(file));
+    FileMetaData footer = footerOf(file);
     columns.rename(footer);
     List<RowGroup> groups = footer.getRow_groups();
     ParquetLines.simplify(footer.getSchema(), wanted.stream().map(Shape.Field::name).toList());
@@ -63,15 +70,64 @@ public final class ParquetCells {
     }
   }
 
+  public static long rowsIn(SeekableByteChannel file) throws IOException {
+    return footerOf(file).getNum_rows();
+  }
+
+  /** Gives some columns of each row as they are stored, for the checkpoint of a table's log. */
+  public static void forEachRecord(
+      SeekableByteChannel file, List<String> wanted, Consumer<Group> visitor) throws IOException {
+    FileMetaData footer = footerOf(file);
+    List<RowGroup> groups = footer.getRow_groups();
+    ParquetLines.simplify(footer.getSchema(), List.of());
+    MessageType all = ParquetLines.withoutGroups(footer).getFileMetaData().getSchema();
+    var read =
+        new MessageType(
+            all.getName(),
+            all.getFields().stream().filter(it -> wanted.contains(it.getName())).toList());
+    for (RowGroup group : groups) {
+      if (group.getNum_rows() > 0) {
+        RecordReader<Group> rows =
+            new ColumnIOFactory()
+                .getColumnIO(read)
+                .getRecordReader(pagesOf(file, all, group), new GroupRecordConverter(read));
+        for (long left = group.getNum_rows(); left > 0; left--) {
+          visitor.accept(rows.read());
+        }
+      }
+    }
+  }
+
+  private static FileMetaData footerOf(SeekableByteChannel file) throws IOException {
+    return ParquetHeaders.footer(file, ParquetLines.seekFooter(file));
+  }
+
+  private static PageReadStore pagesOf(SeekableByteChannel file, MessageType all, RowGroup group) {
+    return new PageReadStore() {
+      @Override
+      public PageReader getPageReader(ColumnDescriptor column) {
+        var chunk = group.getColumns().get(all.getColumns().indexOf(column)).getMeta_data();
+        return new ParquetPages(file, chunk, column);
+      }
+
+      @Override
+      public long getRowCount() {
+        return group.getNum_rows();
+      }
+    };
+  }
+
   private static ColumnReader open(
       SeekableByteChannel file, MessageType schema, RowGroup group, String name) {
     if (!schema.containsField(name)) {
       return null;
     }
     ColumnDescriptor column = schema.getColumnDescription(new String[] {name});
-    var chunk = group.getColumns().get(schema.getColumns().indexOf(column)).getMeta_data();
     return new ColumnReaderImpl(
-        column, new ParquetPages(file, chunk, column), new PrimitiveConverter() {}, null);
+        column,
+        pagesOf(file, schema, group).getPageReader(column),
+        new PrimitiveConverter() {},
+        null);
   }
 
   private static String next(ColumnReader reader, Shape shape) throws IOException {

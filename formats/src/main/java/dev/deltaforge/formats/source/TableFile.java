@@ -2,6 +2,8 @@ package dev.deltaforge.formats.source;
 
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.io.OpenFile;
+import java.io.FileNotFoundException;
+import java.io.IOException;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
@@ -9,12 +11,18 @@ import java.nio.channels.SeekableByteChannel;
 /** A file of a lake table, by its path or URL. It never changes, so it is read in place. */
 public record TableFile(String name, long size) implements Serializable {
   /** Returns a channel that fetches only the bytes that are read. */
-  public SeekableByteChannel open() {
+  public SeekableByteChannel open() throws IOException {
     int slash = name.lastIndexOf('/');
     Storage folder = Storage.at(name.substring(0, slash));
+    String path = name.substring(slash + 1);
     try {
-      return new Ranges(folder, folder.open(name.substring(slash + 1)), size);
-    } catch (RuntimeException e) {
+      if (folder.size(path).isEmpty()) {
+        throw new FileNotFoundException(
+            "the table's file %s is gone, as after a vacuum or an expiry of snapshots. If it stays so, `source sync --reload` takes the table as it is now"
+                .formatted(name));
+      }
+      return new Ranges(folder, folder.open(path), size);
+    } catch (IOException | RuntimeException e) {
       folder.close();
       throw e;
     }

@@ -33,7 +33,7 @@ public record TableRows(TableFile file, TableColumns columns, BitSet positions, 
   }
 
   @Override
-  public InputStream open() {
+  public InputStream open() throws IOException {
     return Channels.newInputStream(file.open());
   }
 

@@ -31,7 +31,7 @@ class IcebergSourceOnAClusterIT {
         var cluster =
             new Cluster(
                 cli, folder.resolve("cluster"), new Cluster.Shape(2, 2, "now", 4), List.of())) {
-      var commits = new RandomCommits(spark, "folder.db.pages", 3);
+      var commits = new RandomCommits(spark, "folder.db.pages", "iceberg", 3);
       cluster.start(Map.of());
       String servers = String.join(",", cluster.servers());
       cli.json("source", "add", servers, "in", "--from", "iceberg:" + lake + "#db.pages");

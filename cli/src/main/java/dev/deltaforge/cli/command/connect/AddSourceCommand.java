@@ -29,7 +29,7 @@ final class AddSourceCommand extends TargetCommand {
       required = true,
       paramLabel = "URL",
       description =
-          "A folder, hdfs://…, s3://…, kafka://HOST:PORT/TOPIC, iceberg:LOCATION#NAMESPACE.TABLE or deltaforge:TARGET#TABLE.")
+          "A folder, hdfs://…, s3://…, kafka://HOST:PORT/TOPIC, iceberg:LOCATION#NAMESPACE.TABLE, delta:PATH or deltaforge:TARGET#TABLE.")
   String url;
 
   @Option(

@@ -22,14 +22,14 @@ import java.util.function.Consumer;
 /** Which column of a table fills each field of an input. It refuses an input that does not fit. */
 final class Binding {
   private final Input<?> input;
-  private final Map<String, Integer> idsByName;
+  private final TableColumns.Naming naming;
   private final Map<Integer, String> names = new TreeMap<>();
   private final List<LakeColumn> columns = new ArrayList<>();
   private final List<LakeColumn> key = new ArrayList<>();
 
   Binding(LakeTable table, Input<?> input, Shape.Struct fields) {
     this.input = input;
-    idsByName = table.idsByName();
+    naming = table.naming();
     require(
         input.orderField().isEmpty(),
         "is ordered by a field, so it would ignore some of the table's changes. Leave out its orderedBy");
@@ -93,7 +93,7 @@ final class Binding {
   private TableColumns columnsOf(DataFile file, Map<Integer, String> read, List<LakeColumn> top) {
     Map<String, String> absent = new HashMap<>();
     top.forEach(it -> absent.put(names.get(it.id()), file.valueIfAbsent(it.id())));
-    return new TableColumns(read, idsByName, absent);
+    return new TableColumns(read, naming, absent);
   }
 
   private LakeColumn bind(Shape.Field field, List<LakeColumn> among, String path) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Takes an input from its position's snapshot of a table to the newest, in one batch. */
 public final class LakeBatch {
@@ -18,6 +19,11 @@ public final class LakeBatch {
   private static final String SCHEMA = "schema";
 
   private LakeBatch() {}
+
+  /** Returns the snapshot that the input has, if any. */
+  public static Optional<String> snapshotAt(Intake intake) {
+    return Optional.ofNullable(intake.position().get(SNAPSHOT));
+  }
 
   /** Gives the intake that batch, unless the input already equals the table. */
   public static void take(LakeTable table, Intake intake) throws IOException {

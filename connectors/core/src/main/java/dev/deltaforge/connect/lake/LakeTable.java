@@ -1,10 +1,10 @@
 package dev.deltaforge.connect.lake;
 
+import dev.deltaforge.formats.convert.TableColumns.Naming;
 import dev.deltaforge.formats.source.TableFile;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** A lake table as it was at one moment, with the snapshots that it still had. */
@@ -19,7 +19,7 @@ public interface LakeTable {
   List<LakeColumn> columns();
 
   /** Returns the ids of the columns by their names in a file that has no ids. */
-  Map<String, Integer> idsByName();
+  Naming naming();
 
   /**
    * Returns a snapshot's files, unless it has expired.
