@@ -181,6 +181,7 @@ abstract class LakeSourceContract {
     compare("id, text");
 
     library.deployBooksOf("String id, String text, java.util.Optional<Long> year");
+    assertThat(library.service.buildDeployment(status -> {})).isPresent();
 
     compare("*");
   }

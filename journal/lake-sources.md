@@ -1,0 +1,35 @@
+# Lake tables as sources
+
+**The problem.** Much of the data that users have lies in Iceberg or Delta tables. `submit` refuses their files, since only the log says which rows count, and that included our own sink's output.
+
+## Comparing two snapshots
+
+| option | why not, or why |
+| --- | --- |
+| Iceberg's changelog scan, Delta's change feed | Two mechanisms. Both follow a line of commits, which a rollback breaks, and Delta's must be switched on beforehand |
+| Loading each snapshot whole | Exact, but costs the table |
+| **Subtracting the snapshots** | A snapshot maps each file to its live positions. Subtracting both ways covers every kind of delete, rewrite and rollback, and any number of commits |
+
+The batch has the removed rows as deletes of their keys, and then the added rows. The libraries only list files and deletes. Our own Parquet reader reads the rows on the workers, after renaming the footer's fields by id, so values convert as in `submit`.
+
+A prototype skipped Iceberg's `replace` commits. That was left out: it rests on a writer's word, and helps only when no other commit shares the batch.
+
+## Unique keys
+
+If a key has two rows, deleting one would delete the input's record. No format enforces a key, so we check it.
+
+- A mark for each key would make the check follow the change. But a batch's marks are held in the leader's heap, and would keep keys after an erasure.
+- The input's own keys cannot say, since other writers and quarantine change them.
+- **So the check is by induction, and keeps nothing.** The old snapshot was unique, so an added key can only meet another added key, or a row that stayed. It cannot meet the latter if it was also removed. Only new keys are looked for, in the files whose bounds allow them.
+
+The price is a scan of the key column on the leader for each batch with new random keys. Keys are compared as 64-bit hashes, and a match is checked by value. A new key that repeats a staying one is missed only if its hash also equals that of another, removed key.
+
+## Delta without Hadoop
+
+Kernel's default engine brings 49 MB of Hadoop, and the optional modules share a class path with our own HDFS client. Of that engine, only the files and the reader of checkpoints need Hadoop. `LogFiles` and `LogEngine` replace them, and the module brings 3 MB of Kernel. It uses some of Kernel's `internal` classes, which may change with a release.
+
+A restored log uses its version numbers again, so the position has a digest of the version's files. It is checked once a later version exists.
+
+## Not measured
+
+The tests compare with Spark's own reading. The first load's cost against plain Parquet, and that of a small change, have not been measured. The leader plans both snapshots whole, and reads keys on one thread, so look there first.
