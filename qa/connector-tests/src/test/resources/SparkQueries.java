@@ -1,5 +1,6 @@
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import org.apache.iceberg.Schema;
@@ -16,6 +17,9 @@ import org.apache.spark.sql.SparkSession;
 /** Answers each line of its input with a line: the statement's rows as a JSON array, or an error. */
 class SparkQueries {
   public static void main(String[] none) throws Exception {
+    PrintStream answers = System.out;
+    // Some commands print their own reports.
+    System.setOut(System.err);
     SparkSession spark = SparkSession.builder().master("local[1]").getOrCreate();
     var in = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     for (String line; (line = in.readLine()) != null; ) {
@@ -29,8 +33,8 @@ class SparkQueries {
       } catch (Exception e) {
         answer = e.toString().replace('\n', ' ');
       }
-      System.out.write((answer + "\n").getBytes(StandardCharsets.UTF_8));
-      System.out.flush();
+      answers.write((answer + "\n").getBytes(StandardCharsets.UTF_8));
+      answers.flush();
     }
     spark.stop();
   }

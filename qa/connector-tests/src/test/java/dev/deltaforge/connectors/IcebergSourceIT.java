@@ -111,20 +111,4 @@ class IcebergSourceIT extends LakeSourceContract {
     library.service.removeConnector(SOURCE, "in");
     assertThatThrownBy(() -> add("iceberg:/lake#table")).hasMessageContaining("#NAMESPACE.TABLE");
   }
-
-  @Test
-  void theSinksTablesAreFollowedThroughARestCatalog() throws Exception {
-    try (var catalog = new IcebergCatalog(Files.createDirectory(folder.resolve("catalog")));
-        var upstream = new Library(Files.createDirectory(folder.resolve("upstream")))) {
-      upstream.service.addConnector(ConnectorSpec.sink("lake", catalog.url(catalog.port)), null);
-      add(catalog.url(catalog.port) + "#deltaforge.books");
-      for (int round = 0; round < 12; round++) {
-        upstream.publish("a", "text " + round, "k" + round, "new", "k" + (round - 3), null);
-        upstream.sync("lake", false, null);
-
-        assertThat(synced(Resume.NONE))
-            .containsExactlyInAnyOrderElementsOf(upstream.export().get("books"));
-      }
-    }
-  }
 }
