@@ -117,7 +117,7 @@ final class RandomCommits {
     run(
         """
         MERGE INTO $t t USING (SELECT concat('https://example.org/', n) url, bigint(n) n,
-          concat('s', pmod(n + $r, 5)) site, concat('round$r é', n) html, array('a$r', string(n)) tags
+          concat('s', pmod(n + $r, 5)) site, concat('<a href="/$r">round$r é</a> page', n) html, array('a$r', string(n)) tags
           FROM (SELECT explode(array($k)) n)) s ON t.url = s.url
         WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"""
             .replace("$r", Integer.toString(round))
