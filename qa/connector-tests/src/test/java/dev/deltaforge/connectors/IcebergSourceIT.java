@@ -4,10 +4,8 @@ import static dev.deltaforge.protocol.ConnectorSpec.Kind.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.deltaforge.protocol.ConnectorSpec;
 import dev.deltaforge.protocol.Resume;
 import java.io.IOException;
-import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 
 class IcebergSourceIT extends LakeSourceContract {
