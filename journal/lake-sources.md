@@ -32,4 +32,4 @@ A restored log uses its version numbers again, so the position has a digest of t
 
 ## Not measured
 
-The tests compare with Spark's own reading. The first load's cost against plain Parquet, and that of a small change, have not been measured. The leader plans both snapshots whole, and reads keys on one thread, so look there first.
+The tests compare with Spark's own reading. Files on HDFS, and a Delta table in a bucket, have no test yet. The first load's cost against plain Parquet, and that of a small change, have not been measured. The leader plans both snapshots whole, and reads keys on one thread, so look there first.
