@@ -24,6 +24,10 @@ If a key has two rows, deleting one would delete the input's record. No format e
 
 The price is a scan of the key column on the leader for each batch with new random keys. Keys are compared as 64-bit hashes, and a match is checked by value. A new key that repeats a staying one is missed only if its hash also equals that of another, removed key.
 
+## Which files a table may name
+
+A table's writers choose the paths in its metadata, and the server reads them with its own rights. At first any file in the table's bucket or file system was allowed, which let a writer copy another team's Parquet file into an input. A list of allowed folders would be one more option to get wrong. So the rule is that of Delta's relative paths: the table's own folder, without `..` or links. `TableFile` holds it for both formats. A REST catalog lets a writer change the folder, so the position records it.
+
 ## Delta without Hadoop
 
 Kernel's default engine brings 49 MB of Hadoop, and the optional modules share a class path with our own HDFS client. Of that engine, only the files and the reader of checkpoints need Hadoop. `LogFiles` and `LogEngine` replace them, and the module brings 3 MB of Kernel. It uses some of Kernel's `internal` classes, which may change with a release.

@@ -37,7 +37,7 @@ final class LogFiles implements FileIO, AutoCloseable {
   }
 
   TableFile locate(String path, long size) {
-    return new TableFile(location + "/" + inTable(path), size);
+    return new TableFile(location, location + "/" + inTable(path), size);
   }
 
   @Override

@@ -62,18 +62,13 @@ final class SourceFiles {
     }
   }
 
-  /** A table must not make the server read another file system than the table's own. */
   TableFile locate(ContentFile<?> file) {
     String name = TableFolder.plain(file.location());
     Settings.require(
         file.format() == FileFormat.PARQUET || file.format() == FileFormat.PUFFIN,
         "The table's file %s is %s, and only Parquet is read. Set write.format.default to parquet, and rewrite the table's files."
             .formatted(name, file.format()));
-    Settings.require(
-        rootOf(name).equals(rootOf(TableFolder.plain(metadata.location()))),
-        "The file %s is not in the file system or bucket of its table. Rewrite the table's files."
-            .formatted(name));
-    return new TableFile(name, file.fileSizeInBytes());
+    return new TableFile(TableFolder.plain(metadata.location()), name, file.fileSizeInBytes());
   }
 
   BitSet liveRows(FileScanTask task) throws IOException {
@@ -182,9 +177,5 @@ final class SourceFiles {
     } catch (IOException e) {
       throw new IOException(file.location() + " cannot be read: " + e.getMessage(), e);
     }
-  }
-
-  private static String rootOf(String location) {
-    return location.replaceFirst("(?s)^(\\w+://[^/]*)?.*", "$1");
   }
 }

@@ -37,9 +37,10 @@ final class SourceTable implements LakeTable {
     files = new SourceFiles(metadata);
   }
 
+  /** A writer may change the location through a catalog, and so reach other files. */
   @Override
   public String id() {
-    return metadata.uuid();
+    return metadata.uuid() + " at " + TableFolder.plain(metadata.location());
   }
 
   @Override

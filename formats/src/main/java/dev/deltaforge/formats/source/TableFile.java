@@ -1,5 +1,7 @@
 package dev.deltaforge.formats.source;
 
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.io.OpenFile;
 import java.io.FileNotFoundException;
@@ -8,20 +10,39 @@ import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
 
-/** A file of a lake table, by its path or URL. It never changes, so it is read in place. */
-public record TableFile(String name, long size) implements Serializable {
+/**
+ * A file of a lake table. It never changes, so it is read in place.
+ *
+ * <p>The table's writers choose its name, and must not make a server read what they could not read
+ * themselves. So it lies in the table's folder, and is reached through no symbolic link.
+ *
+ * @param table the path or URL of that folder
+ * @param name the file's own path or URL
+ */
+public record TableFile(String table, String name, long size) implements Serializable {
+  /** Refuses a file outside the table's folder. */
+  public TableFile {
+    if (!name.startsWith(table + "/") || (name + "/").indexOf("/../", table.length()) >= 0) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The table at %s names the file %s, and only files in a table's own folder are read. Nothing was taken. Rewrite the table's files into that folder, or follow a deep copy."
+              .formatted(table, name));
+    }
+  }
+
   /** Returns a channel that fetches only the bytes that are read. */
   public SeekableByteChannel open() throws IOException {
-    int slash = name.lastIndexOf('/');
-    Storage folder = Storage.at(name.substring(0, slash));
-    String path = name.substring(slash + 1);
+    Storage folder = Storage.at(table);
+    String path = name.substring(table.length()).replaceFirst("^/+", "");
     try {
       if (folder.size(path).isEmpty()) {
         throw new FileNotFoundException(
             "the table's file %s is gone, as after a vacuum or an expiry of snapshots. If it stays so, `source sync --reload` takes the table as it is now"
                 .formatted(name));
       }
-      return new Ranges(folder, folder.open(path), size);
+      OpenFile file =
+          table.contains("://") ? folder.open(path) : new UnlinkedFiles(table).open("./" + path);
+      return new Ranges(folder, file, size);
     } catch (IOException | RuntimeException e) {
       folder.close();
       throw e;

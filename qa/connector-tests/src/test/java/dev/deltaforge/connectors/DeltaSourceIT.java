@@ -27,15 +27,7 @@ class DeltaSourceIT extends LakeSourceContract {
 
   @Override
   SparkSql startSpark() throws Exception {
-    return new SparkSql(
-        home,
-        home.resolve("lake"),
-        "sql.extensions=io.delta.sql.DeltaSparkSessionExtension",
-        "sql.catalog.spark_catalog=org.apache.spark.sql.delta.catalog.DeltaCatalog",
-        "databricks.delta.snapshotPartitions=1",
-        "databricks.delta.retentionDurationCheck.enabled=false",
-        "sql.sources.parallelPartitionDiscovery.parallelism=1",
-        "sql.codegen.wholeStage=false");
+    return SparkSql.withDelta(home);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.protocol.Resume;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class IcebergSourceIT extends LakeSourceContract {
@@ -63,7 +64,9 @@ class IcebergSourceIT extends LakeSourceContract {
   void importedFilesGetTheirPartitionValuesAndCanBeDeletedFrom() throws IOException {
     String columns =
         "price decimal(9,2), at timestamp, id bigint, wide float, day date, shop string";
-    sql("CREATE TABLE %s (%s) USING parquet PARTITIONED BY (day, shop)".formatted(name, columns));
+    sql(
+        "CREATE TABLE %s (%s) USING parquet PARTITIONED BY (day, shop) LOCATION '%s/lake/db/%1$s/old'"
+            .formatted(name, columns, home));
     sql(
         """
         INSERT INTO %s SELECT /*+ COALESCE(1) */ 1.25, timestamp'2026-01-02 03:04:05.678', id, 1.5, date'2026-05-06',
@@ -82,6 +85,20 @@ class IcebergSourceIT extends LakeSourceContract {
 
     sql("INSERT INTO $t SELECT * FROM $t WHERE id = 5");
     assertStops("two rows with the key [2026-05-06, 1.25, 2026-01-02T03:04:05.678Z, a/b c, 5]");
+  }
+
+  @Test
+  void aFileOutsideTheTablesFolderIsNotRead() throws IOException {
+    notes("(1, 'a')");
+    compare("*");
+    for (String place : List.of(folder + "/other", home + "/lake/db/" + name + "-beside")) {
+      sql("ALTER TABLE $t SET TBLPROPERTIES ('write.data.path'='%s')".formatted(place));
+      sql("INSERT OVERWRITE $t VALUES (2, 'b')");
+      assertStops("only files in a table's own folder are read");
+    }
+    sql("ALTER TABLE $t UNSET TBLPROPERTIES ('write.data.path')");
+    sql("INSERT OVERWRITE $t SELECT * FROM $t");
+    compare("*");
   }
 
   @Test

@@ -61,6 +61,19 @@ final class SparkSql implements AutoCloseable {
     process = new ProcessBuilder(command).redirectError(log.toFile()).start();
   }
 
+  /** Starts one whose default catalog has Delta tables, in {@code home/spark-warehouse}. */
+  static SparkSql withDelta(Path home) throws Exception {
+    return new SparkSql(
+        home,
+        home.resolve("lake"),
+        "sql.extensions=io.delta.sql.DeltaSparkSessionExtension",
+        "sql.catalog.spark_catalog=org.apache.spark.sql.delta.catalog.DeltaCatalog",
+        "databricks.delta.snapshotPartitions=1",
+        "databricks.delta.retentionDurationCheck.enabled=false",
+        "sql.sources.parallelPartitionDiscovery.parallelism=1",
+        "sql.codegen.wholeStage=false");
+  }
+
   /** Returns the settings of a catalog {@code rest}. */
   static String[] restCatalogAt(int port) {
     return new String[] {

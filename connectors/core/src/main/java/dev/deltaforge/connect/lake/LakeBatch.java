@@ -29,7 +29,7 @@ public final class LakeBatch {
   public static void take(LakeTable table, Intake intake) throws IOException {
     Map<String, String> from = intake.position();
     if (!table.id().equals(from.getOrDefault(TABLE, table.id()))) {
-      throw intake.mismatch("the table was dropped and made again, or is another table");
+      throw intake.mismatch("the table was dropped and made again, or has another location");
     }
     int schema = intake.schemaVersion();
     var binding = new Binding(table, intake.input(), intake.fields());
