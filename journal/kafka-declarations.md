@@ -25,6 +25,7 @@ A read passes a gap in a compacted topic's offsets only if it lags by less than 
 | Reload by itself at a gap | Each restart would read a transactional topic again |
 | Hold a first read or a reload to the lag too | With a short retention neither could ever end. Compaction removes a value before its tombstone, so a slow one counts its range again, and passes if nothing has gone. A mere count stopped a sound first read in a test, since the cleaner removed overwritten values meanwhile, so a read of one batch now starts over |
 | Trust a reload of any compacted topic | A key that has changed partitions keeps its old value there after its tombstone has gone, so the reload brought it back. It now asks if it passed a gap, and any message has ever lain elsewhere than Java's partitioner would put it |
+| Trust a first read | It takes the same outlived value. It now stops before the batch in which it has seen both a gap and such a message, in this process or an earlier one, and the reload asks. Earlier batches were true at their offsets. A sound topic of another partitioner costs one consent |
 | One option for each of Debezium's settings | Five options that each have one legal value say no more than one |
 | Replace `HeldKeys` by waiting for all open transactions | It saves 230 lines, but one long transaction would hide all earlier messages from `source sync` |
 

@@ -3,6 +3,7 @@ package dev.deltaforge.kafka;
 import dev.deltaforge.connect.source.Intake;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.kafka.Notes.FirstRead;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -33,6 +34,10 @@ final class Compaction {
   /** Whether the read depends on nothing from before it: a reload, or the filling of an input. */
   private final boolean isFresh;
 
+  /** Whether the read begins or continues to fill an input, other than by a reload. */
+  private final boolean isFirst;
+
+  private boolean hasCaughtUp;
   private long caughtUpMillis;
   private long retentionMillis;
   private boolean owesProof;
@@ -59,6 +64,8 @@ final class Compaction {
     Map<String, String> left = intake.rewind().map(Intake.Rewind::left).orElse(intake.position());
     boolean fillsInput = !Offsets.hasBegun(intake.position()) && !intake.mayHaveRecords();
     isFresh = fillsInput || (intake.position().isEmpty() && intake.reloads());
+    isFirst = !intake.reloads() && (fillsInput || saved.firstRead() != FirstRead.ENDED);
+    hasPassedGap = saved.firstRead() == FirstRead.WITH_GAP;
     isMirror =
         fillsInput
             || (intake.position().isEmpty()
@@ -76,7 +83,9 @@ final class Compaction {
   }
 
   Notes notes() {
-    return new Notes(caughtUpMillis, retentionMillis, isMirror, owesProof, hasStrays);
+    FirstRead underWay = hasPassedGap ? FirstRead.WITH_GAP : FirstRead.WITHOUT_GAP;
+    FirstRead firstRead = isFirst && !hasCaughtUp ? underWay : FirstRead.ENDED;
+    return new Notes(caughtUpMillis, retentionMillis, isMirror, owesProof, hasStrays, firstRead);
   }
 
   /**
@@ -96,6 +105,9 @@ final class Compaction {
     if (batch.to().sum() - from.sum() > batch.messages().size()) {
       passGap();
     }
+    if (isFirst && mayHaveOutlivedValues()) {
+      askAboutMovedKeys();
+    }
     if (batch.isLast() && batch.heldUp() == null) {
       caughtUp();
     }
@@ -113,6 +125,7 @@ final class Compaction {
       return false;
     }
     messages = 0;
+    hasCaughtUp = false;
     return true;
   }
 
@@ -130,6 +143,7 @@ final class Compaction {
 
   /** Says that the source has all that the topic had when this read began. */
   void caughtUp() {
+    hasCaughtUp = true;
     caughtUpMillis = startMillis;
     retentionMillis = startRetentionMillis;
   }
@@ -139,9 +153,24 @@ final class Compaction {
    */
   boolean outdates(Notes saved) {
     return saved.retentionMillis() != retentionMillis
+        || saved.firstRead() != notes().firstRead()
         || (format.leastRetentionMillis().isPresent()
             && caughtUpMillis - saved.caughtUpMillis()
                 >= Math.max(SHORTEST_RENEWAL.toMillis(), retentionMillis / RENEWALS));
+  }
+
+  private void askAboutMovedKeys() {
+    if (intake.rewind().isPresent()) {
+      intake.missing(Rewinds.MOVED_KEYS);
+      return;
+    }
+    throw new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        """
+        The compacted topic has gaps, and keys that may have changed partitions, since they lie \
+        elsewhere than Java's producer would now put them. The source has stopped. %s with \
+        `source sync --reload --confirm missing`."""
+            .formatted(Rewinds.MOVED_KEYS));
   }
 
   private void passGap() throws InterruptedException, ExecutionException {

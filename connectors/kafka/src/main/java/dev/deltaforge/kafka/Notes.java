@@ -12,13 +12,15 @@ import java.util.Map;
  * @param isMirror whether the input was empty when the source began to read this topic
  * @param owesProof whether a slow first read has yet to show that it missed no tombstone
  * @param hasStrays whether a message lay elsewhere than Java's producer would now put its key
+ * @param firstRead how far the read that fills the input has come
  */
 record Notes(
     long caughtUpMillis,
     long retentionMillis,
     boolean isMirror,
     boolean owesProof,
-    boolean hasStrays) {
+    boolean hasStrays,
+    FirstRead firstRead) {
   /** The retention of a topic that is not compacted. */
   static final long FOREVER = Long.MAX_VALUE;
 
@@ -27,6 +29,14 @@ record Notes(
   private static final String MIRROR = "mirror";
   private static final String OWES_PROOF = "owes_proof";
   private static final String STRAYS = "strays";
+  private static final String FIRST_READ = "first_read";
+
+  /** A first read may take many batches and processes, and any gap in it may be of any age. */
+  enum FirstRead {
+    WITHOUT_GAP,
+    WITH_GAP,
+    ENDED
+  }
 
   static Notes in(Map<String, String> position) {
     return new Notes(
@@ -34,7 +44,8 @@ record Notes(
         Long.parseLong(position.getOrDefault(RETENTION, "" + FOREVER)),
         position.containsKey(MIRROR),
         position.containsKey(OWES_PROOF),
-        position.containsKey(STRAYS));
+        position.containsKey(STRAYS),
+        FirstRead.valueOf(position.getOrDefault(FIRST_READ, FirstRead.ENDED.name())));
   }
 
   static boolean areAbsentFrom(Map<String, String> position) {
@@ -48,6 +59,7 @@ record Notes(
     all.compute(MIRROR, (key, old) -> isMirror ? "true" : null);
     all.compute(OWES_PROOF, (key, old) -> owesProof ? "true" : null);
     all.compute(STRAYS, (key, old) -> hasStrays ? "true" : null);
+    all.compute(FIRST_READ, (key, old) -> firstRead == FirstRead.ENDED ? null : firstRead.name());
     return all;
   }
 }

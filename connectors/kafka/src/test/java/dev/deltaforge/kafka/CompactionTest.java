@@ -7,6 +7,7 @@ import dev.deltaforge.connect.source.Intake;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +32,7 @@ class CompactionTest {
           /* isLast= */ true,
           null);
   private Compaction read;
+  private Topic topic;
 
   @BeforeEach
   void readSlowly() throws Exception {
@@ -42,24 +44,43 @@ class CompactionTest {
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, "t");
     var configs =
         new DescribeConfigsResult(Map.of(resource, KafkaFuture.completedFuture(config))) {};
-    var topic =
+    topic =
         new Topic(
             fake(Admin.class, (proxy, method, arguments) -> configs),
             new TopicDescription("t", false, List.of()));
-    Intake empty =
+    read = readFrom(Map.of());
+    read.check(at(0), batch);
+  }
+
+  private Compaction readFrom(Map<String, String> position) throws Exception {
+    Intake intake =
         fake(
             Intake.class,
             (proxy, method, arguments) ->
                 switch (method.getName()) {
-                  case "position" -> Map.of();
+                  case "position" -> position;
                   case "rewind" -> Optional.empty();
                   case "lost" -> new IllegalStateException((String) arguments[0]);
                   default -> false;
                 });
-    read =
-        new Compaction(
-            empty, topic, MessageFormat.of(Map.of("format", "records")), 0, /* startMillis= */ 0);
-    read.check(at(0), batch);
+    return new Compaction(
+        intake, topic, MessageFormat.of(Map.of("format", "records")), 0, /* startMillis= */ 0);
+  }
+
+  @Test
+  void theNextProcessKnowsOfAGapOnlyUntilTheFirstReadHasEnded() throws Exception {
+    assertThat(read.notes().firstRead()).isEqualTo(Notes.FirstRead.ENDED);
+    Compaction first = readFrom(Map.of());
+    first.check(at(0), new TopicReader.Fetched(batch.messages(), at(3), /* isLast= */ false, null));
+    first.prove(() -> 2);
+    var position = new HashMap<>(first.notes().addedTo(at(3).position()));
+    position.put("strays", "true");
+    var rest = new TopicReader.Fetched(batch.messages(), at(5), /* isLast= */ true, null);
+
+    assertThatThrownBy(() -> readFrom(position).check(at(3), rest))
+        .hasMessageContaining("changed partitions");
+    position.remove("first_read");
+    readFrom(position).check(at(3), rest);
   }
 
   @Test

@@ -629,7 +629,27 @@ class KafkaSourceIT {
         producer.send(new ProducerRecord<>(topic, 1, "k" + i, padded)).get();
       }
     }
-    assertThat(synced(Resume.NONE).split(" ", -1)).hasSize(161);
+    stops("changed partitions", "--reload --confirm missing");
+    assertThat(synced(Resume.RELOAD, MISSING).split(" ", -1)).hasSize(161);
+  }
+
+  @Test
+  void aFirstReadTakesNoValueThatHasOutlivedItsTombstone() throws Exception {
+    followCompacted(100, 2);
+    int other = 1 - send(null, "gone", book("gone", "1")).partition();
+    send(other, "gone", null);
+    int count = 0;
+    do {
+      put(other, "k" + count++ % 8, "1");
+    } while (count < 8 || kafka.firstOffset(topic, other, 0) < 1);
+    kafka.configure(topic, "delete.retention.ms", "604800000");
+
+    stops("A deleted key comes back", "--reload --confirm missing");
+    assertThat(library.store.accepted()).isZero();
+    send(null, "gone", null);
+    assertThat(synced(Resume.RELOAD, MISSING)).contains("k7=1").doesNotContain("gone");
+    put(other, "k0", "2");
+    assertThat(synced(Resume.NONE)).contains("k0=2");
   }
 
   @Test
