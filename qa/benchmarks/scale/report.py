@@ -77,6 +77,19 @@ def print_reads(kind, loads, seconds):
                       max(silences))
 
 
+def print_total(loads, meters, first, last, after):
+    """Prints the cost of a series of loads that follow each other without a pause."""
+    records = [record for name, some in loads.items() if first <= int(name.partition("-")[0]) <= last for record in some]
+    batches = [record for record in records if "seen" in record]
+    start, end = min(batch["begun"] for batch in batches), max(batch["seen"] for batch in batches)
+    gigabytes = sum(record.get("bytes", 0) for record in records) / 1e9
+    cells = cost(meters, start, end + after)
+    waits = [batch["seen"] - batch["begun"] for batch in batches]
+    print_heads("loads", "GB", "s", "fresh p99, s", "core-s a GB", "of which", "of whole machines")
+    print_row(f"{first} to {last}", f"{gigabytes:.0f}", f"{end - start:.0f}", f"{percentile(waits, 0.99):.1f}",
+              f"{float(cells[0]) / gigabytes:.1f}", cells[1], f"{float(cells[2]) / gigabytes:.1f}")
+
+
 def print_stages(run):
     figures = ("wall_s", "cpu_s", "tasks", "median_task_s", "slowest_task_s")
     print_heads(f"stage of version {run['version']}", *figures)
@@ -102,6 +115,8 @@ def main():
     parser.add_argument("--span", nargs=2, type=float, action="append", default=[], metavar=("START", "END"),
                         help="also give the cost between two Unix times, such as those of the rerun")
     parser.add_argument("--stages", nargs="+", default=[], metavar="LOAD", help="also list the stages of such loads as 000-build")
+    parser.add_argument("--total", nargs=2, type=int, action="append", default=[], metavar=("FIRST", "LAST"),
+                        help="also give the cost of a GB over these loads")
     args = parser.parse_args()
     loads = defaultdict(list)
     for file in args.folder.glob("*/sequence*.jsonl*"):
@@ -124,6 +139,8 @@ def main():
                   *[""] * 4, *cost(meters, start, end))
     for start, end in args.span:
         print_row(f"{end - start:.0f} s", *[""] * 7, *cost(meters, start, end))
+    for first, last in args.total:
+        print_total(loads, meters, first, last, args.after)
     for run in runs:
         print_stages(run)
     for kind in ("read", "read-latest"):

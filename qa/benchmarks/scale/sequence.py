@@ -9,7 +9,7 @@ A tick or a day is a burst of uploads, one for each file. A bigger load is one b
 in the store's inbox, and the control machine submits them.
 
 The steps, in order:
-  generate  on the workers: write all loads, so that nothing is measured beside the generator
+  generate  on the workers: write the loads, so that nothing is measured beside the generator. See --ahead
   play      on all: play the loads, and then have the last version verified
   strike    on all, meanwhile: kill or freeze this machine's daemons, if --faults chooses it
   verify    on the control machine: only have the last version verified
@@ -22,13 +22,14 @@ import argparse
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
 import subprocess
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
@@ -39,7 +40,7 @@ from hdfs import Hdfs
 from meter import processes
 from servers import Servers
 
-UPLOADED = ("tick", "noisy", "day")
+UPLOADED = ("tick", "noisy", "realistic", "day")
 TIMEOUT_S = 12
 VERIFY_TIMEOUT_S = 3600
 SAMPLED_PAGES = 5000
@@ -60,17 +61,21 @@ class Load:
 
     @property
     def name(self):
-        return f"{self.number:03}-{self.kind.replace(':', '-')}"
+        return f"{self.number:03}-{re.sub('[:/]', '-', self.kind)}"
 
     @property
     def is_uploaded(self):
         return self.kind.startswith(UPLOADED)
 
 
+def kinds_of(args):
+    return ["build"] + [kind for kind, _, times in (word.partition("x") for word in args.loads.split(","))
+                        for _ in range(int(times or 1))]
+
+
 def plan(args):
     """Returns the loads from --first on, each with its place in the timetable."""
-    kinds = ["build"] + [kind for kind, _, times in (word.partition("x") for word in args.loads.split(","))
-                         for _ in range(int(times or 1))]
+    kinds = kinds_of(args)
     allowed = {0: args.pause, **dict(args.allow)}
     loads, due_s = [], 0
     for number in range(args.first, len(kinds)):
@@ -113,26 +118,42 @@ def await_published(servers, input_version):
     return status["version"]
 
 
-def write_files(args, compression, *options):
+def write_files(args, compression, loads, *options):
+    """Returns what the generator says of each folder."""
     profile = ["--profile", args.profile] if args.profile else []
-    subprocess.run([args.home / "deltaforge", "generate", "--pages", str(args.pages), "--seed", args.seed, *profile,
-                    "--shard", f"{args.shard}/{args.shards}", "--files", str(args.files), "--compression", compression,
-                    "--out", args.work, "--loads", args.loads, *options], check=True, stdout=subprocess.DEVNULL,
-                   env={**os.environ, "DELTAFORGE_JAVA_OPTS": "-Xmx200m -XX:+UseSerialGC"})
+    command = [args.home / "deltaforge", "generate", "--pages", str(args.pages), "--seed", args.seed, *profile,
+               "--shard", f"{args.shard}/{args.shards}", "--files", str(args.files), "--compression", compression,
+               "--out", args.work, "--loads", loads, "--json", *options]
+    done = subprocess.run(command, check=True, stdout=subprocess.PIPE,
+                          env={**os.environ, "DELTAFORGE_JAVA_OPTS": "-Xmx200m -XX:+UseSerialGC"})
+    return json.loads(done.stdout)["batches"]
 
 
-def generate(args, _):
-    write_files(args, "zst", "--from", str(args.first))
+def write_loads(args, first, last):
+    loads = ",".join(kinds_of(args)[1:max(1, last) + 1])
+    for batch in write_files(args, "zst", loads, "--from", str(first)):
+        folder = Path(batch["folder"])
+        if args.warc and not folder.name.endswith("build"):
+            classes = f"{args.warc}:{args.home}/lib/core/*:{args.home}/lib/jobs/*"
+            subprocess.run(["java", "-Xmx400m", "-XX:+UseSerialGC", "-cp", classes,
+                            "dev.deltaforge.benchmarks.harness.ToWarc", folder], check=True)
+        emit(load=folder.name, bytes=batch["bytes"])
+
+
+def generate(args, loads):
+    write_loads(args, args.first, loads[:args.ahead][-1].number)
     if args.rerun:
-        write_files(args, "zst", "--final")
+        write_files(args, "zst", args.loads, "--final")
 
 
 def upload(args, load, client, file):
     begun = time.time()
     accepted = client.submit(file, id=f"{load.name}-{args.shard}-{file.name}")["input_version"]
-    acknowledged = time.time()
-    version = client.wait_for(accepted)
-    emit(load=load.name, begun=begun, acknowledged=acknowledged, seen=time.time(), input_version=accepted, version=version)
+    return dict(load=load.name, begun=begun, acknowledged=time.time(), input_version=accepted)
+
+
+def await_upload(client, record):
+    emit(**record, version=client.wait_for(record["input_version"]), seen=time.time())
 
 
 def put(args, name, folder):
@@ -145,13 +166,23 @@ def put(args, name, folder):
 def crawl(args, loads):
     """A worker's part."""
     client = Client(sorted(SERVERS.split(","), key=lambda _: random.random()), retry_seconds=VERIFY_TIMEOUT_S)
-    for load in on_time(args, loads):
-        if load.is_uploaded:
-            with ThreadPoolExecutor(args.files) as pool:
-                list(pool.map(lambda file: upload(args, load, client, file), (args.work / load.name).iterdir()))
-            shutil.rmtree(args.work / load.name)
-        else:
-            put(args, load.name, f"{STORE}/inbox/{load.name}")
+    written, waits = {}, []
+    with ThreadPoolExecutor(2) as writers, ThreadPoolExecutor(8 * args.files) as waiters:
+        for load in on_time(args, loads):
+            if args.ahead and (later := load.number + args.ahead) <= loads[-1].number:
+                written[later] = writers.submit(write_loads, args, later, later)
+            if load.number in written:
+                written[load.number].result()
+            if load.is_uploaded:
+                with ThreadPoolExecutor(args.files) as pool:
+                    files = (args.work / load.name).iterdir()
+                    for done in as_completed([pool.submit(upload, args, load, client, file) for file in files]):
+                        waits.append(waiters.submit(await_upload, client, done.result()))
+                shutil.rmtree(args.work / load.name)
+            else:
+                put(args, load.name, f"{STORE}/inbox/{load.name}")
+    for wait in waits:
+        wait.result()
 
 
 def record_versions():
@@ -215,7 +246,7 @@ def play(args, loads):
 def keys(args, _):
     args.shard, args.shards, args.files = 0, max(1, args.pages // SAMPLED_PAGES), 1
     args.work = args.work / "sample"
-    write_files(args, "plain", "--final")
+    write_files(args, "plain", args.loads, "--final")
     with next((args.work / "final").iterdir()).open() as pages:
         domains = {urlsplit(json.loads(page)["url"]).hostname.removeprefix("www.") for page in pages}
     shutil.rmtree(args.work)
@@ -292,6 +323,9 @@ def main():
     parser.add_argument("--shards", type=int, required=True, help="how many workers play a part")
     parser.add_argument("--shard", type=int, help="this worker's part, from 0")
     parser.add_argument("--files", type=int, default=5, help="of each load, on each worker")
+    parser.add_argument("--ahead", type=int, metavar="LOADS",
+                        help="generate only so many loads in advance. For senders on machines of their own")
+    parser.add_argument("--warc", metavar="CLASSES", help="send web archives. Name qa/benchmarks/target/classes")
     parser.add_argument("--start", type=float, help="with --first: the Unix time at which that load begins")
     parser.add_argument("--pause", type=float, default=10, help="seconds from the build's version to the next load")
     parser.add_argument("--period", type=float, default=25, help="seconds from the start of a load to the next")

@@ -116,7 +116,8 @@ public final class GenerateCommand extends Subcommand {
     List<Written> batches = new ArrayList<>();
     String number = "%0" + Math.max(3, String.valueOf(last).length()) + "d-";
     for (int step = from; step <= last; step++) {
-      String name = step == 0 ? "build" : end.loads().get(step - 1).toString().replace(':', '-');
+      String name =
+          step == 0 ? "build" : end.loads().get(step - 1).toString().replaceAll("[:/]", "-");
       batches.add(
           write(String.format(Locale.ROOT, number, step) + name, end.after(step).lastBatch()));
     }

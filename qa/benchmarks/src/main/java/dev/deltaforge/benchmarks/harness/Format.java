@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import dev.deltaforge.corpus.Compression;
 import dev.deltaforge.examples.webindex.Crawler;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -80,6 +81,10 @@ public enum Format {
 
   /** Writes uncompressed JSON Lines to a file of this format. */
   public void convert(byte[] lines, Path target) {
+    convert(new ByteArrayInputStream(lines), target);
+  }
+
+  void convert(InputStream lines, Path target) {
     try (OutputStream out = Files.newOutputStream(target)) {
       write(LINES.readValues(lines), out);
     } catch (IOException e) {
