@@ -180,6 +180,7 @@
                 <relocation><pattern>org.objectweb.</pattern><shadedPattern>${shade}.org.objectweb.</shadedPattern></relocation>
                 <relocation><pattern>org.apache.kafka.</pattern><shadedPattern>${shade}.org.apache.kafka.</shadedPattern></relocation>
                 <relocation><pattern>org.apache.iceberg.</pattern><shadedPattern>${shade}.org.apache.iceberg.</shadedPattern></relocation>
+                <relocation><pattern>org.apache.arrow.</pattern><shadedPattern>${shade}.org.apache.arrow.</shadedPattern></relocation>
                 <relocation><pattern>org.apache.avro.</pattern><shadedPattern>${shade}.org.apache.avro.</shadedPattern></relocation>
                 <relocation><pattern>org.apache.commons.compress.</pattern><shadedPattern>${shade}.org.apache.commons.compress.</shadedPattern></relocation>
                 <relocation><pattern>org.apache.commons.lang3.</pattern><shadedPattern>${shade}.org.apache.commons.lang3.</shadedPattern></relocation>
