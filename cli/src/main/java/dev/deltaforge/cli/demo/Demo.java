@@ -28,7 +28,7 @@ import java.util.Locale;
 /** Builds a web index in an empty store, refreshes it, and tells the story as it goes. */
 public final class Demo {
   /** The folders beside the store that the demo writes its crawls to. */
-  public static final List<String> CRAWLS = List.of("crawl", "day-1", "day-2");
+  public static final List<String> CRAWLS = List.of("crawl", "day-1", "day-2", "day-3");
 
   private static final int FILES = 8;
 
@@ -40,9 +40,10 @@ public final class Demo {
   /**
    * How it went.
    *
-   * @param refreshCost from the start of the submission until the version was published
-   * @param scratchCost of computing that version from the kept input, which the JVM by then has
-   *     done once, so that no warming up is counted as a saving
+   * @param refreshCost of the second refresh, from the start of its submission until its version
+   *     was published
+   * @param scratchCost of computing that version from the kept input. Like the refresh, the JVM by
+   *     then has done that once, so both are equally warm
    */
   public record Outcome(
       String folder,
@@ -67,17 +68,19 @@ public final class Demo {
     RunReport build = publish("crawl", "Building");
     tell("2. Build the index", published(build, Cost.since(start)));
 
-    Corpus second = first.then(Load.DAY);
-    Batch.Size day = write(second, "day-1");
+    write(first.then(Load.DAY), "day-1");
+    RunReport before = publish("day-1", "Refreshing");
+    Corpus second = first.then(Load.DAY).then(Load.DAY);
+    Batch.Size day = write(second, "day-2");
     start = Cost.soFar();
-    RunReport refresh = publish("day-1", "Refreshing");
+    RunReport refresh = publish("day-2", "Refreshing again");
     Cost refreshCost = Cost.since(start);
     tell(
-        "3. A day passes, and 2% of the web changes",
-        "%s came, went or changed.\n%s"
+        "3. Two days pass, and each changes 2% of the web",
+        "On the second, %s came, went or changed.\n%s"
             .formatted(count(day.changed(), "page"), published(refresh, refreshCost)));
 
-    RefreshSummary summary = RefreshSummary.between(service, build.version(), refresh.version());
+    RefreshSummary summary = RefreshSummary.between(service, before.version(), refresh.version());
     tell("4. What moved", (summary.tables() + "\n" + summary.domains()).indent(-2));
 
     progress.show("Computing everything again from scratch");
@@ -92,7 +95,7 @@ public final class Demo {
             : ReportText.of(found));
     tell("6. What the refresh saved", saving(refresh, refreshCost, scratchCost));
 
-    write(second.then(Load.DAY), "day-2");
+    write(second.then(Load.DAY), "day-3");
     tell("Your turn", nextSteps(summary.topMover()));
     return new Outcome(folder.toString(), build, refresh, refreshCost, scratchCost, found.ok());
   }
@@ -121,15 +124,20 @@ public final class Demo {
 
   private static String saving(RunReport refresh, Cost cost, Cost scratch) {
     return new TextTable("", ">pages", ">time", ">CPU")
-        .add("from scratch", refresh.records(), seconds(scratch.wallS()), seconds(scratch.cpuS()))
-        .add("refresh", refresh.changedRecords(), seconds(cost.wallS()), seconds(cost.cpuS()))
-        .add(
-            "saved",
-            percentSaved(refresh.changedRecords(), refresh.records()),
-            percentSaved(cost.wallS(), scratch.wallS()),
-            percentSaved(cost.cpuS(), scratch.cpuS()))
-        .toString()
-        .indent(-2);
+            .add(
+                "from scratch",
+                refresh.records(),
+                seconds(scratch.wallS()),
+                seconds(scratch.cpuS()))
+            .add("refresh", refresh.changedRecords(), seconds(cost.wallS()), seconds(cost.cpuS()))
+            .add(
+                "saved",
+                percentSaved(refresh.changedRecords(), refresh.records()),
+                percentSaved(cost.wallS(), scratch.wallS()),
+                percentSaved(cost.cpuS(), scratch.cpuS()))
+            .toString()
+            .indent(-2)
+        + "Each was timed on its second run. Only the refresh also uploads and saves.";
   }
 
   private static String percentSaved(double spent, double whole) {
@@ -140,7 +148,7 @@ public final class Demo {
     return """
         STORE=%1$s/store
         ./deltaforge get $STORE domains %2$s
-        ./deltaforge submit $STORE %1$s/day-2
+        ./deltaforge submit $STORE %1$s/day-3
         ./deltaforge run $STORE
         ./deltaforge changes $STORE pages | head
         ./deltaforge serve $STORE    # the API, and a console in your browser

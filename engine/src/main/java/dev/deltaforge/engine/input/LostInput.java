@@ -9,6 +9,7 @@ import dev.deltaforge.store.model.State;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The way out of damage to an input's order values, or to the rows of its records, which share
@@ -20,10 +21,9 @@ public final class LostInput {
 
   /** Returns the inputs that have order values or rows of records in a file. */
   public static List<String> inputsIn(String file, State state) {
-    return state.sets().keySet().stream()
+    return setsIn(file, state)
         .filter(
             set -> SetNames.isOrder(set) || (SetNames.isInput(set) && !SetNames.isQuarantined(set)))
-        .filter(set -> state.segments(set).stream().anyMatch(it -> it.file().equals(file)))
         .map(SetNames::inputOf)
         .distinct()
         .sorted()
@@ -54,7 +54,9 @@ public final class LostInput {
   /** Adds what must be sent again, if the damage is of this kind. */
   public static DamagedFileException withWayOut(DamagedFileException damage, State state) {
     List<String> inputs = inputsIn(damage.path(), state);
-    return inputs.isEmpty()
+    // No snapshot tells which records an operator has withheld.
+    boolean hasQuarantine = setsIn(damage.path(), state).anyMatch(SetNames::isQuarantined);
+    return inputs.isEmpty() || hasQuarantine
         ? damage
         : new DamagedFileException(
             damage,
@@ -64,5 +66,10 @@ public final class LostInput {
             input whole, with --snapshot --confirm --reset-order, and then `release --all` if it \
             has quarantined records."""
                 .formatted(String.join("' and '", inputs)));
+  }
+
+  private static Stream<String> setsIn(String file, State state) {
+    return state.sets().keySet().stream()
+        .filter(set -> state.segments(set).stream().anyMatch(it -> it.file().equals(file)));
   }
 }
