@@ -9,7 +9,7 @@ At usual prices that disk cost more than all the CPU time.
 ## Two designs
 
 - **Patient compaction** leaves a blob file alone for 64 versions, so that it can die by itself. Commit `62ce20ac` has it.
-- **Differences** keep a new body as edits to an earlier whole body of its key. [The store's page](../docs/internals/store.md#differences) describes them.
+- **Differences** keep a new body as edits to an earlier whole body of its key. [The store's page](../docs/internals/store.md#blob-files) describes them.
 
 Each variant had a server of its own on one busy machine, with 48 kept versions. They took turns on the same batches, cleaned up after each, and had to give the same digests in every version.
 Each page has 3 to 12 scattered tokens of changing length. The figures are means of the second and third day, from one round. Bytes written include the uploads, which are about 900 MB a day for the saved pages and 650 for the generated ones.

@@ -18,7 +18,7 @@ A replay after a restore has no limit, since its batches were acknowledged.
 
 ## One huge batch, snapshot or rebuild
 
-[Slices](../docs/internals/store.md#slices) are ordinary runs whose states are saved in the draft and never published.
+[Slices](../docs/internals/store.md#publishing-a-version) are ordinary runs whose states are saved in the draft and never published.
 
 | option, all rejected on paper | why not |
 | --- | --- |

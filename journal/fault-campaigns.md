@@ -585,7 +585,7 @@ Independent reviews found these in the new code, before it was released.
 | 37 | **With decimals that differ only in scale, a job's own reducer left rows behind** | the engine enforces the reducer's laws for scales |
 | 38 | **A delete that carried its record's tag was dropped by `--only-new`,** as if the record had been left out | such a line is refused |
 | 39 | A record of 0.1 that happened to end like a blob pointer was read as one, which stopped every run | a pointer carries a seal that a record cannot imitate |
-| 40 | A backup could lack the input of a pending rollback, and a rollback could starve under a stream of batches | a rollback first [takes a lease on its version](../docs/internals/store.md#accepting-a-rollback), and a backup checks for that lease |
+| 40 | A backup could lack the input of a pending rollback, and a rollback could starve under a stream of batches | a rollback first [takes a lease on its version](../docs/internals/store.md), and a backup checks for that lease |
 | 41 | A leader that had been overtaken could still quarantine a record | an overtaken run quarantines nothing |
 | 42 | A backup from HDFS copied one file at a time, and took minutes on a busy store. A campaign failed on it | it copies 16 at a time |
 | 43 | Refused uploads that overlapped could put a run off for ever | a run waits for uploads for 30 s at most |
@@ -641,3 +641,23 @@ A review found that a stop alone can break `ONCE`, by leaving a place without a 
 
 **`ReadsTest`** overtook a read at the next file that any thread opened. On a busy machine that was the clean-up's, a second after the first run, and the status rightly said version 1.
 A pause of two seconds repeated it. Now only the read itself sets off the overtaking, and the test passes with that pause too.
+
+## What release 0.3 left unchecked
+
+[One review under faults](promises.md) ran `webindex` with web archives, ingest processes, markers, sources, a sink, rollbacks and deployments together, on HDFS and on two S3 servers.
+At `077be073`, its 6,361 batches met 45 faults with no loss and no wrong answer.
+
+- **Size.** The first crawl has 800 pages, and no record exceeds 0.6 MB. No campaign had over twelve workers, and the last on separate machines was of release 0.1.
+- **Other platforms.** Every cluster is our launcher's, on Spark 4.3. None used YARN, Kubernetes, borrowed executors or Amazon's S3.
+- **Other jobs and inputs.** The job is always `webindex`, and a deployment changes only the length of one list. There are no schema changes, costly maps, checks, connectors, WARC files, inbox or tokens.
+  That review under faults had all of these but checks and tokens, though its only connectors were folders and PostgreSQL. Its machine was too busy to judge times, and its tools are not in this repository.
+- **Some combinations:** upgrades under faults, an operator's commands under wrong clocks, `--keep-for`, and reads of versions far behind a full version.
+- **Housekeeping.** The checker does not measure whether clean-up keeps up. The load never pauses, so it cannot show that an idle server wakes.
+
+Full runs under failing links are checked by:
+
+```sh
+# As root: full runs and `verify` on 16 workers, while links fail and machines die.
+qa/fault-tests/isolated java -jar qa/fault-tests/target/fault-tests.jar full-runs dist/target/deltaforge /tmp/runs \
+  none none missing_links slow_machine missing_links_and_deaths
+```

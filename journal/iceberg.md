@@ -62,3 +62,7 @@ Much of a small store's cost is fixed: at 100,000 pages, 11 core-seconds went to
 ## Open
 
 The leader compacts, on up to eight threads a table, and before the version shows. At billions of pages that work belongs on the workers. In a bucket each changed key costs a request, which has not been timed.
+
+## In short
+
+Over 48 small batches of `webindex` on a million pages, the sink took 1/52 of the processor time of exporting each version, and wrote 1/34 of the bytes. That includes an estimate for later rewrites. Smaller stores gain less.

@@ -17,7 +17,7 @@ and so was the corrected job, for good. To drop the version, we must know that n
 | **A writer claims the version with its upload's number** | Chosen. It is the last option made exact: the fence that clean-up already has can void a claim. |
 
 We compared these on paper and built only the last, since they differ in what a crash leaves and not in speed. It costs two commits to the deployment log for the first batch of a version,
-and one for each upload that overlaps that batch. [The store's page](../docs/internals/store.md#retiring-a-schema-version) has the protocol. `model/schemas.pml` finds a counterexample for each of
+and one for each upload that overlaps that batch. [The store's page](../docs/internals/store.md) has the protocol. `model/schemas.pml` finds a counterexample for each of
 five changes: no claim, one claim for all writers, no fence, the search before the fence, and an unconditional commit. `RetirementEveryStepIT` fails on the real code without the claim, the fence or the search.
 
 Only the newest versions can be retired. A batch stores each record in the oldest version that can hold it, so a version may have records though no batch was parsed in it.

@@ -7,7 +7,7 @@ Each of them wrote 62 MB. Encoding was the smaller part of its time: the run als
 
 ## What was decided
 
-An entry names immutable manifests, with a bitmap of the items removed from each, and lists only the newest items. [The store](../docs/internals/store.md#manifests) has the rules.
+An entry names immutable manifests, with a bitmap of the items removed from each, and lists only the newest items. [The store](../docs/internals/store.md#publishing-a-version) has the rules.
 `State` kept its interface, so no operator changed. A run leaves the segments that it keeps in their order, so one pass that compares references finds what it changed (`ListEdit`).
 
 | option, all rejected on paper | why not |

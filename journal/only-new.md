@@ -103,7 +103,7 @@ an omission, and so was dropped. Our client never sends such a line, and the ser
   `submit URL --only-new crawl/*` took the first folder for its cache, left out its records, and succeeded.
 
 The mistake was in the plan, which set targets for the server's cost alone. A crawler usually knows that a page is unchanged without hashing it
-again, so [the guide](../docs/guides/batches.md#leaving-out-unchanged-records) now says when it may leave the page out. That is the first option in the table above, with its conditions stated.
+again, so [the guide](#when-a-producer-may-leave-records-out) now says when it may leave the page out. That is the first option in the table above, with its conditions stated.
 
 Two things remain for stores that such uploads wrote to. The log's `key_hashes` is ignored when it is read. And a batch's kind is taken from its content hash, since a snapshot
 with omissions was logged as changes. Omitted lines counted towards that hash, so a repeat of the whole batch is still a duplicate (`WithdrawnOptionTest`).
@@ -113,3 +113,14 @@ A rollback still drops the fingerprints of a borrowed input, because the snapsho
 fingerprint of any guess. To hide those fingerprints instead would have kept receipts valid across an upgrade, but `quarantine --fingerprint` needs them, and the next place to
 show one would open the hole again. A receipt is padded, since its length would tell how many digits its hashes have. What a writer can still find out follows from
 duplicate detection and the snapshot guard, and is in [the security guide](../docs/operations/security.md).
+
+## When a producer may leave records out
+
+Sending an unchanged record is always safe, and its body is usually not written again. Leaving it out saves the upload and the parsing, but the store cannot check that you were right. Leave a record out only if:
+
+- the batch is not a snapshot, and the input is not ordered;
+- your last line for the key had the same values, and you saw it accepted. An HTTP 304 counts only if the fetch that it refers to was accepted;
+- nobody else has written or deleted the key since, and no snapshot has left it out. So give each key one writer, with one batch under way at a time;
+- the store has not been rolled back or restored since, and the input has not gained a field.
+
+When in doubt, send every record once more.

@@ -100,3 +100,24 @@ HDFS storage is now the module `store-hdfs`, which does not depend on Spark. Thr
 Hedged reads and hedged writes have shown no gain by themselves either, but were only tried on eight workers of one machine. `afe87082` gives each a switch, so that they can be measured on real ones.
 With both off, the tests of synced replicas, of damage and of a deposed NameNode pass. Two tests of a NameNode that has lost its journal do not:
 the write is refused, which is safe, but they expect it to succeed, and it is the twin that repeats it. Whoever removes hedged writes must keep a plain retry.
+
+## Advice that followed
+
+On your Spark, DeltaForge is one jar, `lib/shaded/deltaforge-shaded.jar`, in which Jackson, Parquet, Jetty and others are renamed.
+Hadoop's client, Netty, zstd, LZ4 and Snappy are your Spark's. Your job sees only its own jars, our API and the JDK, so its Guava wins over the cluster's.
+
+YARN copies our jar once to each machine. Elsewhere each executor fetches the jar from the driver, so on a large cluster put it in `spark.executor.extraClassPath`, and set `spark.deltaforge.ship=false`.
+A job's jars come from the store. On HDFS they get √n replicas for n workers, on at most half of the DataNodes.
+
+**Borrowed executors start cold,** so a run of middling size [can end sooner without them](own-cluster.md#what-asking-costs). If your batches have about 32 MB for each core of the preferred workers, raise `preferredWorkers.runBytes`.
+If large runs come often, raise `executors.idle`.
+
+- A server's `verify` and the build of a new job also borrow executors, and wait up to 30 s for them.
+- A new leader gets other executors, so its small runs are several times slower until their caches are warm.
+- A standalone master first gives a new application every free core up to `spark.cores.max`, and we return the surplus after `executors.idle`. Set `spark.executor.cores`, or an executor takes a whole worker.
+
+- The shuffle plug-in is off. Without it, a standalone worker keeps a dead executor's shuffle files until the application ends.
+- To end a frozen leader's application on YARN, all servers must run as the same user, or be allowed to kill each other's applications.
+- Spark's event log is off, unless you set `spark.deltaforge.eventLog`.
+- We set `spark.executor.defaultJavaOptions`. With your own value, small runs cost more.
+- Standalone workers on one machine need addresses of their own, because Spark puts no speculative attempt on the same host.

@@ -27,3 +27,9 @@ It catches up, seals the old batch log, catches up again, names the successor in
 | A flag file as the seal | It races with a commit. An entry of the log does not. |
 
 The cost: the runbook has one more option, a takeover checks the store twice, and a commit on a file system takes two more looks at a file. None of this was timed.
+
+## What leaves no trace
+
+Three kinds of copy leave no trace in the store: a disk that is rolled back to a snapshot, files that are written over their original on HDFS, and a copy of a store that only release 0.1 has published.
+To notice them, the publisher keeps a note of the last number in `$XDG_STATE_HOME/deltaforge`, by default under `~/.local/state`. Keep that folder writable, off the store's disk, and for a container on a volume.
+If the note was rolled back too, or another machine, user or path publishes next, numbers are reused, and only the versions' ids tell followers so. To avoid that, use `restore`, or on a local disk `touch STORE/logs/original-*`.

@@ -75,3 +75,24 @@ it peaked at 11 GB on the million pages.
 
 To see that a wrong answer fails the benchmark, we gave it a checkout that adds 1 to the weights on pages with exactly 17 links. It failed, both
 against our server and against DuckDB. The same fault on pages with 37 links passed, because that crawl of 3,000 pages had none: the checks cover only what the data holds.
+
+## The generated crawls in figures
+
+One core writes an 800,000-page share of 200 million in about 24 s as `zst` or 35 s as `gz`, on AMD EPYC, in a heap of 64 MB. From Java, start at `dev.deltaforge.corpus.Corpus`.
+
+A million small pages with seed 1:
+
+| | |
+| --- | --- |
+| a page | 1,873 characters, 152 words, 10.1 links; the largest has 61,000 characters |
+| sites | 25,000 crawled, and as many that are only linked to; the largest has 68,000 pages |
+| `inlinks` | 10.1 million rows, 48% of them external |
+| `pages` | 2.4 million rows, 62% of them never crawled |
+| `domain_terms` | 42.4 million rows, from a vocabulary of 100,000 words |
+| the giant domain | 150,700 external inlinks |
+
+`--profile web --pages 22000` writes a first crawl of 3.5 GB, with the same sites and loads. A page has about 100 KB in the median and 160 KB on average, of which 7% is text.
+It has about 100 links, and three pages in five have untidy markup. A token in its head, and up to 12 more of 8 to 64 letters that are scattered over its tags, are new whenever it changes.
+
+The benchmark can also use real pages: `qa/benchmarks/run --html FOLDER` makes each page a copy of one of the `.html` files under the folder, moved to its own
+site and given such tokens too. An edit adds or replaces a paragraph or a link at the end of the body, and a rewrite makes the page a copy of another file.

@@ -7,7 +7,7 @@
 **Cause.** The store had only a page's decoded text. A revisit names a digest of the bytes as they were sent, which gzip makes impossible to rebuild.
 
 **Fix.** A page's line carries a hash of its payload's digest, and the run adds "this payload gave this fingerprint" to the set `captures/<input>`. Such a row never becomes false, so no rollback or quarantine has to remove one.
-`RevisitGuard` compares each revisit with the record that its key has after all pending lines, and refuses the batch if its payload gave another. [The guide](../../docs/guides/batches.md#web-archives) has the rules for unknown payloads. Fingerprints and a batch's content hash are as before, so an upgrade needs no full run, and repeats are still known.
+`RevisitGuard` compares each revisit with the record that its key has after all pending lines, and refuses the batch if its payload gave another. [The guide](../../docs/guides/web-archives.md) has the rules for unknown payloads. Fingerprints and a batch's content hash are as before, so an upgrade needs no full run, and repeats are still known.
 
 These lost: to hash the kept page works only for uncompressed UTF-8. To put the digest into the fingerprint makes a change of each page that was only compressed otherwise. To restore the old page would mean keeping every revision.
 

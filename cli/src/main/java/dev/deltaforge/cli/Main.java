@@ -56,7 +56,7 @@ import picocli.CommandLine.Command;
     footer = "%nNew here? Try: deltaforge demo")
 public final class Main {
   /** In the order that help lists them. */
-  private static final List<Class<?>> COMMANDS =
+  static final List<Class<?>> COMMANDS =
       List.of(
           DemoCommand.class,
           NewProjectCommand.class,

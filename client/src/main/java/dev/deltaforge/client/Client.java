@@ -86,6 +86,7 @@ public final class Client implements Service {
 
   /** Takes URLs joined by commas, and the token in {@code DELTAFORGE_TOKEN}. */
   public static Client connect(String urls) {
+    // Setting DELTAFORGE_TOKEN: the token that a command or a client sends.
     return new Client(urlsIn(urls), System.getenv("DELTAFORGE_TOKEN"), Duration.ofMinutes(2));
   }
 

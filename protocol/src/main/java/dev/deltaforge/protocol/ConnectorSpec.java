@@ -62,6 +62,8 @@ public record ConnectorSpec(
 
   /** Returns the variable of the servers' environment that holds its password. */
   public String passwordVariable() {
+    // Setting DELTAFORGE_<KIND>_<NAME>_PASSWORD: the password of a `SOURCE` or `SINK`. It goes only
+    // to the URLs in `…_PASSWORD_FOR`.
     return "DELTAFORGE_%s_%s_PASSWORD"
         .formatted(kind, name)
         .replace('-', '_')

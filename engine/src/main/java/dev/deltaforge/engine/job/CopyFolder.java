@@ -33,9 +33,8 @@ import org.slf4j.LoggerFactory;
  * releases the locks of a process that dies. Thread-safe.
  */
 final class CopyFolder {
-  /**
-   * The environment variable that names the folder's parent, in place of {@code java.io.tmpdir}.
-   */
+  // Setting DELTAFORGE_FILES_DIR: where a machine keeps its copies of a job's files. By default,
+  // the temporary folder.
   private static final String PARENT = "DELTAFORGE_FILES_DIR";
 
   private static final Logger LOG = LoggerFactory.getLogger(CopyFolder.class);

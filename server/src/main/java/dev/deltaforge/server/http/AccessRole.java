@@ -20,6 +20,7 @@ public enum AccessRole {
 
   /** Returns the environment variable that holds this role's token. */
   public String variable() {
+    // Setting DELTAFORGE_<ROLE>_TOKEN: a server's tokens, for `READ`, `WRITE` and `ADMIN`.
     return "DELTAFORGE_" + name() + "_TOKEN";
   }
 }

@@ -97,6 +97,9 @@ final class OwnerLookup implements FingerprintLookup {
 
   /** Returns the size of the cache, which is by default one such part of the heap. */
   static long cacheBytes(int partsOfTheHeap) {
+    // Setting deltaforge.fingerprint-cache-bytes: the memory for finding unchanged records at
+    // upload, at 23 bytes each. By default an eighth of a server's heap, or a quarter of an ingest
+    // process's.
     return Long.getLong(
         "deltaforge.fingerprint-cache-bytes", Runtime.getRuntime().maxMemory() / partsOfTheHeap);
   }

@@ -21,6 +21,7 @@ public final class HdfsProvider implements StorageProvider {
 
   @Override
   public Storage connect(String location) {
+    // Setting HADOOP_CONF_DIR: the folder with the settings for `hdfs://`.
     return new HdfsStorage(location, settingsIn(System.getenv("HADOOP_CONF_DIR")));
   }
 

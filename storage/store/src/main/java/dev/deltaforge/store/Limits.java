@@ -39,6 +39,15 @@ public record Limits(
 
   /** Returns the limits that suit the heap, but for those that system properties set. */
   public static Limits ofThisProcess() {
+    // Setting deltaforge.backlog: the most pending batches. By default one for each 2.5 KB of heap
+    // beyond 64 MiB, from 1,000 to a million.
+    // Setting deltaforge.run-batches: the most batches in one version. By default half of the
+    // backlog.
+    // Setting deltaforge.run-bytes-per-core: the most bytes of records for each core in one run or
+    // slice. By default 16 GiB.
+    // Setting deltaforge.listed-batches: a version with more batches names their range, and not
+    // their ids. By default 1,000.
+    // Setting deltaforge.manifest-items: the most items in a manifest. By default 4,096.
     long fitting = (Runtime.getRuntime().maxMemory() - HEAP_AT_REST) / HEAP_PER_BATCH;
     long backlog = setting("backlog", Math.max(LEAST_BACKLOG, Math.min(MOST_BACKLOG, fitting)));
     long runBatches = setting("run-batches", backlog - backlog / 2);

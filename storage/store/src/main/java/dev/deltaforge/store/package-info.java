@@ -1,7 +1,7 @@
 /**
  * A store is a directory: immutable files, and logs that name them. {@link
- * dev.deltaforge.store.Store} is the way in, and {@code docs/internals/store.md} gives the
- * protocol.
+ * dev.deltaforge.store.Store} is the way in, and {@code docs/internals/store.md} gives the main
+ * ideas. {@code docs/internals/format.md} lists what is stored.
  *
  * <p>The layers, each built on those before it:
  *

@@ -9,7 +9,7 @@ import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParentCommand;
 
-@Command(name = "list", header = "List them, with how far each has come and why it fails.")
+@Command(name = "list", header = "List each one's progress and last failure.")
 final class ListConnectorsCommand extends TargetCommand {
   @ParentCommand ConnectorGroup group;
 

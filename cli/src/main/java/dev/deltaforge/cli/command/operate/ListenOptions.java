@@ -30,6 +30,7 @@ final class ListenOptions {
   /** Takes the tokens and the keystore's password from the environment. */
   ListenAddress address() {
     Map<String, String> environment = System.getenv();
+    // Setting DELTAFORGE_TLS_PASSWORD: opens the file of `--tls-keystore`.
     String password = environment.getOrDefault("DELTAFORGE_TLS_PASSWORD", "");
     return new ListenAddress(
         host,

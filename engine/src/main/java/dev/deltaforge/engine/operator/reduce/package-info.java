@@ -11,5 +11,9 @@
  *
  * <p>{@link PartialAggregate} and {@link PartialTotals} are the skew paths, which only the rows of
  * hot keys take.
+ *
+ * <p>Consecutive rows of published totals that share their first field, such as a page's terms, are
+ * encoded and routed as one list. Lists get no map-side combine, so the sender takes them apart if
+ * a sample shows many repeated keys (journal/lists.md).
  */
 package dev.deltaforge.engine.operator.reduce;

@@ -7,5 +7,10 @@
  * dev.deltaforge.store.blob.BlobFile}, and ends its row in a {@link
  * dev.deltaforge.store.blob.BlobPointer}. {@link dev.deltaforge.store.blob.BlobReader} turns such a
  * row back into the record.
+ *
+ * <p>For each blob file, a version holds the count and digest of the rows that point into it, and
+ * lets the file go when both are zero. Compaction copies the live bodies out of a file that is less
+ * than half live. A row may instead hold a difference from a base of 4 KiB to 4 MiB, if that takes
+ * at most 64 KiB and an eighth of the stored base.
  */
 package dev.deltaforge.store.blob;

@@ -28,6 +28,10 @@ public record DiskCache(Optional<Path> chosenFolder, long capacityBytes) {
   private static final Map<DiskCache, CacheFolder> FOLDERS = new ConcurrentHashMap<>();
 
   public static DiskCache fromEnvironment() {
+    // Setting DELTAFORGE_CACHE_DIR: where the files of a store on HDFS or S3 are cached. By
+    // default, the temporary folder.
+    // Setting DELTAFORGE_CACHE_MIB: the size of that cache, by default 8192. With `--spark`, set
+    // `spark.deltaforge.cache.size` instead.
     String mib = System.getenv().getOrDefault("DELTAFORGE_CACHE_MIB", "8192");
     if (!mib.matches("[1-9][0-9]{0,8}")) {
       throw new DeltaForgeException(

@@ -21,7 +21,7 @@ import java.util.zip.CRC32C;
 public final class EntryFile implements AutoCloseable {
   private static final int MAGIC = 0x44464C47;
 
-  /** The format that is written. docs/internals/store.md says what each earlier one lacks. */
+  /** The format that is written. docs/internals/format.md says what each earlier one lacks. */
   static final int FORMAT = 8;
 
   private static final int OLDEST_FORMAT = 1;

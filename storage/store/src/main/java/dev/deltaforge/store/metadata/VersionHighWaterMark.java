@@ -49,6 +49,9 @@ public final class VersionHighWaterMark {
 
   /** Keeps the notes where the XDG Base Directory Specification puts a user's state. */
   public static void keepInHome() {
+    // Setting XDG_STATE_HOME: where a publisher notes the last version's number, to notice a disk
+    // that was rolled back. By default `~/.local/state`. Keep it writable, lasting and off the
+    // store's disk.
     String state = System.getenv("XDG_STATE_HOME");
     if (state == null || !state.startsWith("/")) {
       state = System.getProperty("user.home") + "/.local/state";

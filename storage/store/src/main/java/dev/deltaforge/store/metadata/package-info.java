@@ -17,5 +17,16 @@
  *       {@link dev.deltaforge.store.metadata.ArchivedIds}. The entry can then be deleted, and a
  *       repeat of one of its batches is still known for a duplicate.
  * </ul>
+ *
+ * <p>The upload fence also bounds <i>adoption</i>: a batch may name uploads that any process
+ * staged, if they are not behind the fence and no earlier entry names them. Its entry claims them
+ * until the batch is published. The <i>offer fence</i> bars no adoption, and the <i>basis fence</i>
+ * refuses markers on older versions.
+ *
+ * <p>Schema versions and batches are in different logs. So a writer commits a claim to the
+ * deployment log before it offers the first batch of a schema version. Whoever retires that version
+ * moves the offer fence past all open claims, searches the receipts, and commits only if the
+ * schemas are unchanged. A racing batch is then found, or is behind the fence, or spoils that
+ * commit, or loses its claim.
  */
 package dev.deltaforge.store.metadata;
