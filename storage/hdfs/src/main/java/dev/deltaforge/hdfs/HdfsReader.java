@@ -78,7 +78,7 @@ final class HdfsReader implements OpenFile {
         } else {
           readFrom(in, position, into, offset, length);
         }
-        if (System.nanoTime() - start >= hedged.hedgeDelay().toNanos()) {
+        if (System.nanoTime() - start >= hedged.hedgeDelay(length).toNanos()) {
           stalled = true;
         }
       } catch (IOException first) {

@@ -78,9 +78,10 @@ final class HdfsStorage implements FolderStorage {
                 hdfs.client(), store.root(), hdfs.failoversAtBarrier(), hdfs.router(), hdfs.owner())
             : hdfs;
     mayBeReadOnly = store != null && !sharesCluster;
-    reads = new HedgedReads(hdfs, threads);
+    var slow = new SlowDataNodes(System::nanoTime);
+    reads = new HedgedReads(hdfs, threads, slow);
     dataNodes = new DataNodeProbe(hdfs);
-    hedged = new HedgedWrites(hdfs, threads, reads);
+    hedged = new HedgedWrites(hdfs, threads, reads, slow);
   }
 
   @Override

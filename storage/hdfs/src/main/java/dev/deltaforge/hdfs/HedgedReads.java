@@ -5,12 +5,12 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletionService;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads from whichever replica of a block answers. Each time that a read has waited for a while,
- * one more replica is asked. A DataNode that was overtaken is then asked last for half a minute,
- * for every file. Thread-safe.
+ * one more replica is asked. A DataNode that was overtaken is then asked last, for every file, as
+ * long as {@link SlowDataNodes} says. Thread-safe.
  *
  * <p>Hadoop's own hedged reads fall short on a damaged network. They ask a third replica only after
  * one of the first two has timed out, they forget a silent DataNode with each new stream, and they
@@ -38,7 +38,8 @@ final class HedgedReads {
   private static final Logger LOG = LoggerFactory.getLogger(HedgedReads.class);
   private static final int SLOW_FACTOR = 10;
   private static final int MOST_LEAST_DELAYS = 4;
-  private static final Duration SUSPICION = Duration.ofSeconds(30);
+  private static final int SMALL_SOONER_BY = 5;
+  private static final int LARGE_BYTES = 4 << 20;
 
   /** No replica could be read. */
   static final class Unreadable extends IOException {
@@ -71,11 +72,10 @@ final class HedgedReads {
   private final Executor threads;
   private final Duration leastDelay;
   private final AtomicLong usualNanos = new AtomicLong();
+  private final SlowDataNodes slow;
 
-  /** When each suspect was last overtaken, by its address. */
-  private final Map<String, Long> overtakenNanos = new ConcurrentHashMap<>();
-
-  HedgedReads(Hdfs hdfs, Executor threads) {
+  HedgedReads(Hdfs hdfs, Executor threads, SlowDataNodes slow) {
+    this.slow = slow;
     this.replicas = new ReplicaReader(hdfs);
     this.threads = threads;
     leastDelay = hdfs.duration("hedge-read-after");
@@ -85,10 +85,16 @@ final class HedgedReads {
    * Returns how long a read waits before it asks one more replica. That is longer while all reads
    * are slow, since a second one would then only add to the load.
    */
-  Duration hedgeDelay() {
+  Duration hedgeDelay(int bytes) {
     long least = leastDelay.toNanos();
-    return Duration.ofNanos(
-        Math.max(least, Math.min(MOST_LEAST_DELAYS * least, SLOW_FACTOR * usualNanos.get())));
+    long slowNanos = Math.min(MOST_LEAST_DELAYS * least, SLOW_FACTOR * usualNanos.get());
+    return Duration.ofNanos(Math.max(scaledTo(bytes, least), slowNanos));
+  }
+
+  /** Returns the part of a large call's delay that a call for so many bytes gets. */
+  static long scaledTo(int bytes, long delay) {
+    long ofSmallest = delay / SMALL_SOONER_BY;
+    return ofSmallest + (long) ((delay - ofSmallest) * Math.min(1, (double) bytes / LARGE_BYTES));
   }
 
   /** Returns so many bytes, from a position within the block. */
@@ -108,7 +114,7 @@ final class HedgedReads {
           running.put(
               attempts.submit(() -> replicas.read(path, block, next, position, length)), attempt);
         }
-        Future<byte[]> ended = attempts.poll(hedgeDelay().toNanos(), TimeUnit.NANOSECONDS);
+        Future<byte[]> ended = attempts.poll(hedgeDelay(length).toNanos(), TimeUnit.NANOSECONDS);
         if (ended == null) {
           continue;
         }
@@ -137,30 +143,20 @@ final class HedgedReads {
 
   /** Otherwise keeps the NameNode's order, which has the nearest first and silent ones last. */
   private Queue<DatanodeInfo> suspectsLast(DatanodeInfo[] holders) {
-    Queue<DatanodeInfo> order = new ArrayDeque<>();
-    List<DatanodeInfo> suspects = new ArrayList<>();
-    for (DatanodeInfo holder : holders) {
-      (isSuspect(holder) ? suspects : order).add(holder);
-    }
-    order.addAll(suspects);
-    return order;
-  }
-
-  private boolean isSuspect(DatanodeInfo holder) {
-    Long overtaken = overtakenNanos.get(holder.getXferAddr());
-    return overtaken != null && System.nanoTime() - overtaken < SUSPICION.toNanos();
+    Map<DatanodeInfo, Integer> strikes = slow.avoided();
+    List<DatanodeInfo> order = new ArrayList<>(List.of(holders));
+    order.sort(Comparator.comparing(holder -> strikes.getOrDefault(holder, 0)));
+    return new ArrayDeque<>(order);
   }
 
   private void noteWinner(DatanodeInfo winner, List<DatanodeInfo> asked) {
-    overtakenNanos.remove(winner.getXferAddr());
     for (DatanodeInfo overtaken : asked.subList(0, asked.indexOf(winner))) {
-      if (!isSuspect(overtaken)) {
+      if (slow.strike(overtaken)) {
         LOG.info(
             "DataNode {} failed or is slow. Reading from {} instead.",
             overtaken.getXferAddr(),
             winner.getXferAddr());
       }
-      overtakenNanos.put(overtaken.getXferAddr(), System.nanoTime());
     }
   }
 }

@@ -1,9 +1,12 @@
 package dev.deltaforge.hdfs;
 
 import dev.deltaforge.hdfs.SpeculativeWrite.CatchUp;
+import dev.deltaforge.hdfs.SpeculativeWrite.Patience;
 import dev.deltaforge.hdfs.SpeculativeWrite.Piece;
 import dev.deltaforge.hdfs.SpeculativeWrite.Then;
+import dev.deltaforge.hdfs.SpeculativeWrite.Writers;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -14,9 +17,8 @@ import java.util.function.BooleanSupplier;
 /**
  * Writes small files and the pieces of large ones, and hedges a slow write with a speculative
  * attempt under another name. HDFS adds five seconds for each DataNode to a pipeline's deadline,
- * and no setting takes them away; a speculative attempt gets a new pipeline, and soon one without
- * the DataNode that the NameNode no longer hears from. A pipeline across a missing link stalls in
- * the same way, though each of its DataNodes is well.
+ * and no setting takes them away; a speculative attempt gets a pipeline of other DataNodes. A
+ * pipeline across a missing link stalls in the same way, though each of its DataNodes is well.
  *
  * <p>The speculative attempt at a later piece first copies the earlier ones from the stalled file,
  * so a writer never holds more than two pieces.
@@ -31,6 +33,7 @@ final class HedgedWrites {
 
   private final Hdfs hdfs;
   private final Executor threads;
+  private final Writers writers;
   private final Semaphore turns = new Semaphore(WRITES_AT_ONCE, true);
   private final AtomicLong usualMillis = new AtomicLong();
   private final AtomicLong usualLaterMillis = new AtomicLong();
@@ -38,7 +41,8 @@ final class HedgedWrites {
   private final HedgedReads reads;
   private final long leastDelayMillis;
 
-  HedgedWrites(Hdfs hdfs, Executor threads, HedgedReads reads) {
+  HedgedWrites(Hdfs hdfs, Executor threads, HedgedReads reads, SlowDataNodes slow) {
+    writers = new Writers(hdfs, threads, BlockPlacer.installIn(hdfs, slow), slow);
     leastDelayMillis = hdfs.duration("hedge-write-after").toMillis();
     this.reads = reads;
     this.hdfs = hdfs;
@@ -63,8 +67,9 @@ final class HedgedWrites {
    * Returns the file that holds the bytes: {@code path}, or a speculative attempt's in its folder.
    */
   SyncedFile write(String path, byte[] bytes, int length, Then then) throws IOException {
-    return new SpeculativeWrite(hdfs, threads, path, new Piece(bytes, length, then), usualMillis)
-        .run(() -> new SyncedFile(hdfs, path), CatchUp.NOTHING, leastDelayMillis);
+    var patience = new Patience(HedgedReads.scaledTo(length, leastDelayMillis), leastDelayMillis);
+    return new SpeculativeWrite(writers, path, new Piece(bytes, length, then), usualMillis)
+        .run(Optional.empty(), CatchUp.NOTHING, patience);
   }
 
   /**
@@ -78,9 +83,11 @@ final class HedgedWrites {
     // Such a piece may wait for a whole block to be synced, and a speculative attempt has the
     // prefix to copy.
     long hedgeDelay = 2 * leastDelayMillis + prefix.length() / COPIED_BYTES_A_MILLI;
-    return new SpeculativeWrite(
-            hdfs, threads, path, new Piece(bytes, length, then), usualLaterMillis)
-        .run(() -> open, (target, wanted) -> copy(prefix, target, wanted), hedgeDelay);
+    return new SpeculativeWrite(writers, path, new Piece(bytes, length, then), usualLaterMillis)
+        .run(
+            Optional.of(open),
+            (target, wanted) -> copy(prefix, target, wanted),
+            new Patience(hedgeDelay, hedgeDelay));
   }
 
   /** As {@link #extend}, for a piece that is not the last. Returns at once. */

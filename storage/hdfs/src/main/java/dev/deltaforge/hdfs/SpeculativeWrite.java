@@ -1,9 +1,12 @@
 package dev.deltaforge.hdfs;
 
+import dev.deltaforge.hdfs.BlockPlacer.Pipeline;
 import dev.deltaforge.store.io.Folders;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -19,15 +22,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes one piece of a file. Whenever all attempts so far are slow, or one fails, it starts a
- * speculative attempt in a new file of the same folder. Only one attempt wins, and only that one's
- * file is left open. One thread runs an instance, once.
+ * speculative attempt in a new file of the same folder, on other DataNodes. Only one attempt wins,
+ * and only that one's file is left open. One thread runs an instance, once.
  */
 final class SpeculativeWrite {
   private static final Logger LOG = LoggerFactory.getLogger(SpeculativeWrite.class);
-  private static final int MOST_ATTEMPTS = 5;
+  private static final int MOST_ATTEMPTS = 8;
   private static final int SLOW_FACTOR = 5;
   private static final String NO_PIPELINE = "Unable to create new block";
-  private static final Duration UNTIL_A_ZONE_IS_MISSED = Duration.ofSeconds(10);
 
   /** Gives a speculative attempt's empty file the pieces that came before this one. */
   interface CatchUp {
@@ -45,6 +47,19 @@ final class SpeculativeWrite {
 
   record Piece(byte[] bytes, int length, Then then) {}
 
+  /** What all writes of one client share. */
+  record Writers(Hdfs hdfs, Executor threads, BlockPlacer placer, SlowDataNodes slow) {}
+
+  /**
+   * How long an attempt is left alone, at least.
+   *
+   * @param firstMillis the first attempt's time. Each further one gets twice as much
+   * @param fullMillis the limit of that doubling, and the time of an attempt that has no pipeline
+   *     yet. It is then waiting for the NameNode, as a further one would
+   */
+  record Patience(long firstMillis, long fullMillis) {}
+
+  private final Writers writers;
   private final Hdfs hdfs;
   private final Executor threads;
   private final String path;
@@ -55,9 +70,13 @@ final class SpeculativeWrite {
 
   private final CompletableFuture<SyncedFile> winner = new CompletableFuture<>();
 
-  SpeculativeWrite(Hdfs hdfs, Executor threads, String path, Piece piece, AtomicLong usualMillis) {
-    this.hdfs = hdfs;
-    this.threads = threads;
+  /** In the order in which their attempts began. */
+  private final List<Pipeline> pipelines = new ArrayList<>();
+
+  SpeculativeWrite(Writers writers, String path, Piece piece, AtomicLong usualMillis) {
+    this.writers = writers;
+    hdfs = writers.hdfs();
+    threads = writers.threads();
     this.path = path;
     this.piece = piece;
     this.usualMillis = usualMillis;
@@ -68,25 +87,23 @@ final class SpeculativeWrite {
     return path.substring(0, path.lastIndexOf('/') + 1) + "." + Folders.uniqueName(0);
   }
 
-  /**
-   * Returns the file that got the piece: the {@code first} attempt's, or a speculative attempt's.
-   */
-  SyncedFile run(Hdfs.Call<SyncedFile> first, CatchUp catchUp, long leastDelayMillis)
-      throws IOException {
+  /** Returns the file that got the piece: the open one, a new one at the path, or another. */
+  SyncedFile run(Optional<SyncedFile> open, CatchUp catchUp, Patience patience) throws IOException {
     CompletionService<Boolean> attempts = new ExecutorCompletionService<>(threads);
-    attempts.submit(() -> attempt(first, CatchUp.NOTHING));
+    Pipeline first = open.map(SyncedFile::pipeline).orElseGet(Pipeline::new);
+    pipelines.add(first);
+    attempts.submit(
+        () -> attempt(() -> open.isPresent() ? open.get() : create(path, first), CatchUp.NOTHING));
     long start = System.nanoTime();
     int failed = 0;
-    int uncounted = 0;
-    ExecutionException reported = null;
     try {
       for (int started = 1; ; ) {
-        long hedgeDelay = Math.max(leastDelayMillis, SLOW_FACTOR * usualMillis.get());
-        Future<Boolean> ended = attempts.poll(hedgeDelay, TimeUnit.MILLISECONDS);
+        Future<Boolean> ended = awaitAny(attempts, patience);
         try {
           if (ended != null) {
             ended.get();
             SyncedFile file = winner.join();
+            judge(file.pipeline());
             if (started > 1) {
               long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
               LOG.info("A write to {} took {} attempts and {} ms.", path, started, millis);
@@ -94,22 +111,21 @@ final class SpeculativeWrite {
             return file;
           }
         } catch (ExecutionException e) {
-          boolean hadNoPipeline = String.valueOf(e.getCause().getMessage()).startsWith(NO_PIPELINE);
-          if (reported == null || !hadNoPipeline) {
-            // An attempt that reached the DataNodes can say what they lack.
-            reported = e;
-          }
-          if (hadNoPipeline && System.nanoTime() - start < UNTIL_A_ZONE_IS_MISSED.toNanos()) {
-            // Until then the NameNode offers a lost zone's DataNodes, even those that are excluded.
-            Thread.sleep(uncounted++ == 0 ? 0 : leastDelayMillis);
-          } else if (++failed == MOST_ATTEMPTS || isRefusal(e.getCause())) {
+          if (++failed == MOST_ATTEMPTS || isRefusal(e.getCause())) {
             giveUp();
-            throw Hdfs.causeOf(reported);
+            throw Hdfs.causeOf(e);
+          }
+          if (failed > 1 && String.valueOf(e.getCause().getMessage()).startsWith(NO_PIPELINE)) {
+            // Each pipeline crosses every zone, also a lost one until the NameNode misses it.
+            Thread.sleep(patience.fullMillis());
           }
         }
-        if (started < MOST_ATTEMPTS + uncounted && !winner.isDone()) {
+        if (started < MOST_ATTEMPTS && !winner.isDone()) {
           started++;
-          attempts.submit(() -> attempt(this::newSpeculativeFile, catchUp));
+          var next = new Pipeline();
+          next.keepOff(pipelines);
+          pipelines.add(next);
+          attempts.submit(() -> attempt(() -> create(stagingName(path), next), catchUp));
         }
       }
     } catch (InterruptedException e) {
@@ -118,8 +134,30 @@ final class SpeculativeWrite {
     }
   }
 
-  private SyncedFile newSpeculativeFile() throws IOException {
-    return new SyncedFile(hdfs, stagingName(path));
+  /** Returns an attempt that has ended, or null if it is time for another. */
+  private Future<Boolean> awaitAny(CompletionService<Boolean> attempts, Patience patience)
+      throws InterruptedException {
+    long slow = SLOW_FACTOR * usualMillis.get();
+    long full = Math.max(slow, patience.fullMillis());
+    long early = Math.min(full, Math.max(slow, patience.firstMillis() << (pipelines.size() - 1)));
+    Future<Boolean> ended = attempts.poll(early, TimeUnit.MILLISECONDS);
+    return ended == null && pipelines.get(pipelines.size() - 1).nodes().isEmpty()
+        ? attempts.poll(full - early, TimeUnit.MILLISECONDS)
+        : ended;
+  }
+
+  /** Only an attempt that was overtaken counts against its DataNodes: all may just be busy. */
+  private void judge(Pipeline won) {
+    pipelines.subList(0, pipelines.indexOf(won)).stream()
+        .flatMap(overtaken -> overtaken.nodes().stream())
+        .filter(node -> !won.nodes().contains(node))
+        .forEach(writers.slow()::strike);
+    writers.slow().noteSound(won.nodes());
+    won.keepOff(List.of());
+  }
+
+  private SyncedFile create(String name, Pipeline pipeline) throws IOException {
+    return new SyncedFile(hdfs, name, writers.placer(), pipeline);
   }
 
   /** Attempts that end later then abandon their own files. */

@@ -1,5 +1,6 @@
 package dev.deltaforge.hdfs;
 
+import dev.deltaforge.hdfs.BlockPlacer.Pipeline;
 import dev.deltaforge.store.io.Folders;
 import java.io.IOException;
 import java.util.List;
@@ -34,11 +35,15 @@ final class SyncedFile {
 
   private final Hdfs hdfs;
   private final String path;
+  private final BlockPlacer placer;
+  private final Pipeline pipeline;
   private final long failoversBefore = CountedFailovers.count();
   private final CRC32C checksum = new CRC32C();
   private final FSDataOutputStream out;
 
-  SyncedFile(Hdfs hdfs, String path) throws IOException {
+  SyncedFile(Hdfs hdfs, String path, BlockPlacer placer, Pipeline pipeline) throws IOException {
+    this.placer = placer;
+    this.pipeline = pipeline;
     this.hdfs = hdfs;
     this.path = path;
     // The builder makes no missing folder, unless it is told to.
@@ -53,6 +58,16 @@ final class SyncedFile {
         LOGS_OF_CLEAN_UP.stream().anyMatch(path::startsWith)
             ? withSmallBlocks(hdfs, builder)
             : builder.build();
+    placer.watch(hdfs.absolute(path), pipeline);
+  }
+
+  static int replicasNeeded(Hdfs hdfs) {
+    return Math.min(REPLICAS, hdfs.client().getDefaultReplication());
+  }
+
+  static int zonesNeeded(Hdfs hdfs) {
+    int least = hdfs.client().getConf().getInt("deltaforge.hdfs.least-zones", 1);
+    return Math.min(replicasNeeded(hdfs), least);
   }
 
   /**
@@ -90,8 +105,12 @@ final class SyncedFile {
     return path;
   }
 
+  Pipeline pipeline() {
+    return pipeline;
+  }
+
   void finish() throws IOException {
-    out.close();
+    close();
     hdfs.owner().bequeath(hdfs, path);
     if (!Folders.isDerived(path)) {
       awaitReplicas();
@@ -104,9 +123,17 @@ final class SyncedFile {
   /** Gives back the lease and the pipeline. It may take as long as a pipeline's deadline. */
   void abandon() {
     try {
-      out.close();
+      close();
     } catch (IOException e) {
       // Nobody will name the file, so it does not matter what became of it.
+    }
+  }
+
+  private void close() throws IOException {
+    try {
+      out.close();
+    } finally {
+      placer.forget(hdfs.absolute(path), pipeline);
     }
   }
 
@@ -123,9 +150,8 @@ final class SyncedFile {
   /** Says what the first block lacks that has too few holders, or has them in too few zones. */
   private static Optional<String> shortfall(Hdfs hdfs, String path, Predicate<DatanodeInfo> counts)
       throws IOException {
-    int wanted = Math.min(REPLICAS, hdfs.client().getDefaultReplication());
-    int leastZones =
-        Math.min(wanted, hdfs.client().getConf().getInt("deltaforge.hdfs.least-zones", 1));
+    int wanted = replicasNeeded(hdfs);
+    int leastZones = zonesNeeded(hdfs);
     for (LocatedBlock block : hdfs.blocks(path, 0, Long.MAX_VALUE)) {
       List<String> zones =
           Stream.<DatanodeInfo>of(block.getLocations())

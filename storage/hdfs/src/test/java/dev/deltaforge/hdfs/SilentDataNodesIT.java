@@ -16,11 +16,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNodeFaultInjector;
@@ -132,11 +135,13 @@ class SilentDataNodesIT {
         });
     Hdfs client = Hdfs.connect(storage.location(), hdfs.client);
     try (var unused = client.client()) {
-      var reads = new HedgedReads(client, work -> new Thread(work).start());
+      var reads =
+          new HedgedReads(
+              client, work -> new Thread(work).start(), new SlowDataNodes(System::nanoTime));
       for (int read = 0; read < 4; read++) {
         reads.read("input/file", blocksOf("input/file").get(0), 0, 10);
       }
-      assertThat(reads.hedgeDelay()).isEqualTo(least.multipliedBy(4));
+      assertThat(reads.hedgeDelay(10)).isEqualTo(least.multipliedBy(4));
     }
   }
 
@@ -183,6 +188,37 @@ class SilentDataNodesIT {
     assertThat(read("input/file", bytes.length)).isEqualTo(bytes);
     thaw.complete(null);
     assertThat(read("input/file", bytes.length)).isEqualTo(bytes);
+  }
+
+  /** Three in five pipelines would cross it, if each write had to find that out for itself. */
+  @Test
+  void writesKeepAwayFromADataNodeWhoseDiskStallsAndStillGetThreeReplicas() throws IOException {
+    // The threads of a DataNode's pipelines are in a group of its own.
+    AtomicReference<ThreadGroup> victim = new AtomicReference<>();
+    Set<Thread> stalled = ConcurrentHashMap.newKeySet();
+    DataNodeFaultInjector.set(
+        new DataNodeFaultInjector() {
+          @Override
+          public void delayWriteToDisk() {
+            Thread receiver = Thread.currentThread();
+            victim.compareAndSet(null, receiver.getThreadGroup());
+            if (receiver.getThreadGroup().equals(victim.get())) {
+              stalled.add(receiver);
+              thaw.join();
+            }
+          }
+        });
+
+    for (int file = 0; file < 60; file++) {
+      write("state/" + file, 10);
+    }
+
+    assertThat(stalled).hasSizeBetween(1, 20);
+    for (int file = 0; file < 60; file++) {
+      while (blocksOf("state/" + file).get(0).getLocations().length < 3) {
+        Hdfs.pause(20);
+      }
+    }
   }
 
   /** With no timeout, pieces have speculative attempts, and any attempt may win. */
