@@ -111,16 +111,23 @@ final class Endpoint {
    */
   <T> T send(Request request, BodyHandler<T> success, Duration silence)
       throws IOException, InterruptedException {
+    return send(request, success, silence, new CompletableFuture<>());
+  }
+
+  /** As above, but it also throws an {@link IOException} once {@code giveUp} completes. */
+  <T> T send(Request request, BodyHandler<T> success, Duration silence, CompletableFuture<?> giveUp)
+      throws IOException, InterruptedException {
     SlowStart slowStart = request.isRead() ? FIRST_READS : FIRST_WRITES;
     slowStart.begin();
     try {
-      return sendOnce(request, success, silence);
+      return sendOnce(request, success, silence, giveUp);
     } finally {
       slowStart.end();
     }
   }
 
-  private <T> T sendOnce(Request request, BodyHandler<T> success, Duration silence)
+  private <T> T sendOnce(
+      Request request, BodyHandler<T> success, Duration silence, CompletableFuture<?> giveUp)
       throws IOException, InterruptedException {
     Delivery delivery = new Delivery(quiet);
     HttpRequest.Builder addressed = delivery.named(request.to(url, delivery::watch));
@@ -139,11 +146,19 @@ final class Endpoint {
                       return null;
                     });
     BodyHandler<T> watched = response -> delivery.watch(handler.apply(response));
-    T body = await(http.sendAsync(addressed.build(), watched), delivery, silence).body();
-    if (error.get() != null) {
-      throw error.get();
+    var exchange = http.sendAsync(addressed.build(), watched);
+    CompletableFuture<HttpResponse<T>> outcome = exchange.copy();
+    var unused =
+        giveUp.thenRun(() -> outcome.completeExceptionally(new HttpTimeoutException("too slow")));
+    try {
+      T body = await(outcome, delivery, silence).body();
+      if (error.get() != null) {
+        throw error.get();
+      }
+      return body;
+    } finally {
+      exchange.cancel(true);
     }
-    return body;
   }
 
   private <T> HttpResponse<T> await(
@@ -185,8 +200,6 @@ final class Endpoint {
         }
       }
       throw e.getCause() instanceof IOException broken ? broken : new IOException(e.getCause());
-    } finally {
-      response.cancel(true);
     }
   }
 

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.zip.CRC32C;
@@ -58,6 +59,7 @@ final class Failover {
   private final Optional<IngestProcesses> ingest;
   private final Duration retryTimeout;
   private volatile boolean wasNotTaken;
+  private final UploadPace pace = new UploadPace(System::nanoTime);
   private volatile int preferred;
   private volatile boolean isWorthWaitingFor;
 
@@ -206,11 +208,13 @@ final class Failover {
         break;
       }
       tried.add(taker);
-      try {
-        T response =
-            taker.endpoint.send(
-                request.withHeader(IngestProcesses.STORE, taker.store), handler, WRITE_SILENCE);
-
+      try (UploadPace.Flight flight = pace.begin(taker, request.bodyBytes())) {
+        // An upload is given up as slow only once, since it may be slow anywhere.
+        CompletableFuture<?> giveUp =
+            tried.size() == 1 ? flight.whenOvertaken() : new CompletableFuture<>();
+        request.withHeader(IngestProcesses.STORE, taker.store);
+        T response = taker.endpoint.send(request, handler, WRITE_SILENCE, giveUp);
+        flight.succeeded();
         return Optional.of(response);
       } catch (ErrorResponseException error) {
         if (!error.isOurs() || error.isOfTheToken()) {

@@ -55,7 +55,7 @@ final class IngestProcesses {
       this.store = store;
     }
 
-    /** Says that it could not be reached, or did not answer as one of ours. */
+    /** Says that it could not be reached, was slow, or did not answer as one of ours. */
     void avoid() {
       synchronized (IngestProcesses.this) {
         usableFromNanos = System.nanoTime() + AVOID_FOR.toNanos();

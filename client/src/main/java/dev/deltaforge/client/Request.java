@@ -78,6 +78,10 @@ final class Request {
     headers.remove(name);
   }
 
+  long bodyBytes() {
+    return body.contentLength();
+  }
+
   boolean isLargeUpload() {
     return isLargeUpload;
   }

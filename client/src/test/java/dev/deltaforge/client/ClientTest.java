@@ -90,6 +90,47 @@ class ClientTest {
         .doesNotHaveDuplicates();
   }
 
+  /** That process goes on answering health checks, as one behind a thin link does. */
+  @Test
+  @Timeout(120)
+  void anUploadThatOneIngestProcessHoldsUpGoesToAnotherWhichThenGetsAll() throws IOException {
+    var taken = new AtomicInteger();
+    List<String> held = new CopyOnWriteArrayList<>();
+    HttpHandler taking =
+        call -> {
+          call.getRequestBody().readAllBytes();
+          reply(call, 200, ACCEPTED);
+        };
+    URI slow =
+        serve(
+            call -> {
+              if (call.getRequestMethod().equals("PUT") && taken.incrementAndGet() > 10) {
+                held.add(call.getRequestURI().toString());
+              } else {
+                taking.handle(call);
+              }
+            });
+    String listing = "{\"store\":\"s\",\"urls\":[\"%s\",\"%s\"]}".formatted(slow, serve(taking));
+    Client client =
+        client(
+            serve(
+                call -> {
+                  call.getRequestBody().readAllBytes();
+                  reply(call, 200, call.getRequestMethod().equals("PUT") ? ACCEPTED : listing);
+                }));
+    byte[] lines = new byte[100_000];
+
+    while (held.isEmpty()) {
+      client.submit(NewBatch.of("crawl"), lines);
+    }
+    for (int upload = 0; upload < 20; upload++) {
+      client.submit(NewBatch.of("crawl"), lines);
+    }
+
+    assertThat(held).hasSize(1);
+    assertThat(requests).filteredOn(held.get(0)::equals).hasSize(2);
+  }
+
   @Test
   void aFileOfATableWithALogIsSentOnlyIfAsked(@TempDir Path table) throws IOException {
     Client client = client(serve(call -> reply(call, 200, ACCEPTED)));
