@@ -16,9 +16,11 @@ import java.util.List;
  * for, since a run of their own would cost no more. Uploads that are refused begin and end without
  * adding a batch, so a late run also starts when no batch has come for a run's time, and after half
  * a minute in any case.
+ *
+ * <p>A run's time is the shorter of the last two, so that one slow run does not delay the next.
  */
 final class BatchDebouncer {
-  /** A longer run counts as this long, since a big build says nothing of the small run after it. */
+  /** A longer run counts as this long. */
   private static final Duration LONGEST_RUN = Duration.ofSeconds(8);
 
   /** How long a leader that has not timed a run yet waits for slow uploads. */
@@ -32,6 +34,7 @@ final class BatchDebouncer {
   private static final Duration SHORT_PAUSE = Duration.ofMillis(25);
 
   private Duration run = Duration.ZERO;
+  private Duration lastRun;
   private Duration uploadTimeout = FIRST_UPLOAD_TIMEOUT;
   private long waiting;
   private Instant first;
@@ -85,7 +88,10 @@ final class BatchDebouncer {
   }
 
   void runTook(Duration took) {
-    run = took.compareTo(LONGEST_RUN) < 0 ? took : LONGEST_RUN;
+    // A big build says nothing of the small run after it.
+    Duration unknown = took.compareTo(LONGEST_RUN) < 0 ? took : FIRST_UPLOAD_TIMEOUT;
+    run = Collections.min(List.of(took, lastRun == null ? unknown : lastRun, LONGEST_RUN));
+    lastRun = took;
     uploadTimeout = run;
     waiting = 0;
   }

@@ -28,6 +28,15 @@ class BatchDebouncerTest {
   }
 
   @Test
+  void oneSlowRunDoesNotDelayTheNextButTwoDo() {
+    debouncer.runTook(Duration.ofMinutes(1));
+    assertThat(firstDue(0, t -> 1, t -> 0)).isEqualTo(PAUSE);
+
+    debouncer.runTook(Duration.ofMinutes(1));
+    assertThat(firstDue(0, t -> 1, t -> 0)).isEqualTo(2 * PAUSE);
+  }
+
+  @Test
   void theMoreBatchesWaitTheShorterIsThePause() {
     assertThat(firstDue(0, t -> 64, t -> 0)).isEqualTo(PAUSE);
     timeARun();
