@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Reads the store's latest version and the number of accepted batches. A read that the storage does
@@ -64,10 +65,10 @@ public final class HeadReader implements RecentVersion.Head, AutoCloseable {
     this.poll = poll;
     this.store = store;
     this.wakeUp = wakeUp;
-    version = new CoalescingReader<>(this::readVersion, DEADLINE);
-    position = new CoalescingReader<>(this::readPosition, DEADLINE);
+    version = new CoalescingReader<>(() -> unlessSealed(store::headUnshared), DEADLINE);
+    position = new CoalescingReader<>(() -> unlessSealed(this::readPosition), DEADLINE);
     arrivals = new CoalescingReader<>(new Arrivals(store)::latest, DEADLINE);
-    unconfirmedVersion = new CoalescingReader<>(this::peekVersion, DEADLINE);
+    unconfirmedVersion = new CoalescingReader<>(() -> unlessSealed(store::peekHead), DEADLINE);
   }
 
   /** See {@link CoalescingReader#soon}. */
@@ -125,19 +126,21 @@ public final class HeadReader implements RecentVersion.Head, AutoCloseable {
     unconfirmedVersion.close();
   }
 
-  private Version readVersion() {
-    store.succession().requireCurrent();
-    return store.headUnshared();
-  }
-
-  private long peekVersion() {
-    store.succession().requireCurrent();
-    return store.peekHead();
+  /**
+   * Looks for the seal beside the read, so that a remote storage adds no round trip. Their order
+   * does not matter: a store that is unsealed after a request began had no successor before.
+   */
+  private <T> T unlessSealed(Supplier<T> read) {
+    Supplier<T> check =
+        () -> {
+          store.succession().requireCurrent();
+          return null;
+        };
+    return store.storage().each(List.of(check, read), Supplier::get).get(1);
   }
 
   /** Reads the version first, so that it never reflects more than was accepted. */
   private Position readPosition() {
-    store.succession().requireCurrent();
     return store.atHead(
         head -> {
           long accepted = store.accepted();
