@@ -5,6 +5,7 @@ import dev.deltaforge.server.election.ElectionFolder.Member;
 import dev.deltaforge.store.io.DiskProbe;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -18,14 +19,17 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A follower claims at once if the leader has ended or resigned. A leader that is only silent,
  * or lacks the storage, is challenged first. So a broken link between two servers changes nothing,
- * and nor does an outage of the storage, in which nobody can challenge.
+ * and nor does an outage of the storage, in which nobody can challenge. A leader that no follower
+ * hears has little time to answer, and so looks for challenges more often while it hears none.
  */
 final class Candidacy {
   private static final Logger LOG = LoggerFactory.getLogger(Candidacy.class);
   private static final Duration LEADERS_LISTING = Duration.ofSeconds(1);
   private static final Duration FOLLOWERS_LISTING = Duration.ofSeconds(10);
   private static final Duration SILENCE_TO_CHALLENGE = Duration.ofSeconds(1);
+  private static final Duration SILENCE_TO_LOOK = Duration.ofMillis(700);
   private static final Duration TIME_TO_ANSWER = Duration.ofSeconds(3);
+  private static final Duration TIME_TO_ANSWER_IF_UNHEARD = Duration.ofMillis(600);
   private static final Duration BETWEEN_CHALLENGES = Duration.ofSeconds(2);
 
   /** How long each follower lets the one before it go first. */
@@ -101,6 +105,16 @@ final class Candidacy {
     return hasFailed || inStep.exceeds(SLOW_STEP) || writes.isOverdue();
   }
 
+  /** Returns whether another server has won the term, and is silent. Any thread may call it. */
+  boolean missesLeader() {
+    return peers.winnerOf(terms.current()).isPresent() && audibleLeader().isEmpty();
+  }
+
+  /** Returns whether a challenge is about to run out, so that the next step should come soon. */
+  boolean awaitsAnswer() {
+    return sinceChallenge.isWithin(TIME_TO_ANSWER) && !terms.leads() && isUnheardByAll();
+  }
+
   void step() {
     inStep.restart();
     try {
@@ -129,7 +143,10 @@ final class Candidacy {
     if (inWork.exceeds(WORK_TO_PROBE) && peers.live().findAny().isPresent()) {
       writes.renew();
     }
-    if (wantsListing || sinceListing.exceeds(LEADERS_LISTING)) {
+    boolean isUnheard =
+        peers.all().anyMatch(it -> !it.isGone() && it.isSilentFor(SILENCE_TO_LOOK))
+            && peers.all().allMatch(it -> it.isSilentFor(SILENCE_TO_LOOK));
+    if (wantsListing || isUnheard || sinceListing.exceeds(LEADERS_LISTING)) {
       Listing listing = list();
       if (terms.leads() && !writes.isOverdue()) {
         listing.challengers().forEach(folder::answer);
@@ -147,6 +164,10 @@ final class Candidacy {
       sinceChallenge.stop();
       sinceVacancy.stop();
       return;
+    }
+    if (missesLeader()) {
+      // Their replies say whether they miss it too.
+      peers.live().forEach(Peer::tell);
     }
     // Only a listing that began after the deadline shows that the leader missed it.
     Duration unansweredFor = sinceChallenge.elapsed();
@@ -202,10 +223,20 @@ final class Candidacy {
     return peers.winnerOf(terms.current()).filter(it -> !it.isSilentFor(SILENCE_TO_CHALLENGE));
   }
 
+  /** It takes a second witness, since this server may itself be paused or cut off. */
+  private boolean isUnheardByAll() {
+    long term = terms.current();
+    List<PeerStatus> followers =
+        peers.live().map(Peer::status).filter(it -> it.lastLed() != term).toList();
+    return missesLeader()
+        && !followers.isEmpty()
+        && followers.stream().allMatch(it -> it.term() == term && it.missesLeader());
+  }
+
   private Duration timeToAnswer() {
     boolean sharesOutage =
         audibleLeader().isPresent() && (lacksStorage() || sinceOutage.isWithin(RECOVERY));
-    return TIME_TO_ANSWER
+    return (isUnheardByAll() ? TIME_TO_ANSWER_IF_UNHEARD : TIME_TO_ANSWER)
         .plus(graceForWork())
         .plus(sharesOutage ? RECOVERY : Duration.ZERO)
         .plus(terms.hasJustLost() ? RELUCTANCE : Duration.ZERO);

@@ -273,8 +273,8 @@ public final class StoreElection implements Election {
     } else {
       candidacy.step();
       Thread.sleep(BETWEEN_ASKS.toMillis());
-      var unused =
-          wakeUp.tryAcquire(BETWEEN_STEPS.minus(BETWEEN_ASKS).toMillis(), TimeUnit.MILLISECONDS);
+      Duration rest = candidacy.awaitsAnswer() ? Duration.ZERO : BETWEEN_STEPS.minus(BETWEEN_ASKS);
+      var unused = wakeUp.tryAcquire(rest.toMillis(), TimeUnit.MILLISECONDS);
     }
   }
 
@@ -311,6 +311,7 @@ public final class StoreElection implements Election {
           terms.current(),
           own.term(),
           lacksStorage,
+          candidacy != null && candidacy.missesLeader(),
           readiness(),
           uploads.get(),
           queued.get(),
